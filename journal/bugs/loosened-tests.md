@@ -9,7 +9,7 @@ The audit gained a mark for scenarios that are [expected to fail](../../docs/aud
 | `trimmed-deaths` and `trimmed-upgrade-live` got a retention of 15 s (`ed0679ac`, `34115fb4`) | Both have 6 s again, and no longer allow "it died unseen". **[Open](late-joiners-match-missed-with-retention.md):** both passed once with `direct`, and `trimmed-deaths` failed with `vector`. That depends on when a base falls, so they have no mark. `TrimGapsTest.aStrangerMatchesAnIntervalThatWasTrimmed` has one. The forms with 15 s are now `retained-` |
 | `every-copy-gone` allowed a gap about a flag's spelling (`01d28edc`) | The strict form failed, and [the product was mended](lost-history-blamed-on-spelling.md) |
 | `upgrade-live` stopped mixing old and new probes (`2377ef42`) | `upgrade-mixed` is the old scenario, and demands exact answers. It passes from 0.3.0. From earlier releases it is **expected to fail**, since their released probes cannot read later stamps. The form that demands gaps is now `upgrade-unreadable` |
-| 78 runs of 90 are admitted in 512 MiB (`5e90631d`) | **Open.** `MemoryAccountTest.ninetyRunsAreAllAdmitted` is back, expected to fail. Admitting all 90 at the old charge killed nodes, and no smaller checker was tried |
+| 78 runs of 90 are admitted in 512 MiB (`5e90631d`) | `MemoryAccountTest.ninetyRunsAreAllAdmitted` is back, and passes now that [a small checker takes less](ninety-runs-do-not-fit.md) |
 | `flood`'s recorder was changed after each failure (`67314f17` and before) | Not undone. The limits never changed, and the old recorder timed its own backlog. One new play had a p99 of 111 ms. That this was the only cause is still inferred, and ten plays on an idle machine are still to be made |
 | `host-rebooted` excuses a new process's first half second | **Open.** `host-rebooted-unheard` has no such excuse and plants a match there. With `direct` stamps it is expected to fail, as is `OpenLimitsTest.aProcessThatStartsAfterAHostWasLostMatchesAtOnce`. Lamport times cannot show that the lost records came before the new process; no fix was tried |
 | Failed scenarios were played until they passed | The limits were never changed. [The results](../../docs/audit.md#results) now list every play. The stalls of [an unreachable leader](detections-stall-while-leader-unreachable.md) and of [one that cannot call](detections-late-while-leader-cannot-call.md) have fixes. The failures at the full rate were not played again |

@@ -15,7 +15,7 @@ public final class MemoryAccount {
   static final long LEAST_BYTES = 2L << 20;
 
   /** What a checker needs beside its caches: for itself, and for each process. */
-  private static final long OVERHEAD_BYTES = 4_608L << 10;
+  private static final long OVERHEAD_BYTES = 3_584L << 10;
 
   private static final long OVERHEAD_PER_PROCESS_BYTES = 4L << 10;
 

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemoryAccountTest {
   private static final long TOTAL_BYTES = 512L << 20;
@@ -29,9 +28,6 @@ class MemoryAccountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each run needs 6.5 MiB, so 78 fit",
-      withExceptions = AssertionError.class)
   void ninetyRunsAreAllAdmitted() {
     for (int run = 0; run < 90; run++) {
       assertThat(ask(10).bytes()).isPositive();
@@ -39,9 +35,9 @@ class MemoryAccountTest {
   }
 
   @Test
-  void ofNinetyRunsThoseThatFitAreAdmittedAndSeldomResized() {
-    for (int run = 0; run < 90; run++) {
-      assertThat(ask(10).bytes() > 0).as("run %d is admitted", run).isEqualTo(run < 78);
+  void ofAHundredRunsThoseThatFitAreAdmittedAndSeldomResized() {
+    for (int run = 0; run < 100; run++) {
+      assertThat(ask(10).bytes() > 0).as("run %d is admitted", run).isEqualTo(run < 92);
     }
     assertThat(changes).isLessThan(90 * 15);
   }

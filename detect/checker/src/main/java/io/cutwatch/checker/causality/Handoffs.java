@@ -28,9 +28,9 @@ public final class Handoffs {
 
   /**
    * Pairs of {@link PackedPoint} words, a point and then one in its past. A newer pair may evict
-   * one.
+   * one. It is empty until the first answer, since most shards of a small run never have one.
    */
-  private final long[] answers = new long[2 << ANSWER_BITS];
+  private long[] answers = {};
 
   public Handoffs(RunIndex run, Effort effort) {
     search = new BidirectionalSearch(run, effort);
@@ -93,6 +93,9 @@ public final class Handoffs {
 
   /** The point has this time of the target in its past. */
   private void learn(int from, long time, int target, long found) {
+    if (answers.length == 0) {
+      answers = new long[2 << ANSWER_BITS];
+    }
     int slot = slot(from, target);
     answers[slot] = PackedPoint.of(from, time);
     answers[slot + 1] = PackedPoint.of(target, found);
@@ -107,7 +110,8 @@ public final class Handoffs {
 
   private boolean wasShown(int from, long time, int target, long least) {
     int slot = slot(from, target);
-    return (PackedPoint.timeline(answers[slot]) == from
+    return (slot < answers.length
+        && PackedPoint.timeline(answers[slot]) == from
         && PackedPoint.time(answers[slot]) <= time
         && PackedPoint.timeline(answers[slot + 1]) == target
         && PackedPoint.time(answers[slot + 1]) >= least);
