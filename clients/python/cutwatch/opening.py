@@ -11,7 +11,7 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import boot, encoding, spool_layout
+from . import boot, encoding, forebears, spool_layout
 from .history import Identity
 from .name_index import NameIndex
 from .own_errors import is_own
@@ -60,7 +60,12 @@ def open_probe(
 
     def attempt(run: str) -> Probe:
         opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
-        return Probe(opener.open(), open_in_child=opener.open_child)
+        inherited = forebears.stamps(run, kind)
+        probe = Probe(opener.open(), open_in_child=opener.open_child, on_close=forebears.note_close)
+        for stamp in inherited:
+            probe.accept(stamp)
+        forebears.note_open(probe, run, kind)
+        return probe
 
     for _ in range(_MAX_TRIES - 1):
         # The directory went meanwhile, as that of a deleted run does, perhaps just after a failed mkdir.

@@ -30,10 +30,12 @@ class Probe:
         recorder: Recorder | None,
         enabled: bool = True,
         open_in_child: Callable[[], Recorder | None] = lambda: None,
+        on_close: Callable[["Probe"], None] = lambda probe: None,
     ) -> None:
         self.enabled = enabled
         """Whether a run is configured. If not, stamps are empty."""
         self._open_in_child = open_in_child
+        self._on_close = on_close
         self._names: dict[str, None] = {}
         # By process, from the one that opened the probe down to its latest descendant that has used it.
         self._lives: dict[object, Life] = {this_process(): recorder or Unrecorded(UNREADABLE if enabled else b"")}
@@ -76,6 +78,7 @@ class Probe:
     def close(self) -> None:
         """Ends the history. Call it after the last change and the last receive, since later ones are gaps."""
         self._call(lambda life: life.close())
+        self._on_close(self)
 
     def __enter__(self) -> "Probe":
         return self

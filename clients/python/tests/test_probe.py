@@ -120,6 +120,23 @@ class ProbeTest(unittest.TestCase):
                 os._exit(2)
         self.assertEqual(os.waitpid(child, 0)[1], 0)
 
+    def test_a_probe_that_is_opened_after_a_fork_has_heard_its_parents(self) -> None:
+        parent = self.open("a")
+        self.open("of another kind", "vector")
+        for step in range(20):
+            parent.flag("x").set(step % 2 == 0)
+
+        def time_of(probe: Probe) -> int:
+            return int.from_bytes(probe.stamp()[6:8], "little") % (1 << 13) // 2
+
+        def open_own() -> bool:
+            parent.close()
+            child = self.open("b")
+            return time_of(child) > time_of(parent) >= 20 and not child.stamp()[6] & 1
+
+        self.assert_in_child(open_own)
+        self.assertEqual(time_of(self.open("c")), 0, "with no fork, probes are independent")
+
     def test_a_forked_child_leaves_its_parents_history_alone(self) -> None:
         probe = self.open("a")
         flag = probe.flag("x")
