@@ -13,3 +13,7 @@ see that it was deleted. A history that had not ended when its file went is lost
 **Cost.** Such a run ends `incomplete`, even if nothing was lost. Each run leaves one empty file in the spool.
 
 **Tests.** `HostIdentityTest.aSpoolThatIsDeletedUnderItsShipperIsAFinalGapOfThatRunAlone` and `aRunsDirectoryThatIsDeletedWhileNoShipperRunsIsAGap`.
+
+**Open: a run that starts before the shipper has noticed.** Take a shipper that is paused. In one execution the spool is deleted and then a run starts. In another the run starts, a process leads and closes, and then
+the spool is deleted. The shipper wakes to the same files and the same ledger, and the second must not end `never-held`. The parent directory's time would tell them apart only by comparing two machines' clocks.
+`CleanedSpoolTest` is expected to fail.

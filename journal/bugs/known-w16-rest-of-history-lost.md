@@ -11,6 +11,7 @@ Known limits, reproduced by the tester of `probes`, a model.
 A probe that has forgotten keys now writes a RESUME that says so. The checker then matches all that is known, which is everything but `NOT` terms with a key, and leaves the gap open.
 
 **Still open:** those terms, and the forgotten keys. A probe may use 4 MiB, and keys that are never lowered would outgrow any table. A sum of the keys that did not fit cannot tell when all are down again, since a lowering may be a repeat.
+Nor can anything smaller than the set: if two sets of true keys leave the probe in one state, lowering all keys of one must end the gap in one execution and not in the other.
 
 **Cost.** RESUME has an argument, in version 2 of the history.
 

@@ -1,15 +1,16 @@
 # The count of missing copies ignored the ledger
 
-Found by models that read the store.
+Found by models that read the store, and by the tester of `operator`, a model.
 
 **How it showed.** With every copy of a finished run's histories gone, `status` counted none as missing. And a hole, as a restore leaves in a live process's history, counted
-even after `abandon`. So `status` was never clean again, and the node never counted as keeping up with a job.
+even after `abandon`. So `status` was never clean again, and the node never counted as keeping up with a job. Before `abandon`, a user was only told to wait for the checkers.
 
 **Cause.** A store knows only its own holes and what other stores offer.
 
-**Fix.** `MissingCopies` adds the histories that are shorter here than their hosts listed them, and takes off the lost ones of which no other store has more.
+**Fix.** `MissingCopies` adds the histories that are shorter here than their hosts listed them, and takes off the lost ones of which no other store has more. When every copy has a hole, and all nodes have answered, `status` names the history and the command.
 
 **Not changed.** Runs with a retention are not compared with their lists. After a restore, what a live process shipped since the backup is a late gap of that process until it is abandoned: no node can tell that those bytes will never return.
+Matches after the hole stay unfound, since records are coded as differences. `NamesakeRunsTest`'s `aMatchAfterItIsFound` is expected to fail.
 
 **Cost.** `status` looks at every listed history.
 

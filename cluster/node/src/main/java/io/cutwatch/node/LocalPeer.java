@@ -77,10 +77,12 @@ public final class LocalPeer implements Peer {
   @Override
   public Inventory inventory() {
     StoreStatus store = histories.status();
+    var missing = new MissingCopies(ledger, store);
     return new Inventory(
         store.hosts(),
         store.doubts(),
-        new MissingCopies(ledger, store).all(histories),
+        missing.all(histories),
+        missing.unfillable(),
         data.checkerBytes(),
         disk.secondsUntilFull());
   }

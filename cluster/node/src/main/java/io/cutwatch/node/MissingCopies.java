@@ -8,8 +8,10 @@ import io.cutwatch.node.histories.Histories;
 import io.cutwatch.store.Copy;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Placement;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -19,6 +21,8 @@ import java.util.function.LongPredicate;
  * what other stores have. The ledger knows what hosts have listed, and what is lost for good.
  */
 final class MissingCopies {
+  private static final int MAX_NAMED = 1_000;
+
   private final LedgerView ledger;
   private final StoreStatus store;
   private final Map<String, LongPredicate> lostByRun = new HashMap<>();
@@ -35,6 +39,15 @@ final class MissingCopies {
             .filter(lack -> !lack.offered() && isLost(lack.run(), lack.history()))
             .count();
     return store.missingCopies() - (int) settled;
+  }
+
+  /** Those that are not yet lost, though no other store has the bytes that are missing here. */
+  List<StoreStatus.Lack> unfillable() {
+    return store.share().lacks().stream()
+        .filter(lack -> !lack.offered() && !isLost(lack.run(), lack.history()))
+        .sorted(Comparator.comparingLong(StoreStatus.Lack::history))
+        .limit(MAX_NAMED)
+        .toList();
   }
 
   /** With those that are shorter here than they were listed. It looks at every history. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
@@ -20,7 +21,10 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What another cluster, or an undone state of this one, has said of a run is never obeyed. */
 class NamesakeRunsTest extends HostFixture {
@@ -156,8 +160,8 @@ class NamesakeRunsTest extends HostFixture {
         .anyMatch(loss -> loss.cause().contains("restored"));
   }
 
-  @Test
-  void whatALiveProcessShippedAfterTheBackupIsAGapOfThatProcess() throws Exception {
+  /** "a" leads after the backup, and again with "b" after the restore. */
+  private void liveThroughARestore() throws IOException, InterruptedException {
     ship("h", "spool");
     start(RUN);
     try (Probe probe = open(RUN, "spool", "a")) {
@@ -171,11 +175,39 @@ class NamesakeRunsTest extends HostFixture {
       cluster.stop(0);
       restore();
       probe.flag("leader").set(false);
+      probe.flag("leader").set(true);
       live(RUN, "spool", "b", true);
     }
     finish(RUN);
     awaitListsBut(RUN, 0);
+  }
+
+  @Nested
+  class OnceTheHoleOfARestoreIsAbandoned {
+    private WatchReport watch;
+
+    @BeforeEach
+    void abandonIt() throws IOException, InterruptedException {
+      liveThroughARestore();
+      cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
+      watch = finalWatch(RUN);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "a history cannot be decoded beyond a hole",
+        withExceptions = AssertionError.class)
+    void aMatchAfterItIsFound() {
+      assertThat(watch.verdict()).isEqualTo(DETECTED);
+    }
+  }
+
+  @Test
+  void whatALiveProcessShippedAfterTheBackupIsAGapOfThatProcess() throws Exception {
+    liveThroughARestore();
     eventually("a's copy is missing", () -> missingCopies() == 1);
+    eventually(
+        "the status says what to do", () -> problems().toString().contains("cutwatch abandon"));
     eventually(
         "a gap names it",
         () ->
@@ -186,6 +218,7 @@ class NamesakeRunsTest extends HostFixture {
 
     assertLostOnlyThrough(finalWatch(RUN), "abandoned");
     assertThat(missingCopies()).isZero();
+    assertThat(problems()).isEmpty();
   }
 
   @Test
@@ -205,6 +238,10 @@ class NamesakeRunsTest extends HostFixture {
     eventually("both are missing", () -> missingCopies() == 2);
     cluster.client.deleteRun(RUN);
     assertThat(missingCopies()).isZero();
+  }
+
+  private List<String> problems() {
+    return cluster.client.status().nodes().get(0).problems();
   }
 
   private long missingCopies() {

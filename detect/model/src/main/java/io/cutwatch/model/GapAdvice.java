@@ -23,7 +23,7 @@ final class GapAdvice {
           rule(
               "still being checked|history not yet checked",
               "Wait for the checkers, as with `cutwatch report RUN --wait 5m`."
-                  + " `cutwatch status` shows how far behind they are."),
+                  + " `cutwatch status` shows how far behind they are, and names a history that they cannot get."),
           rule(
               "host .* has not listed its histories",
               "Start `cutwatch ship` on that host again, with the same spool directory. If that is"

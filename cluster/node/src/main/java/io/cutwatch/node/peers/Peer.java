@@ -23,6 +23,7 @@ public interface Peer {
    * @param hosts the shippers that are connected to it
    * @param doubts what its store has not been able to look at
    * @param missingCopies as in its health, and those that only the ledger's lists show
+   * @param unfillable some of them, with a hole that no other store has offered to fill
    * @param checkerDiskBytes its checkers' scratch files and snapshots
    * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
    */
@@ -30,6 +31,7 @@ public interface Peer {
       List<StoreStatus.Host> hosts,
       StoreStatus.Doubts doubts,
       int missingCopies,
+      List<StoreStatus.Lack> unfillable,
       long checkerDiskBytes,
       @Nullable Long diskFullSeconds) {}
 

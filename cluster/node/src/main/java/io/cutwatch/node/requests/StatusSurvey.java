@@ -13,12 +13,16 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
+import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the cluster's status from its nodes. It needs no majority. */
@@ -31,11 +35,18 @@ final class StatusSurvey {
   private final Map<Address, NodeHealth> health;
   private final Map<Address, Peer.Inventory> inventories;
 
+  /** How many nodes have each hole, and no offer to fill it. */
+  private final Map<StoreStatus.Lack, Long> holes;
+
   private StatusSurvey(LedgerView ledger, Peers peers) {
     this.ledger = ledger;
     this.peers = peers;
     health = peers.ask(peers.addresses(), Peer::health);
     inventories = peers.ask(health.keySet(), Peer::inventory);
+    holes =
+        inventories.values().stream()
+            .flatMap(each -> each.unfillable().stream())
+            .collect(Collectors.groupingBy(hole -> hole, Collectors.counting()));
   }
 
   static Status take(LedgerView ledger, Peers peers) {
@@ -75,6 +86,9 @@ final class StatusSurvey {
     }
     Peer.Inventory inventory = inventories.get(address);
     problems.addAll(doubts(inventory));
+    if (inventory != null) {
+      holeInEveryCopy(inventory).ifPresent(problems::add);
+    }
     return new Status.Node(
         address.toString(),
         true,
@@ -107,6 +121,24 @@ final class StatusSurvey {
     }
     inventory.doubts().unreadable().forEach(file -> doubts.add("its store cannot read " + file));
     return doubts;
+  }
+
+  /** A hole in only some copies is about to be filled, and abandoning its history is final. */
+  private Optional<String> holeInEveryCopy(Peer.Inventory inventory) {
+    int nodes = peers.addresses().size();
+    boolean allHeard =
+        inventories.size() == nodes
+            && inventories.values().stream()
+                .allMatch(each -> each.doubts().equals(StoreStatus.Doubts.NONE));
+    return inventory.unfillable().stream()
+        .filter(
+            hole -> allHeard && holes.getOrDefault(hole, 0L) >= Math.min(nodes, Placement.COPIES))
+        .findFirst()
+        .map(
+            hole ->
+                ("no node has a part of history %s, as after a restore or lost disks. Checking"
+                        + " waits there until `cutwatch abandon %s --history %1$s`")
+                    .formatted(HistoryIds.format(hole.history()), hole.run()));
   }
 
   private static Status.Job job(NodeHealth.Checking worker) {
