@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Directories;
 import io.cutwatch.os.DirectoryLock;
+import io.cutwatch.os.Headroom;
 import io.cutwatch.os.OwnerOnly;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -161,8 +162,9 @@ final class LocalDisk implements Disk, Closeable {
     }
   }
 
-  private static void writeAll(FileChannel channel, long position, byte[] bytes, int length)
+  private void writeAll(FileChannel channel, long position, byte[] bytes, int length)
       throws IOException {
+    Headroom.require(root, channel, position + length);
     for (int done = 0; done < length; ) {
       done += channel.write(rest(bytes, done, length), position + done);
     }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.os.Directories;
+import io.cutwatch.os.Headroom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -55,6 +56,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     try {
       FileChannel channel = channelAt(offset);
       long start = inPart(offset) - from.position();
+      Headroom.require(directory, channel, start + from.limit());
       while (from.hasRemaining()) {
         channel.write(from, start + from.position());
       }
