@@ -20,27 +20,28 @@ final class HeldHeaders {
   /** The server itself keeps a chunk until it is this large. */
   private static final int CHUNK_BYTES = 4096;
 
-  /**
-   * Later servers keep the headers for the body too. On these, a client may be waiting for them.
-   */
-  private static final boolean SERVER_SENDS_AT_ONCE = Runtime.version().feature() < 23;
+  /** Since JDK 23 it keeps the headers, and any body until it is this large. */
+  private static final int BUFFER_BYTES = 8192;
 
-  static final Executor AFTER_A_WHILE =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+  /** Null if the server has that buffer. If not, a client may be waiting for the headers. */
+  static final @Nullable Executor AFTER_A_WHILE =
+      Runtime.version().feature() < 23
+          ? CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run)
+          : null;
 
   /**
    * @param length as for {@code sendResponseHeaders}: 0 for a chunked body
    */
-  private record Response(int status, long length, Headers headers, ByteArrayOutputStream chunk) {}
+  private record Response(int status, long length, Headers headers, ByteArrayOutputStream kept) {}
 
   private final Probe probe;
   private final HttpExchange exchange;
-  private final Executor afterAWhile;
+  private final @Nullable Executor afterAWhile;
   private final OutputStream body;
   private @Nullable Response held;
   private @Nullable IOException failure;
 
-  HeldHeaders(Probe probe, HttpExchange exchange, Executor afterAWhile) {
+  HeldHeaders(Probe probe, HttpExchange exchange, @Nullable Executor afterAWhile) {
     this.afterAWhile = afterAWhile;
     this.probe = probe;
     this.exchange = exchange;
@@ -58,7 +59,7 @@ final class HeldHeaders {
     Headers asSent = new Headers();
     exchange.getResponseHeaders().forEach((name, all) -> asSent.put(name, new ArrayList<>(all)));
     held = new Response(status, length, asSent, new ByteArrayOutputStream());
-    if (SERVER_SENDS_AT_ONCE) {
+    if (afterAWhile != null) {
       afterAWhile.execute(() -> releaseQuietly(false));
     }
   }
@@ -96,21 +97,29 @@ final class HeldHeaders {
     Headers headers = exchange.getResponseHeaders();
     headers.clear();
     headers.putAll(response.headers());
-    headers.set(BodyStamp.HEADER, BodyStamp.now(probe, bodyIsWhole));
+    boolean allIsKept = response.length() > 0 && response.length() == response.kept().size();
+    headers.set(BodyStamp.HEADER, BodyStamp.now(probe, bodyIsWhole || allIsKept));
     exchange.sendResponseHeaders(response.status(), response.length());
-    if (response.chunk().size() > 0) {
-      response.chunk().writeTo(body);
+    if (response.kept().size() > 0) {
+      response.kept().writeTo(body);
     }
   }
 
   /** Returns false, having sent the headers, if the bytes must go to the server now. */
   private synchronized boolean keep(byte[] bytes, int offset, int count) throws IOException {
-    if (held != null && held.length() == 0 && count < CHUNK_BYTES - held.chunk().size()) {
-      held.chunk().write(bytes, offset, count);
+    if (held != null && serverWouldKeep(held.length(), (long) held.kept().size() + count)) {
+      held.kept().write(bytes, offset, count);
       return true;
     }
     release(held != null && held.length() == count);
     return false;
+  }
+
+  private boolean serverWouldKeep(long length, long written) {
+    if (afterAWhile != null) {
+      return length == 0 && written < CHUNK_BYTES;
+    }
+    return written < BUFFER_BYTES && (length == 0 || written <= length);
   }
 
   OutputStream responseBody() {

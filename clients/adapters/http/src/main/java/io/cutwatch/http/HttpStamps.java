@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpHandler;
 import io.cutwatch.probe.Probe;
 import java.net.http.HttpClient;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stamps requests and responses for the JDK's HTTP client and server. For servlets, see {@link
@@ -29,7 +30,7 @@ public final class HttpStamps {
     return handler(probe, handler, HeldHeaders.AFTER_A_WHILE);
   }
 
-  static HttpHandler handler(Probe probe, HttpHandler handler, Executor afterAWhile) {
+  static HttpHandler handler(Probe probe, HttpHandler handler, @Nullable Executor afterAWhile) {
     return probe.isEnabled() ? new StampedHandler(probe, handler, afterAWhile) : handler;
   }
 }

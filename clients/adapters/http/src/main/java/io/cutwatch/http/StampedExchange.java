@@ -19,7 +19,7 @@ final class StampedExchange extends HttpExchange {
   private final HeldHeaders headers;
   private volatile OutputStream body;
 
-  StampedExchange(Probe probe, HttpExchange exchange, Executor afterAWhile) {
+  StampedExchange(Probe probe, HttpExchange exchange, @Nullable Executor afterAWhile) {
     this.exchange = exchange;
     this.headers = new HeldHeaders(probe, exchange, afterAWhile);
     this.body = headers.responseBody();

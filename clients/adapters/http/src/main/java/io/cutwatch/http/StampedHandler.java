@@ -7,14 +7,15 @@ import com.sun.net.httpserver.HttpsExchange;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts a request's stamp, and gives the application's handler a {@link StampedExchange}. */
 final class StampedHandler implements HttpHandler {
   private final Probe probe;
   private final HttpHandler handler;
-  private final Executor afterAWhile;
+  private final @Nullable Executor afterAWhile;
 
-  StampedHandler(Probe probe, HttpHandler handler, Executor afterAWhile) {
+  StampedHandler(Probe probe, HttpHandler handler, @Nullable Executor afterAWhile) {
     this.probe = probe;
     this.handler = handler;
     this.afterAWhile = afterAWhile;

@@ -4,6 +4,7 @@ import static io.cutwatch.harness.Handover.assertOutcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledForJreRange;
 import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -36,6 +38,58 @@ class ResponseBodyTest {
   @ValueSource(ints = {0, 5})
   void aBodyThatIsWrittenWhileTheHeadersWaitIsStamped(int declaredLength) throws Exception {
     assertThat(Handover.verdictOf(readingAll(declaredLength, false))).isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 5", "8000, 8000", "0, 8000"})
+  void aBodyThatALaterServerBuffersIsStampedAsItIsClosed(int declaredLength, int length)
+      throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                exchange.sendResponseHeaders(200, declaredLength);
+                try (OutputStream body = exchange.getResponseBody()) {
+                  body.write(new byte[length]);
+                  handover.release();
+                  if (declaredLength == YOURS.length) {
+                    body.flush();
+                  }
+                }
+              };
+          try (Site site = Site.jdk(null, asSinceJdk23(handover, handler))) {
+            assertThat(site.get(Site.client(handover.taker())).body()).hasSize(length);
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  void aBufferedBodyStillRefusesBytesBeyondItsLength() throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                exchange.sendResponseHeaders(200, YOURS.length);
+                try (OutputStream body = exchange.getResponseBody()) {
+                  handover.release();
+                  assertThatIOException().isThrownBy(() -> body.write(new byte[YOURS.length + 1]));
+                  body.write(YOURS);
+                }
+              };
+          try (Site site = Site.jdk(null, asSinceJdk23(handover, handler))) {
+            assertThat(site.get(Site.client(handover.taker())).body()).isEqualTo("yours");
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        1);
+  }
+
+  private static HttpHandler asSinceJdk23(Handover handover, HttpHandler handler) {
+    return HttpStamps.handler(requireNonNull(handover.giver()), handler, null);
   }
 
   @Test
