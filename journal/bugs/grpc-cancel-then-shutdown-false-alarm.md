@@ -10,4 +10,4 @@ Found by the tester of `adapters`, a model.
 
 **Cost.** Cancelling a call to a silent server takes up to 2 s.
 
-**Test.** `WaitingTest.aCancellationIsNotReportedBeforeItsNoticeIsDone`.
+**Test.** `WaitingTest.aCancellationIsNotReportedBeforeItsNoticeIsDone`, and `GrpcVerdictsTest.aCancellationWhoseNoticeIsNeverAnsweredIsStillReported`.

@@ -11,7 +11,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
+import io.cutwatch.junit.TestRun;
+import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.MethodType;
@@ -19,9 +22,12 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
 import io.grpc.util.TransmitStatusRuntimeExceptionInterceptor;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,6 +200,48 @@ class GrpcVerdictsTest {
           }
         };
     assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.INCOMPLETE);
+  }
+
+  @Test
+  void aCancellationWhoseNoticeIsNeverAnsweredIsStillReported() throws Exception {
+    CountDownLatch arrived = new CountDownLatch(1);
+    CompletableFuture<String> heard = new CompletableFuture<>();
+    ServerCallHandler<String, String> server = Script.server((event, call) -> arrived.countDown());
+    try (TestRun run = TestRun.start(List.of());
+        Loopback link =
+            new Loopback(run.probe("a"), run.probe("b"), UNARY, server, 1, SWALLOW_NOTICES)) {
+      ClientCall<String, String> call = Script.start(link.newCall(), heard::complete);
+      call.sendMessage("one");
+      call.halfClose();
+      Handover.await(arrived);
+      call.cancel("never mind", null);
+      assertThat(heard.get()).isEqualTo("CANCELLED");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the stub makes the future, so the adapter cannot see who looks at it",
+      withExceptions = AssertionError.class)
+  void aFutureThatNobodyHasLookedAtHidesNoOverlap() throws Exception {
+    Handover.Program program =
+        handover -> {
+          ServerCallHandler<String, String> server =
+              answeringServer(UNARY, on("headers", handover::release), Status.Code.OK);
+          try (Loopback link = new Loopback(handover.taker(), handover.giver(), UNARY, server)) {
+            while (link.channel().getState(true) != ConnectivityState.READY) {
+              Thread.sleep(5); // Then no other thread holds the response back.
+            }
+            var grant =
+                ClientCalls.futureUnaryCall(
+                    link.newCall(CallOptions.DEFAULT.withExecutor(Runnable::run)), "request");
+            // Stands for other work, which tells the program nothing.
+            link.channel().shutdown().awaitTermination(30, TimeUnit.SECONDS);
+            handover.take();
+            grant.get();
+          }
+        };
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
   }
 
   @Test

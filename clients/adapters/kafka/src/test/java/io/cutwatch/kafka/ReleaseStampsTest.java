@@ -10,11 +10,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of one consumer's reads and writes, with no broker. */
 @Timeout(120)
@@ -41,6 +44,57 @@ class ReleaseStampsTest {
     @Override
     void write(Map<TopicPartition, List<String>> words) {
       calls.add("write");
+    }
+  }
+
+  /** A member's view of the stored words. Another member can act just before its next write. */
+  private static final class Shared extends StampGroup {
+    private final Map<TopicPartition, List<String>> stored;
+    volatile Runnable beforeWrite = () -> {};
+    final Semaphore writes = new Semaphore(0);
+
+    Shared(Map<TopicPartition, List<String>> stored) {
+      super("billing", Map.of());
+      this.stored = stored;
+    }
+
+    @Override
+    Map<TopicPartition, List<String>> read(Collection<TopicPartition> partitions) {
+      return Map.copyOf(stored);
+    }
+
+    @Override
+    void write(Map<TopicPartition, List<String>> words) {
+      beforeWrite.run();
+      stored.putAll(words);
+      writes.release();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "offsets have no compare-and-set, so the later write erases the earlier",
+      withExceptions = AssertionError.class)
+  void anExpelledMemberThatWritesTogetherWithItsSuccessorErasesNothing() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Map<TopicPartition, List<String>> nothing = Map.of(PARTITION, List.of());
+      Map<TopicPartition, List<String>> stored = new ConcurrentHashMap<>(nothing);
+      Duration patience = Duration.ofSeconds(60);
+      Shared ofExpelled = new Shared(stored);
+      Shared ofSuccessor = new Shared(stored);
+      run.probe("b").keyedFlag("owns").set(0, true);
+      run.probe("b").keyedFlag("owns").set(0, false);
+      ofExpelled.beforeWrite =
+          () -> {
+            new ReleaseStamps(run.probe("b"), ofSuccessor, patience)
+                .leave(nothing, Release.REVOKED);
+            ofSuccessor.writes.acquireUninterruptibly();
+          };
+      new ReleaseStamps(run.probe("a"), ofExpelled, patience).leave(nothing, Release.LOST);
+      ofExpelled.writes.acquireUninterruptibly();
+      new ReleaseStamps(run.probe("c"), new Shared(stored), patience).accept(List.of(PARTITION));
+      run.probe("c").keyedFlag("owns").set(0, true);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
   }
 
