@@ -33,6 +33,7 @@ class TrimmedProofsTest {
   private CutEntry beforeTrim;
   private CutEntry afterTrim;
   private CutEntry ofLateWatch;
+  private CutEntry ofLateWatchOfTwoTerms;
 
   @BeforeAll
   @Timeout(180)
@@ -53,8 +54,10 @@ class TrimmedProofsTest {
     takeTurnsPastATrim();
     b.flag("second").set(true);
     afterTrim = awaitIntervalOfA("second");
-    cluster.client.addWatches(RUN, List.of(watch("late")));
+    cluster.client.addWatches(
+        RUN, List.of(watch("late"), new WatchSpec("two", "late@a AND second@a AND late@b", null)));
     ofLateWatch = overlap("late");
+    ofLateWatchOfTwoTerms = awaitIntervalOfA("two");
     assertThat(beforeTrim.clock()).containsKey("b");
   }
 
@@ -74,11 +77,16 @@ class TrimmedProofsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a base numbers intervals only for the watches that it was made with",
-      withExceptions = AssertionError.class)
   void aLateWatchCountsTheTrimmedIntervals() {
     assertThat(ofLateWatch.interval()).isEqualTo(rounds + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a base numbers a part of several terms only for the watches that it was made with",
+      withExceptions = AssertionError.class)
+  void aLateWatchCountsTheTrimmedIntervalsOfTwoTerms() {
+    assertThat(ofLateWatchOfTwoTerms.interval()).isEqualTo(rounds + 1);
   }
 
   @Test

@@ -8,7 +8,8 @@ import java.util.stream.Collectors;
 
 /**
  * Counts the intervals of parts that a base has not counted, from a prelude. The count is never too
- * high, and is exact if the prelude has all changes of the part's flags.
+ * high, and is exact if the prelude has all changes of the part's flags, or if the part is one flag
+ * with no key.
  */
 final class PreludeIntervals {
   private PreludeIntervals() {}
@@ -33,6 +34,16 @@ final class PreludeIntervals {
     for (int type = replay.next(); type != HistoryDecoder.INCOMPLETE; type = replay.next()) {
       counter.take(type, replay);
       follower.take(type, replay);
+    }
+    // With no gap in the history, each rise that was left out started an interval of its flag.
+    if (base.firstHolds(history) != null) {
+      for (PartShape shape : shapes) {
+        FlagKind flag = shape.slots().get(0).flag();
+        if (shape.isOneFlagUp() && !flag.keyed() && omitted.contains(flag)) {
+          int rises = Base.indexOfChanges(replay.flags.indexOf(flag.name()), false, true);
+          totals.add(shape, List.of(), base.omittedChanges(history)[rises]);
+        }
+      }
     }
     // What holds at the end is true. Without a flag to raise, it may be the interval at the start.
     shapes.stream()
