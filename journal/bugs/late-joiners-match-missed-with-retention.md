@@ -15,11 +15,23 @@ flag without keys (`FirstHolds`). `LatecomerMatcher` reports those matches befor
 
 **Tests.** `TrimGapsTest.aStrangerMatchesAnIntervalThatWasTrimmed`, and `LatecomersTest` against the oracle. The other tests of `TrimGapsTest` now use a keyed flag, so that they still meet a gap.
 
+## A process that restarts: the bound was moved
+
+**Cause.** A dead process was [given up](quick-restart-is-a-stranger.md) after the retention, however short that was. The audit's `trimmed-deaths` and `trimmed-upgrade-live` keep processes dead for 8 to 11 s, under a retention of 6 s.
+
+**Fix.** It is given up after a minute at the least, and until then all that it could match is kept, under any watch. This changes nothing for a retention of a minute or more.
+
+**Cost.** Under a shorter retention, a watched process that ends holds trimming back for a minute.
+
+**Test.** `TrimmingTest.aProcessThatIsDeadForSomeShortRetentionsMissesNoMatch`. `noDeadProcessIsGivenUpWhileAHostIsAway` now waits past that minute.
+
 ## The rest: open
 
 - **A stranger that has accepted an old stamp** matches the first interval that ended after that stamp, which can be any of the trimmed ones. Two executions whose trimmed intervals
   lie differently around that stamp leave the same base, and have different earliest matches. Only keeping all of them would do, which is no retention.
 - **Keys.** A first interval for each key would keep all the intervals of a run whose keys never repeat. Keeping it for a limited number of keys was not built.
 - **Three parts or more, `NOT`, and limits on the wall clock** need the first match among the other parts, for every instance that a stranger might complete. That was not built.
+- **A process that restarts after its shipper has retired**, as on SIGTERM, counts as dead while no shipper runs. The cluster has the same records of a host that was shut down for good,
+  and waiting for each of those would stop trimming for ever.
 
-**Test.** `TrimGapsTest.aStrangerMatchesATrimmedIntervalOfAKey`, expected to fail.
+**Tests.** `TrimGapsTest.aStrangerMatchesATrimmedIntervalOfAKey` and `TrimmingTest.aProcessThatRestartsAfterItsShipperHasRetiredMissesNoMatch`, expected to fail.

@@ -1,12 +1,17 @@
-# A late watch can stop all trimming
+# A late watch could stop all trimming
 
-Found by the tester of `core`, a model. **Open**, but for `status`, which now names the cause.
+Found by the tester of `core`, a model.
 
 **How it showed.** A job held a flag once and ended, with no message after that. A base covered it, and a watch on the flag was then added. Nothing more was trimmed, and no hold was named.
 
-**Cause.** The watch rightly keeps the job's interval, which anyone may yet match. The next base must not go back behind the newest one's cut, which has that interval, so none can be made.
+**Cause.** The watch rightly keeps the job's interval, which anyone may yet match. The next base could not go back behind the newest one's cut, which has that interval, so none could be made.
 
-**What it would take.** Passing over the interval would lose a match. A base that goes back would make each checker, and each snapshot, start its other watches again, since they have freed
-what lies in the newer cut. That was not built.
+**Fix.** The cut goes back, if all that the watch needs in it is of processes that have ended. A checker, or a snapshot, that finds less of a history in the new cut starts again
+the watches that could use that history, since they may have freed it. For a live process the base still waits, and `status` names it: that mostly ends by itself.
 
-**Test.** `LateWatchTest.aBaseCanFollowThoughALateWatchNeedsAnIntervalInTheNewestCut`, expected to fail.
+**Cost.** The watches that start again check all kept history once more, and their detections wait for that.
+
+**Left open.** A checker says which processes have ended only for a run with no gap or damage, so other runs still wait. So does a run in which nothing at all would be left of the cut.
+
+**Tests.** `TrimmingTest.trimmingGoesOnThoughALateWatchNeedsAnEndedProcessInTheNewestCut`, and `CutGoesBackTest` against the oracle.
+`LateWatchTest.aBaseCanFollowThoughALateWatchNeedsAnIntervalInTheNewestCut` asked for a cut that has all of the newest, which would lose the match. It now requires one that lacks just that interval.

@@ -35,11 +35,13 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs with a retention, on real nodes. Three processes pass a lock and the leadership round. */
 @Timeout(180)
@@ -51,6 +53,7 @@ class TrimmingTest {
       new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
   private static final WatchSpec SPLIT = new WatchSpec("split", "leader@a AND leader@c", null);
   private static final int KEYS = 5;
+  private static final Duration PAST_GIVING_UP = Duration.ofSeconds(65);
 
   private TestCluster cluster;
   private Debugger client;
@@ -220,6 +223,71 @@ class TrimmingTest {
   }
 
   @Test
+  void aProcessThatIsDeadForSomeShortRetentionsMissesNoMatch() {
+    var app = new App("restarted", Duration.ofSeconds(1), List.of("a", "b"), 1);
+    app.awake = 2;
+    try (Probe first = cluster.probe("restarted", "c")) {
+      first.keyedFlag("lock");
+    }
+    app.runFor(Duration.ofSeconds(5));
+    try (Probe again = cluster.probe("restarted", "c")) {
+      again.keyedFlag("lock").set(0, true);
+    }
+
+    WatchReport clash = app.finish().watches().get(0);
+    assertThat(clash.gaps()).isEmpty();
+    assertThat(clash.detections())
+        .flatExtracting(found -> found.detection().cut())
+        .extracting(CutEntry::interval)
+        .containsExactly(1L, 1L, 1L, 1L);
+  }
+
+  @Test
+  void aProcessThatJoinsLateMatchesTheFirstLeadersThoughTheyAreTrimmed() {
+    var app = new App("joined", Duration.ofSeconds(1));
+    client.addWatches("joined", List.of(new WatchSpec("any", "leader@$x AND leader@$y", null)));
+    app.runPastATrim();
+    try (Probe late = cluster.probe("joined", "late")) {
+      late.flag("leader").set(true);
+    }
+    app.awaitDetection(3);
+    assertThatThrownBy(() -> client.explainDetection("joined", 1, List.of()))
+        .hasMessageContaining("has been trimmed");
+
+    WatchReport any = app.finish().watches().get(2);
+    assertThat(any.gaps()).extracting(Gap::process).doesNotContain("late");
+    assertThat(any.detections())
+        .flatExtracting(found -> found.detection().cut())
+        .extracting(CutEntry::interval)
+        .containsExactly(1L, 1L, 1L, 1L, 1L, 1L);
+  }
+
+  @Test
+  void trimmingGoesOnThoughALateWatchNeedsAnEndedProcessInTheNewestCut() {
+    var app = new App("job", Duration.ofSeconds(8));
+    app.probes.forEach(probe -> probe.flag("other"));
+    try (Probe job = cluster.probe("job", "job")) {
+      job.flag("other").set(true);
+      job.flag("other").set(false);
+    }
+    eventually("the job is stored", () -> client.histories("job").size() == 4);
+    long before = cluster.run("job").retention().newest().number();
+    app.runUntil("a base is made", () -> cluster.run("job").retention().newest().number() > before);
+    client.addWatches("job", List.of(new WatchSpec("late", "other@$x AND other@a", null)));
+    app.runUntil(
+        "a base covers the late watch",
+        () -> cluster.run("job").retention().newest().lastWatchId() == 3);
+    app.runPastATrim();
+    app.clash(0);
+    app.probes.get(0).flag("other").set(true);
+
+    assertThat(app.finish().watches())
+        .extracting(WatchReport::verdict)
+        .containsExactly(DETECTED, NEVER_HELD, DETECTED);
+  }
+
+  @Test
+  @Tag("slow")
   void noDeadProcessIsGivenUpWhileAHostIsAway(@TempDir Path spool) throws InterruptedException {
     var app = new App("away", Duration.ofSeconds(1), List.of("a", "b"), 1);
     app.awake = 2;
@@ -230,8 +298,7 @@ class TrimmingTest {
     try (Probe first = cluster.probe("away", "c")) {
       first.flag("leader");
     }
-    long wellPastTheRetention = System.nanoTime() + Duration.ofSeconds(5).toNanos();
-    app.runUntil("bases have been tried", () -> System.nanoTime() > wellPastTheRetention);
+    app.runFor(PAST_GIVING_UP);
     try (Probe again = cluster.probe("away", "c")) {
       again.flag("leader").set(true);
     }
@@ -240,6 +307,39 @@ class TrimmingTest {
     assertThat(app.finish().watches().get(1).detections().get(0).detection().cut())
         .extracting(CutEntry::interval)
         .containsOnly(1L);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "a host that has retired is not expected back",
+      withExceptions = AssertionError.class)
+  void aProcessThatRestartsAfterItsShipperHasRetiredMissesNoMatch(@TempDir Path spool)
+      throws InterruptedException {
+    var app = new App("retired", Duration.ofSeconds(1), List.of("a", "b"), 1);
+    app.awake = 2;
+    List<Address> stores = cluster.addresses.stream().map(Address::store).toList();
+    var host = new ShipperConfig("retired", spool, stores, null, null);
+    try (Probe first = Probe.builder("c").run("retired").spool(spool).open()) {
+      first.keyedFlag("lock");
+    }
+    shipAndRetire(host);
+    try (Probe again = Probe.builder("c").run("retired").spool(spool).open()) {
+      again.keyedFlag("lock").set(0, true);
+    }
+    app.runFor(PAST_GIVING_UP);
+    app.runPastATrim();
+    shipAndRetire(host);
+
+    assertThat(app.finish().watches().get(0).gaps()).isEmpty();
+  }
+
+  private static void shipAndRetire(ShipperConfig host) throws InterruptedException {
+    try (var shipper = Shipper.start(host)) {
+      if (!shipper.awaitReady(Duration.ofMinutes(1)) || !shipper.retire(Duration.ofMinutes(1))) {
+        throw new IllegalStateException("the shipper has not retired");
+      }
+    }
   }
 
   @Test
@@ -317,6 +417,13 @@ class TrimmingTest {
             }
             return condition.getAsBoolean();
           });
+    }
+
+    void runFor(Duration time) {
+      for (long second = 0; second < time.toSeconds(); second++) {
+        long end = System.nanoTime() + Duration.ofSeconds(1).toNanos();
+        runUntil("a second has passed", () -> System.nanoTime() > end);
+      }
     }
 
     /** Until all that has been confirmed by now has been trimmed. */

@@ -146,8 +146,9 @@ public final class Checker {
 
   /**
    * Goes by later bases from now on, and frees what lies before them over the next steps. The
-   * answers are those of a checker that starts there. The newest base's cut must have all of the
-   * last one's. Any survey that is under way is of no use afterwards.
+   * answers are those of a checker that starts there. Where the newest base's cut has less than the
+   * last one's, the watches that it concerns start again. Any survey that is under way is of no use
+   * afterwards.
    *
    * @throws TrimmedUnreadException if it has yet to read some history before the oldest base
    */

@@ -4,11 +4,15 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Term;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A checker's watches, each placed on its shards, by the key of its arming. */
@@ -131,10 +136,43 @@ final class Watches {
   }
 
   void rebase(KeptBases later) {
+    long[] passed = newestCut();
     bases = later;
     for (SharedWatch watch : watches.values()) {
       watch.shares.forEach(share -> share.rebase(later.of(watch.assignment.arming())));
     }
+    restartIfCutWentBack(passed);
+  }
+
+  /** By timeline, the time of the newest base's cut. */
+  private long[] newestCut() {
+    return run.all().stream().mapToLong(p -> bases.newest().cutoff(p.history()).time()).toArray();
+  }
+
+  /** A base for a late watch may have less of a history, which other watches may have freed. */
+  private void restartIfCutWentBack(long[] passed) {
+    long[] cut = newestCut();
+    List<Timeline> regained =
+        IntStream.range(0, passed.length)
+            .filter(number -> cut[number] < passed[number])
+            .mapToObj(run::numbered)
+            .toList();
+    if (!regained.isEmpty()) {
+      restart(all().map(watch -> watch.assignment).filter(w -> mayUse(w, regained)).toList());
+    }
+  }
+
+  private boolean mayUse(Assignment watch, List<Timeline> processes) {
+    Condition condition = ConditionParser.parse(watch.spec().condition());
+    for (Term term : condition.terms()) {
+      int flag = run.flagNames().find(term.flag(), false);
+      if (processes.stream()
+          .filter(process -> condition.applies(term, process.process()))
+          .anyMatch(process -> term.negated() || process.declares(flag))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The watches that are still within the cut, which only another checker can have got past. */
@@ -153,7 +191,8 @@ final class Watches {
   }
 
   void save(Saver out) {
-    out.put(watches.size());
+    long[] cut = newestCut();
+    out.put(cut, cut.length).put(watches.size());
     for (SharedWatch watch : watches.values()) {
       watch.assignment.save(out);
       out.put(watch.tasks.stream().mapToInt(shards::indexOf).toArray(), watch.tasks.size());
@@ -163,6 +202,7 @@ final class Watches {
   }
 
   void load(Loader in) {
+    long[] passed = in.nextLongs();
     for (int left = in.nextInt(); left > 0; left--) {
       Assignment assignment = Assignment.load(in);
       List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
@@ -171,5 +211,6 @@ final class Watches {
       count(watch, 1);
       watch.shares.forEach(share -> share.load(in));
     }
+    restartIfCutWentBack(passed);
   }
 }

@@ -14,7 +14,7 @@ record Shape(int founders, int spread, int retainMillis, int fullRateSeconds) {
   static final Shape TRIMMED = new Shape(3, 1, 6_000, 0);
   static final Shape TRIMMED_CLOSELY = new Shape(3, 1, 3_000, 0);
 
-  /** For processes that are dead for seconds. One that is dead for the retention is a stranger. */
+  /** For processes that are dead for seconds. They are back within the retention. */
   static final Shape TRIMMED_LOOSELY = new Shape(3, 1, 15_000, 0);
 
   static Shape whole(int founders) {

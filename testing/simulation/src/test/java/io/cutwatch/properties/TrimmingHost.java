@@ -69,6 +69,7 @@ final class TrimmingHost implements Findings {
 
   private Trimming trimming = Trimming.AT_ONCE;
   private long coveredWatchId;
+  private int cutsThatWentBack;
   private boolean hasManyNamesakes;
   private final List<RunFacts> factsTold = new ArrayList<>();
   private final Set<List<String>> committedAtBase = new HashSet<>();
@@ -235,6 +236,10 @@ final class TrimmingHost implements Findings {
     return base;
   }
 
+  int cutsThatWentBack() {
+    return cutsThatWentBack;
+  }
+
   /** What held the last base back. */
   List<Needs.Hold> holds() {
     return holds;
@@ -268,8 +273,12 @@ final class TrimmingHost implements Findings {
     holds = new ArrayList<>(maker.holds());
     needs.forEach(own -> holds.addAll(own.holds()));
     assertThat(maker.reaches(parent.base())).as("the cut has its parent's").isTrue();
+    boolean goesBack =
+        !needs.stream().allMatch(own -> own.spares(newest))
+            && needs.stream().allMatch(own -> own.sparesAllButEnded(newest));
     if (needs.stream().allMatch(own -> own.coverages().size() == watches.size())
-        && maker.reaches(newest)) {
+        && (goesBack || maker.reaches(newest))) {
+      cutsThatWentBack += goesBack ? 1 : 0;
       Map<String, Long> ids = new HashMap<>();
       watches.forEach((key, arming) -> ids.put(key, arming.id()));
       MemoryBase made = parent.next(newest.number() + 1, maker, ids);

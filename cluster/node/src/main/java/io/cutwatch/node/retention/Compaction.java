@@ -36,6 +36,9 @@ final class Compaction {
   /** Making a base from so much takes well under a second. */
   private static final long SLIGHT_BYTES = 8L << 20;
 
+  /** A restart takes as long under a short retention, and so much history costs little. */
+  private static final long LEAST_PATIENCE_MILLIS = 60_000;
+
   private static final int NEW_PER_PRELUDE = 4;
   private static final int MAX_NAMED = 3;
 
@@ -62,7 +65,8 @@ final class Compaction {
     parent = retention.startFor(run.watches());
     newest = retention.newest();
     // A host that is away may have restarted its dead processes long ago.
-    goneAfterMicros = hostsAreHeard ? 1_000 * retention.retainMillis() : Long.MAX_VALUE;
+    long patienceMillis = Math.max(LEAST_PATIENCE_MILLIS, retention.retainMillis());
+    goneAfterMicros = hostsAreHeard ? 1_000 * patienceMillis : Long.MAX_VALUE;
   }
 
   /**
@@ -137,9 +141,9 @@ final class Compaction {
     cutMicros = wallMicros.getAsLong();
     HistorySource stored = this::read;
     Base from = Bases.open(ledger.view(), run.name(), parent);
-    // For a late watch the parent is the oldest base, but checkers never go back behind a cut.
+    // For a late watch the parent is the oldest base, and the newest one's cut is made again.
     Base last = newest.equals(parent) ? from : Bases.open(ledger.view(), run.name(), newest);
-    if (!needs.stream().allMatch(each -> each.spares(last))) {
+    if (!needs.stream().allMatch(each -> each.sparesAllButEnded(last))) {
       return holdsOfLateWatches(needs, last);
     }
     if (!newest.equals(parent)) {
@@ -155,11 +159,14 @@ final class Compaction {
       return List.of();
     }
     var maker = new BaseMaker(from, stored, lengths, run.facts(), needs);
-    if (maker.advances() && maker.reaches(last)) {
+    boolean goesBack = !needs.stream().allMatch(each -> each.spares(last));
+    if (maker.advances() && (goesBack || maker.reaches(last))) {
       var draft = new Draft(ledger, run.name());
       Set<Long> sources = maker.write(watchIds, draft::append);
       long lastWatchId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
       draft.commit(parent.number(), lastWatchId, cutMicros, sources);
+    } else if (goesBack) {
+      return holdsOfLateWatches(needs, last);
     }
     return maker.holds();
   }

@@ -71,7 +71,7 @@ public final class BaseMaker {
     return cut.advances();
   }
 
-  /** Whether the cut has all of another base's. Checkers never go back behind a cut. */
+  /** Whether the cut has all of another base's. If not, some watches start again. */
   public boolean reaches(Base other) {
     return other.number() == parent.number()
         || other.cutoffs().stream()

@@ -28,6 +28,15 @@ public record Needs(
   }
 
   /**
+   * Whether all that they need in this base's cut is of processes that have ended. Nobody may ever
+   * hear of that, so the next cut goes back for it. For anything else, waiting is cheaper.
+   */
+  public boolean sparesAllButEnded(Base base) {
+    Set<Long> ended = timeCut == null ? Set.of() : timeCut.ended();
+    return base.cutoffs().stream().allMatch(at -> spares(at) || ended.contains(at.history()));
+  }
+
+  /**
    * A consistent cut that needs no search: all that can be spared, up to one Lamport time.
    *
    * @param readBytes by history, how many of the store's bytes the checker has read

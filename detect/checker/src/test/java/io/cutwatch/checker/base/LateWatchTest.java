@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run is not trimmed while it has a watch that its newest base was made without. */
 class LateWatchTest implements Findings {
@@ -26,6 +25,7 @@ class LateWatchTest implements Findings {
   private final ScriptedProbe b = ScriptedProbe.open("run", "b", 2, StampKind.DIRECT, 0);
   private final ScriptedProbe idle = ScriptedProbe.open("run", "idle", 3, StampKind.DIRECT, 0);
   private final Map<Long, byte[]> histories = new HashMap<>();
+  private final Map<Long, Long> lengths = new HashMap<>();
   private final Checker checker =
       Checker.at(
           Base.START, new Checker.Resources(this::read, new MemoryPageFile(), 32 << 20), this);
@@ -47,9 +47,6 @@ class LateWatchTest implements Findings {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a base may not go back behind the newest cut",
-      withExceptions = AssertionError.class)
   void aBaseCanFollowThoughALateWatchNeedsAnIntervalInTheNewestCut() {
     List.of(a, b).forEach(probe -> probe.probe().flag("other"));
     idle.probe().flag("other").set(true);
@@ -59,17 +56,28 @@ class LateWatchTest implements Findings {
     Base newest = MemoryBase.START.next(goOnAndCut(), Map.of("first", 0L)).base();
     checker.rebase(new KeptBases(Base.START, newest));
 
-    checker.addWatch(new WatchSpec("late", "other@$x AND other@$y", null));
+    checker.addWatch(new WatchSpec("late", "other@$x AND other@a", null));
 
-    assertThat(goOnAndCut().reaches(newest)).isTrue();
+    Needs needs = goOnAndSurvey();
+    assertThat(needs.sparesAllButEnded(newest)).isTrue();
+    var again =
+        new BaseMaker(Base.START, this::read, newest.offsets(), RunFacts.NONE, List.of(needs));
+    Base next = MemoryBase.START.next(2, again, Map.of("first", 0L, "late", 0L)).base();
+    assertThat(next.cutoff(idle.id()).position()).isLessThan(newest.cutoff(idle.id()).position());
+    assertThat(next.cutoff(a.id())).isEqualTo(newest.cutoff(a.id()));
+    assertThat(next.cutoff(b.id())).isEqualTo(newest.cutoff(b.id()));
   }
 
   private BaseMaker goOnAndCut() {
+    Needs needs = goOnAndSurvey();
+    return new BaseMaker(Base.START, this::read, lengths, RunFacts.NONE, List.of(needs));
+  }
+
+  private Needs goOnAndSurvey() {
     for (int key = 0; key < 1_000; key++) {
       takeTurn(a, b, key);
       takeTurn(b, a, key);
     }
-    Map<Long, Long> lengths = new HashMap<>();
     for (ScriptedProbe probe : List.of(a, b, idle)) {
       histories.put(probe.id(), probe.bytes());
       lengths.put(probe.id(), probe.length());
@@ -84,7 +92,7 @@ class LateWatchTest implements Findings {
     while (needs == null) {
       needs = survey.step();
     }
-    return new BaseMaker(Base.START, this::read, lengths, RunFacts.NONE, List.of(needs));
+    return needs;
   }
 
   private static void takeTurn(ScriptedProbe holder, ScriptedProbe next, int key) {
