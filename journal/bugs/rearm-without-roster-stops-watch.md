@@ -17,4 +17,4 @@ In the case above, on an overloaded machine, the verdicts took 14 s with variabl
 **Still open.** A base is made with all armings at once. So a run with a retention still refuses a re-arming that does not fit. If it has no roster to size that by,
 the re-arming is accepted and all is checked, but trimming stops while its armings do not fit, and `status` says so.
 
-**Tests.** `ArmingTurnsTest`, and `ExpansionLimitTest.withoutARetentionEndedArmingsRefuseNeitherARearmingNorALateRoster`.
+**Tests.** `ArmingTurnsTest`, where `underARetentionTrimmingGoesOn` is expected to fail, and `ExpansionLimitTest.withoutARetentionEndedArmingsRefuseNeitherARearmingNorALateRoster`.

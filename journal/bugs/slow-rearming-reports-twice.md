@@ -8,6 +8,5 @@ Found by a model that tested re-arming.
 the ledger marks the instance as reported and adds nothing. Commands in older logs lack the count, and replay as they did.
 
 **Cost.** New fields in version 6 of the ledger's format. The live page shows that detection as one of the earlier arming.
-Only the arming just before is looked at, so two re-armings of one watch that are both on their way can still repeat an overlap.
 
 **Tests.** `SlowRearmingTest` and `RearmingRulesTest`.

@@ -48,7 +48,7 @@ final class DetectionTable {
     final List<Encoded> fresh = new ArrayList<>();
 
     private final long watchId;
-    private final @Nullable WatchRecord overtaken;
+    private final List<WatchRecord> overtaken;
     private final List<Encoded> detections;
     private final List<byte[]> keys;
 
@@ -97,16 +97,16 @@ final class DetectionTable {
 
   /** 0 unless this very match was recorded while the re-arming was on its way to the ledger. */
   private long sequenceUnderArmingBefore(Part part, Encoded found) {
-    WatchRecord before = part.overtaken;
-    if (before == null) {
-      return 0;
+    for (WatchRecord arming : part.overtaken) {
+      WatchRecord latest = part.overtaken.get(0);
+      long sequence = sequenceOfInstance(part.run.id, arming.id(), found.instance());
+      if (latest.wasOvertakenBy(sequence)
+          && pageOfRun(part.run.id, sequence - 1, sequence, 1).stream()
+              .anyMatch(recorded -> latest.tookFromNext(recorded.detection(), found))) {
+        return sequence;
+      }
     }
-    long sequence = sequenceOfInstance(part.run.id, before.id(), found.instance());
-    boolean same =
-        before.wasOvertakenBy(sequence)
-            && pageOfRun(part.run.id, sequence - 1, sequence, 1).stream()
-                .anyMatch(recorded -> before.tookFromNext(recorded.detection(), found));
-    return same ? sequence : 0;
+    return 0;
   }
 
   private static void addBlocks(

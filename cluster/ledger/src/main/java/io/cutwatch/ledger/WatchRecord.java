@@ -80,18 +80,26 @@ final class WatchRecord {
     return id == id() ? this : earlier.stream().filter(e -> e.id() == id).findFirst().orElseThrow();
   }
 
-  /** The arming just before this one, if any detection overtook its end. */
-  @Nullable WatchRecord overtakenBefore(long id) {
+  /**
+   * The armings whose detections may have overtaken the start of this one, the latest first. There
+   * are several only if re-armings were on their way together.
+   */
+  List<WatchRecord> overtakenBefore(long id) {
     int place = id == id() ? earlier.size() : earlier.indexOf(arming(id));
-    WatchRecord before = place == 0 ? null : earlier.get(place - 1);
-    return before != null && before.overtakenAfter < before.overtakenThrough ? before : null;
+    List<WatchRecord> overtaken = new ArrayList<>();
+    for (int i = place - 1;
+        i >= 0 && earlier.get(i).overtakenThrough > earlier.get(place - 1).overtakenAfter;
+        i--) {
+      overtaken.add(earlier.get(i));
+    }
+    return overtaken;
   }
 
   boolean wasOvertakenBy(long sequence) {
     return overtakenAfter < sequence && sequence <= overtakenThrough;
   }
 
-  /** Whether this ended arming was given, too late for it, the match that the next has found. */
+  /** Whether the recorded match came after this arming's end, and is the one found for the next. */
   boolean tookFromNext(Detection recorded, Encoded found) {
     return !isArmedFor(recorded) && intervalsOf(recorded).equals(intervalsOf(decode(found)));
   }

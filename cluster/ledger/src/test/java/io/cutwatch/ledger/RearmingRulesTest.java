@@ -61,6 +61,17 @@ class RearmingRulesTest {
   }
 
   @Test
+  void soIsOneThatOvertookTwoRearmings() {
+    Detection found = Findings.of("w", 1, 1, true);
+    commit(recording(1, found));
+    commit(new Command.RearmWatch("r", "w", 5, 5L, 0L));
+    commit(new Command.RearmWatch("r", "w", 6, 6L, 0L));
+    commit(recording(3, found));
+
+    assertThat(watch().detections()).isOne();
+  }
+
+  @Test
   void anotherMatchOfTheInstanceThatOvertookItIsRecorded() {
     Detection first = Findings.of("w", 1, 1, true);
     List<CutEntry> cut = Findings.of("w", 1, 2, true).cut();

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run with no roster has far more ended armings than a node has room for. */
 @Timeout(120)
@@ -99,6 +100,17 @@ class ArmingTurnsTest {
     pass(checker, 1);
 
     assertThat(checker.health().problem()).startsWith("trimming waits for memory");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a base needs all armings at once, and without a roster none is refused",
+      withExceptions = AssertionError.class)
+  void underARetentionTrimmingGoesOn() {
+    RunChecker checker = rearmed("up@$a AND up@$b", 60_000L);
+    pass(checker, 1);
+
+    assertThat(checker.health().problem()).isNull();
   }
 
   @Test
