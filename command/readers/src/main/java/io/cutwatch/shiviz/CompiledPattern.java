@@ -3,6 +3,7 @@ package io.cutwatch.shiviz;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,12 +50,19 @@ final class CompiledPattern {
     return regex.groups();
   }
 
-  /** The first match in an event. */
-  Regex.@Nullable Match find(Regex.Match event, String host) {
-    String text = event.group(pattern.group());
-    Regex.Match match = findFrom(0, event, host);
-    matched |= match != null;
-    if (match == null && !isAscii && InputFiles.hasStrayByte(text)) {
+  /**
+   * The first match in an event, or with {@code all} each. Colours count only if nothing else
+   * matches.
+   */
+  List<Regex.Match> find(Regex.Match event, String host, boolean all) {
+    String coloured = event.group(pattern.group());
+    String text = Colours.removed(coloured);
+    List<Regex.Match> matches = find(text, host, all);
+    if (matches.isEmpty() && !text.equals(coloured)) {
+      matches = find(coloured, host, all);
+    }
+    matched |= !matches.isEmpty();
+    if (matches.isEmpty() && !isAscii && InputFiles.hasStrayByte(text)) {
       throw new BadInputException(
           InputFiles.STRAY_BYTE + ", so the pattern at " + pattern.origin() + " cannot be tested");
     }
@@ -65,12 +73,18 @@ final class CompiledPattern {
       slip =
           correction.cause() + "; '" + correction.source() + "' would match " + Names.excerpt(text);
     }
-    return match;
+    return matches;
   }
 
-  Regex.@Nullable Match findFrom(int index, Regex.Match event, String host) {
+  private List<Regex.Match> find(String text, String host, boolean all) {
     Regex own = pattern.source().contains(OWN_HOST) ? withHost(pattern.source(), host) : regex;
-    return own.find(event.group(pattern.group()), index);
+    List<Regex.Match> matches = new ArrayList<>();
+    for (Regex.Match match = own.find(text, 0);
+        match != null;
+        match = all ? own.find(text, match.next()) : null) {
+      matches.add(match);
+    }
+    return matches;
   }
 
   boolean hasMatched() {

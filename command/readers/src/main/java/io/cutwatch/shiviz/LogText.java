@@ -38,22 +38,28 @@ public final class LogText {
     StringBuilder pending = new StringBuilder();
     char[] buffer = new char[1 << 13];
     int lineStart = 0;
-    char previous = 0;
+    // Before an LF they are all one line break, which was converted more than once.
+    int returns = 0;
     for (int count = reader.read(buffer); count >= 0; count = reader.read(buffer)) {
-      for (int i = 0; i < count; previous = buffer[i++]) {
+      for (int i = 0; i < count; i++) {
         if (buffer[i] == '\uFEFF') {
           continue; // Files that were joined have a byte-order mark each.
         }
         if (buffer[i] != '\r' && buffer[i] != '\n') {
+          for (; returns > 1; returns--) {
+            endLine(pending, BLOCK_CHARS);
+            lineStart = pending.length();
+          }
           pending.append(buffer[i]);
           if (pending.length() - lineStart > MAX_LINE_CHARS) {
             throw InputFiles.refusal(
                 file, lines + 1L, "a line has at most " + MAX_LINE_CHARS + " characters");
           }
-        } else if (buffer[i] == '\r' || previous != '\r') {
+        } else if (returns == 0) {
           endLine(pending, BLOCK_CHARS);
           lineStart = pending.length();
         }
+        returns = buffer[i] == '\r' ? returns + 1 : 0;
       }
     }
     unterminated = pending.length() > lineStart;

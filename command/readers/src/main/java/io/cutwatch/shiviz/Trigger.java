@@ -38,15 +38,16 @@ final class Trigger {
   Set<FlagName> match(Regex.Match event, String host) {
     Set<FlagName> flags = Set.of();
     for (CompiledPattern pattern : patterns) {
-      Regex.Match match = pattern.find(event, host);
-      if (match == null) {
+      boolean hasKey = pattern.groups().contains(KEY);
+      List<Regex.Match> matches = pattern.find(event, host, hasKey);
+      if (matches.isEmpty()) {
         return Set.of();
       }
       if (!keyed) {
         flags = Set.of(new FlagName(rule.name(), null));
-      } else if (pattern.groups().contains(KEY)) {
+      } else if (hasKey) {
         flags = new LinkedHashSet<>();
-        for (; match != null; match = pattern.findFrom(match.next(), event, host)) {
+        for (Regex.Match match : matches) {
           flags.add(new FlagName(rule.name(), key(match)));
         }
       }
@@ -72,6 +73,6 @@ final class Trigger {
     if (InputFiles.hasStrayByte(match.group(KEY))) {
       throw new BadInputException("a key is " + InputFiles.STRAY_BYTE);
     }
-    return Names.normalizeKey(match.group(KEY), "a key");
+    return Names.normalizeKey(Colours.removed(match.group(KEY)), "a key");
   }
 }

@@ -1,12 +1,9 @@
 package io.cutwatch.shiviz;
 
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A stretch of a {@link LogText}, with enough on both sides to search its middle. */
 final class Window {
-  private static final Pattern COLOUR = Pattern.compile("\\e\\[[0-9;:]{0,64}+[mK]");
-
   /** Where the text starts in its file. */
   final int offset;
 
@@ -49,7 +46,7 @@ final class Window {
   /** The text with spaces in place of a terminal's colour codes. */
   String colourless() {
     if (colourless == null) {
-      colourless = COLOUR.matcher(text).replaceAll(code -> " ".repeat(code.group().length()));
+      colourless = Colours.blanked(text);
     }
     return colourless;
   }

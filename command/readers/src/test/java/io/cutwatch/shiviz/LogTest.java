@@ -88,6 +88,26 @@ class LogTest {
   }
 
   @Test
+  void lineEndsThatWereConvertedTwiceMakeNoDifference() {
+    assertThat(check(OVERLAP.replace("\n", "\r\r\n"), BOTH).verdict()).isEqualTo("detected");
+    assertThat(check(OVERLAP.replace("\n", "\r"), BOTH).verdict()).isEqualTo("detected");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "up (?<key>\\S+), <33mup x<0m",
+    "up (?<key>\\S+), <1mup<0m <33mx<0m",
+    "(?:^|33m)up (?<key>\\S+), then <33mup x<0m"
+  })
+  void colourCodesMakeNoDifferenceToAFlag(String pattern, String coloured) {
+    String text =
+        log("a {'a':1}|up x|b {'b':1}|").strip() + "\n" + coloured.replace("<", "\033[") + "\n";
+    String flags = "f: {raise: '" + pattern + "'}";
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, flags, "f[$k]@a AND f[$k]@b");
+    assertThat(checked.verdict()).isEqualTo("detected");
+  }
+
+  @Test
   void choosesAnExecutionByLabelOrNumber() {
     String text =
         LogFormat.GOVECTOR

@@ -1,0 +1,19 @@
+package io.cutwatch.shiviz;
+
+import java.util.regex.Pattern;
+
+/** A terminal's colour codes, which a log keeps if it was captured from one. */
+final class Colours {
+  private static final Pattern CODE = Pattern.compile("\\e\\[[0-9;:]{0,64}+[mK]");
+
+  private Colours() {}
+
+  static String removed(String text) {
+    return text.indexOf('\033') < 0 ? text : CODE.matcher(text).replaceAll("");
+  }
+
+  /** With spaces in their place, so that every index stays. */
+  static String blanked(String text) {
+    return CODE.matcher(text).replaceAll(code -> " ".repeat(code.group().length()));
+  }
+}
