@@ -5,9 +5,11 @@ import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Abandon;
+import io.cutwatch.api.RunStart;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +61,31 @@ class AbandoningTest extends HostFixture {
 
       cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
     }
+
+    assertThat(lostHistories()).containsExactly(lost);
+  }
+
+  @Test
+  void aProcessKeepsAWholeHistoryThatHasBeenTrimmed() throws Exception {
+    var start =
+        new RunStart(List.of("a"), List.of(), List.of(new WatchSpec("w", "leader@a", null)));
+    cluster.client.startRun(RUN, start.retaining(Duration.ofSeconds(1)));
+    Shipper shipper = ship("ended", "ended");
+    try (Probe probe = open(RUN, "ended", "a")) {
+      probe.flag("leader").set(true);
+      eventually(
+          "history is trimmed",
+          () -> {
+            for (int change = 0; change < 1_000; change++) {
+              probe.flag("busy").set(change % 2 == 0);
+            }
+            return !cluster.client.preludes(RUN).isEmpty();
+          });
+    }
+    assertThat(shipper.retire(PATIENCE)).isTrue();
+    long lost = loseWithItsHost("lost");
+
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
 
     assertThat(lostHistories()).containsExactly(lost);
   }

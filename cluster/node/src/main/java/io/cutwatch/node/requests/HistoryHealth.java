@@ -3,12 +3,19 @@ package io.cutwatch.node.requests;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 
+import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.watch.Names;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +32,14 @@ final class HistoryHealth {
   /** For all histories together, so that the client does not give up on its request. */
   private static final long MAX_READ_BYTES = 128 << 20;
 
+  private final LedgerView ledger;
   private final Peers peers;
   private final String run;
   private final List<Peer.Held> stored;
   private long bytesLeft = MAX_READ_BYTES;
 
-  HistoryHealth(Peers peers, String run) {
+  HistoryHealth(LedgerView ledger, Peers peers, String run) {
+    this.ledger = ledger;
     this.peers = peers;
     this.run = run;
     stored = peers.histories(run, peers.addresses());
@@ -58,28 +67,49 @@ final class HistoryHealth {
     return arriving;
   }
 
-  /** Whether its stored bytes can be read, and end with a close or a seal. */
+  /**
+   * Whether its stored bytes can be read, and end with a close or a seal. It throws where it cannot
+   * tell, since what is abandoned is lost for good.
+   */
   boolean hasEnded(Peer.Held held) {
-    if (held.length() > bytesLeft) {
+    Base base = Bases.oldest(ledger, run);
+    long length = base.length(held.history(), held.length());
+    if (length > bytesLeft) {
+      throw new BadInputException(
+          "the histories of "
+              + Names.excerpt(held.process())
+              + " are too long to tell which are whole; abandon each lost one with --history");
+    }
+    bytesLeft -= length;
+    try {
+      return endsWithMark(base.over(this::read), held.history(), length);
+    } catch (BadInputException | CorruptHistoryException | UncheckedIOException unreadable) {
+      if (Bases.oldest(ledger, run).number() != base.number()) {
+        throw new UnavailableException("the run is being trimmed");
+      }
       return false;
     }
-    bytesLeft -= held.length();
+  }
+
+  private static boolean endsWithMark(HistorySource source, long history, long length) {
     var decoder = new HistoryDecoder();
+    byte[] window = new byte[(int) Math.min(WINDOW_BYTES, length)];
     boolean ended = false;
-    try {
-      for (long offset = 0; offset < held.length(); offset += decoder.offset()) {
-        int count = (int) Math.min(WINDOW_BYTES, held.length() - offset);
-        decoder.feed(peers.read(run, held.history(), offset, count), 0, count);
-        for (int type = decoder.next(); type != HistoryDecoder.INCOMPLETE; type = decoder.next()) {
-          ended = type == MARK && decoder.argument() != MARK_ALIVE;
-        }
-        if (decoder.offset() == 0) {
-          return false;
-        }
+    for (long offset = 0; offset < length; offset += decoder.offset()) {
+      int count = (int) Math.min(window.length, length - offset);
+      source.read(history, offset, window, count);
+      decoder.feed(window, 0, count);
+      for (int type = decoder.next(); type != HistoryDecoder.INCOMPLETE; type = decoder.next()) {
+        ended = type == MARK && decoder.argument() != MARK_ALIVE;
       }
-    } catch (BadInputException | CorruptHistoryException unreadable) {
-      return false;
+      if (decoder.offset() == 0) {
+        return false;
+      }
     }
     return ended;
+  }
+
+  private void read(long history, long offset, byte[] into, int length) {
+    System.arraycopy(peers.read(run, history, offset, length), 0, into, 0, length);
   }
 }

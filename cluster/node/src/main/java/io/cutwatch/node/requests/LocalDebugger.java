@@ -170,7 +170,9 @@ public class LocalDebugger implements Debugger {
           }
           var known =
               new Losses(
-                  ledger.view().run(run), new HistoryHealth(peers, run), reports.report(run));
+                  ledger.view().run(run),
+                  new HistoryHealth(ledger.view(), peers, run),
+                  reports.report(run));
           return new Command.LoseAll(
               run,
               what.kind() == Abandon.Kind.HISTORY
