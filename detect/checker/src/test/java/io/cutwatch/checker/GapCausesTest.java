@@ -3,9 +3,11 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class GapCausesTest {
@@ -21,6 +23,32 @@ class GapCausesTest {
     assertThat(run.conclude(a).gaps())
         .extracting(Gap::reason)
         .containsExactlyInAnyOrder("spool space ran out", "a message left without its stamp");
+  }
+
+  @Test
+  void aHostThatIsAwayIsNoGapOfTheHistoriesThatOthersListed() {
+    ScriptedRun run = new ScriptedRun("up@a");
+    ScriptedProbe a = run.openLive("a");
+    a.probe().flag("up");
+    a.probe().close();
+    var listed = List.of(new RunFacts.Listed(a.id(), "a", a.length(), 0));
+    run.checker.factsChanged(
+        new RunFacts(1, List.of("a"), true, List.of("away"), listed, List.of()));
+    run.ship(a);
+    run.settle();
+
+    assertThat(run.checker.progress("up@a").gaps())
+        .extracting(Gap::reason)
+        .containsExactly("host away has not listed its histories");
+
+    a.restart();
+    a.probe().close();
+    run.ship(a);
+    run.settle();
+
+    assertThat(run.checker.progress("up@a").gaps())
+        .extracting(Gap::reason)
+        .contains("history went on after its host listed it");
   }
 
   @Test

@@ -206,8 +206,8 @@ public final class Timeline extends IndexedRecords {
   }
 
   /** The history has ended, and is whole as its host last listed it. */
-  public boolean isFinal() {
-    return hasEndedAsListed() && !run.frontier().isBehind(number);
+  public boolean isWholeAsListed() {
+    return ended && readProgress().isReadToListedEnd() && !run.frontier().isBehind(number);
   }
 
   /**
@@ -215,7 +215,7 @@ public final class Timeline extends IndexedRecords {
    * since it was listed, and told others by way of history that is missing too.
    */
   public boolean hasEndedForGood() {
-    return isFinal() && (scripted || !run.mayLackRestarts());
+    return isWholeAsListed() && run.hasEveryList() && (scripted || !run.mayLackRestarts());
   }
 
   /** Hosts list ended histories during a run too, and a restart can still continue those. */

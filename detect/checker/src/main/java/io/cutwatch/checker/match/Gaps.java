@@ -148,7 +148,8 @@ public final class Gaps {
   private void addTail(Timeline timeline, boolean finished) {
     String cause = timeline.lossCause();
     boolean lost = cause != null;
-    if (cause == null && finished && !timeline.isFinal()) {
+    // A host that has yet to list its histories is a gap of the run, and not of each of them.
+    if (cause == null && finished && !timeline.isWholeAsListed()) {
       cause = whyLate(timeline);
     }
     if (cause != null) {
