@@ -13,6 +13,7 @@ for any late sender while the roster is unknown or not all there.
 
 **Cost.** Those waits. Of two concurrent matches, one on a process that nobody has heard from and that has not appeared may still lose to the other:
 waiting for it would hold up every detection until the whole roster has started.
+Until that history arrives, a checker has the same records as in a run where the process never starts. There it must report, so it cannot wait here.
 
 **Test.** `TruthfulReportsTest.aCountedCutNamesTheLossOfAProcessThatMayHaveComeFirst` and `aCountedCutWaitsForAHistoryInItsPastToAppear`.
 What is open: `OpenLimitsTest.aCountedCutIsTheSameWhicheverHistoryComesLast`, expected to fail.
