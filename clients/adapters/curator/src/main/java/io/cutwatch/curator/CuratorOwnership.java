@@ -2,6 +2,7 @@ package io.cutwatch.curator;
 
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
@@ -106,7 +107,8 @@ public final class CuratorOwnership {
   }
 
   private Resource resource(String flag, String path) {
-    String namespace = client.getNamespace();
+    // Older releases of Curator give null after usingNamespace(null).
+    String namespace = Objects.requireNonNullElse(client.getNamespace(), "");
     String key = (namespace.isEmpty() ? "" : "/" + namespace) + PathUtils.validatePath(path);
     ReleaseStamps stamps = new ReleaseStamps(probe, client, stampRoot);
     return new Resource(path, stamps, new HoldCounts.Key(probe.keyedFlag(flag), key), COUNTS);

@@ -85,6 +85,36 @@ class HandoverTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "each client keeps its stamps in its own namespace",
+      withExceptions = AssertionError.class)
+  void aLockThatIsReachedThroughTwoNamespacesHandsOver() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      lockOnce(run, "a", server.client(), PATH);
+      lockOnce(run, "b", server.client().usingNamespace(null), "/app" + PATH);
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  @Test
+  void clientsThatHaveLeftTheirNamespaceHandOver() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      lockOnce(run, "a", server.client().usingNamespace(null), PATH);
+      lockOnce(run, "b", server.client().usingNamespace(null), PATH);
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  private static void lockOnce(TestRun run, String name, CuratorFramework client, String path)
+      throws Exception {
+    InterProcessLock lock =
+        new CuratorOwnership(run.probe(name), client)
+            .lock("lock", path, new InterProcessMutex(client, path));
+    lock.acquire();
+    lock.release();
+  }
+
+  @Test
   void aStallThatOutlastsATimedAcquireLeavesNoGap() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       CuratorFramework client = server.client();
