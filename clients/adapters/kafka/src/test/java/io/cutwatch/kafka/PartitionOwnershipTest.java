@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -179,6 +180,39 @@ class PartitionOwnershipTest {
       listener(run.probe("b")).onPartitionsAssigned(first);
       assertGapAt("b", run);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the broker deletes a topic's stamps with it",
+      withExceptions = AssertionError.class)
+  void theOwnerOfATopicThatWasCreatedAgainOverlapsWithNoEarlierOne() throws Exception {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a = listener(run.probe("a"));
+      a.onPartitionsAssigned(first);
+      a.onPartitionsRevoked(first);
+      while (storedWords().isEmpty() || storedWords().contains("held:")) {
+        Thread.sleep(20);
+      }
+      broker.admin().deleteTopics(List.of(topic)).all().get();
+      while (!storedWords().isEmpty()) {
+        Thread.sleep(20);
+      }
+      broker.admin().createTopics(List.of(new NewTopic(topic, 2, (short) 1))).all().get();
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  private String storedWords() throws Exception {
+    OffsetAndMetadata stored =
+        broker
+            .admin()
+            .listConsumerGroupOffsets(topic + ".cutwatch")
+            .partitionsToOffsetAndMetadata()
+            .get()
+            .get(first.get(0));
+    return stored == null ? "" : stored.metadata();
   }
 
   @Test

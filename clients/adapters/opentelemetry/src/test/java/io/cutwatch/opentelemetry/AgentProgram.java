@@ -8,6 +8,7 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ final class AgentProgram {
         case "taker" -> take(probe);
         case "giver" -> give(probe, Integer.parseInt(arguments[1]));
         case "reader" -> readByIndex(probe, arguments[1]);
+        case "copier" -> copy(probe, arguments[1]);
         default -> new StampPropagator(probe);
       }
     }
@@ -62,6 +64,18 @@ final class AgentProgram {
     grant.headers().add(Probe.STAMP_HEADER, stamp.getBytes(StandardCharsets.UTF_8));
     var batch = new ConsumerRecords<>(Map.of(partition, List.of(grant)), Map.of());
     probe.flag("holds").set(batch.records(partition).get(0).value().equals("yours"));
+  }
+
+  /** Raises its flag for the record before the grant. */
+  private static void copy(Probe probe, String stamp) {
+    AgentStamps.attach(probe);
+    TopicPartition partition = new TopicPartition("grants", 0);
+    var early = new ConsumerRecord<>("grants", 0, 0, "key", "not yet");
+    var grant = new ConsumerRecord<>("grants", 0, 1, "key", "yours");
+    grant.headers().add(Probe.STAMP_HEADER, stamp.getBytes(StandardCharsets.UTF_8));
+    List<ConsumerRecord<String, String>> copy = new ArrayList<>();
+    new ConsumerRecords<>(Map.of(partition, List.of(early, grant)), Map.of()).forEach(copy::add);
+    probe.flag("holds").set(copy.get(0).value().equals("not yet"));
   }
 
   static void call(int port) {

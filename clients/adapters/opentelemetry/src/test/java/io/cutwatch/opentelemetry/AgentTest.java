@@ -88,17 +88,30 @@ class AgentTest {
       value = "the agent extracts a Kafka record's context only in a batch's iterator",
       withExceptions = AssertionError.class)
   void aKafkaRecordThatIsReadByIndexIsAccepted() throws Exception {
-    WatchSpec both = new WatchSpec("both", "holds@giver AND holds@reader", null);
+    assertThat(verdictOfKafka("reader")).isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the agent extracts a Kafka record's context as it leaves the batch's iterator",
+      withExceptions = AssertionError.class)
+  void aCopiedKafkaBatchHidesNoOverlap() throws Exception {
+    assertThat(verdictOfKafka("copier")).isEqualTo(Verdict.DETECTED);
+  }
+
+  /** The consumer's program is given a stamp from after the giver's release. */
+  private Verdict verdictOfKafka(String consumer) throws Exception {
+    WatchSpec both = new WatchSpec("both", "holds@giver AND holds@" + consumer, null);
     try (TestRun run = TestRun.start(List.of(both))) {
       run.probe("giver").flag("holds").set(true);
       run.probe("giver").flag("holds").set(false);
       Process reader =
-          start(run, "newest", extension.toString(), "reader", run.probe("giver").stampText());
+          start(run, "newest", extension.toString(), consumer, run.probe("giver").stampText());
       String errors = errorsOf(reader);
       if (reader.waitFor() != 0) {
         throw new IllegalStateException(errors);
       }
-      assertThat(run.finish().verdict()).isEqualTo(Verdict.NEVER_HELD);
+      return run.finish().verdict();
     }
   }
 
