@@ -42,8 +42,7 @@ final class DecodedHistory {
       long head = varint();
       String record = next(head);
       boolean ended = previous.equals("closed") || previous.equals("sealed");
-      boolean sealsAgain =
-          ended && record.equals("gap") && head / 32 == HistoryFormat.GAP_AT_END;
+      boolean sealsAgain = ended && record.equals("gap") && head / 32 == HistoryFormat.GAP_AT_END;
       if (previous.isEmpty() != record.startsWith("open")
           || previous.equals("gap") != record.equals("skip")
           || (ended && !record.equals("restart") && !sealsAgain)) {
