@@ -6,7 +6,7 @@ The audit gained a mark for scenarios that are [expected to fail](../../docs/aud
 | what had been loosened | what became of it |
 | --- | --- |
 | `damaged-in-gap` excused every match of an outage (`ed0679ac`) | **Mended:** a gap says whether it dropped damage. Missing matches are again excused only from 3 s before the damage. Earlier ones may come late |
-| `trimmed-deaths` and `trimmed-upgrade-live` got a retention of 15 s (`ed0679ac`, `34115fb4`) | Both have 6 s again, and no longer allow "it died unseen". **[Open](late-joiners-match-missed-with-retention.md):** both passed once with `direct`, and `trimmed-deaths` failed with `vector`. That depends on when a base falls, so they have no mark. `TrimGapsTest.aStrangerMatchesAnIntervalThatWasTrimmed` has one. The forms with 15 s are now `retained-` |
+| `trimmed-deaths` and `trimmed-upgrade-live` got a retention of 15 s (`ed0679ac`, `34115fb4`) | Both have 6 s again, and no longer allow "it died unseen". Both pass with both kinds of stamp, now that [a dead process is awaited for a minute at the least](late-joiners-match-missed-with-retention.md) |
 | `every-copy-gone` allowed a gap about a flag's spelling (`01d28edc`) | The strict form failed, and [the product was mended](lost-history-blamed-on-spelling.md) |
 | `upgrade-live` stopped mixing old and new probes (`2377ef42`) | `upgrade-mixed` is the old scenario, and demands exact answers. It passes from 0.3.0. From earlier releases it is **expected to fail**, since their released probes cannot read later stamps. The form that demands gaps is now `upgrade-unreadable` |
 | 78 runs of 90 are admitted in 512 MiB (`5e90631d`) | `MemoryAccountTest.ninetyRunsAreAllAdmitted` is back, and passes now that [a small checker takes less](ninety-runs-do-not-fit.md) |
