@@ -243,6 +243,9 @@ public final class Node implements AutoCloseable {
     try {
       if (!entered) {
         membership.enter();
+        if (!store.setAsideUnknownRuns()) {
+          return;
+        }
         store.followLedger();
         updateHolders();
         host.start();

@@ -1,6 +1,7 @@
 package io.cutwatch.server;
 
 import static io.cutwatch.api.Verdict.DETECTED;
+import static io.cutwatch.api.Verdict.NEVER_HELD;
 import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -158,6 +159,62 @@ class NamesakeRunsTest extends HostFixture {
 
     assertThat(cluster.run(RUN).facts().losses())
         .anyMatch(loss -> loss.cause().contains("restored"));
+  }
+
+  /** As on an observer whose backup was taken after those of the voters. */
+  @Test
+  void aStoreThatIsNewerThanTheRestoredLedgerGivesANamesakeNothing() throws Exception {
+    loseARunButNotItsStore();
+    restore();
+
+    ship("other", "other");
+    start(RUN);
+    liveHarmlessly(RUN, "other");
+    finish(RUN);
+    assertThat(cluster.finalReport(RUN).watches().get(0).verdict()).isEqualTo(NEVER_HELD);
+    cluster.stop(0);
+    cluster.start(0, NodeConfig.Start.RESTART);
+    assertThat(cluster.client.histories(RUN)).hasSize(2);
+  }
+
+  @Nested
+  class WithANodeThatReturnsOnceTheNameIsUsedAgain {
+    @BeforeEach
+    void repeatTheRun() throws IOException, InterruptedException {
+      loseARunButNotItsStore();
+      Files.move(root.resolve("backup/store"), root.resolve("newer"));
+      restore();
+      start(RUN);
+      cluster.stop(0);
+      Directories.deleteTree(cluster.directory(0).resolve("store"));
+      copy(root.resolve("newer"), cluster.directory(0).resolve("store"));
+      cluster.start(0, NodeConfig.Start.RESTART);
+      ship("other", "other");
+      liveHarmlessly(RUN, "other");
+      finish(RUN);
+      cluster.finalReport(RUN);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "a store knows a run only by its name",
+        withExceptions = AssertionError.class)
+    void theLostRunsHistoriesStayOut() {
+      assertThat(cluster.client.histories(RUN)).hasSize(2);
+    }
+  }
+
+  private void loseARunButNotItsStore() throws IOException, InterruptedException {
+    assertThat(cluster.client.runs()).isEmpty();
+    backUp();
+    Shipper lost = ship("h", "spool");
+    start(RUN);
+    live(RUN, "spool", "b", true);
+    awaitHistories(RUN, 1);
+    lost.close();
+    cluster.stop(0);
+    Directories.deleteTree(root.resolve("backup/store"));
+    copy(cluster.directory(0).resolve("store"), root.resolve("backup/store"));
   }
 
   /** "a" leads after the backup, and again with "b" after the restore. */

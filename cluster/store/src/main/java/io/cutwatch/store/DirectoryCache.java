@@ -36,6 +36,11 @@ final class DirectoryCache {
     extents -= removed == null ? 0 : removed.size() + OVERHEAD_EXTENTS;
   }
 
+  synchronized void clear() {
+    cached.clear();
+    extents = 0;
+  }
+
   private synchronized void put(Segment segment, SegmentDirectory directory) {
     remove(segment);
     cached.put(segment, directory);

@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which work on the segments comes next. It runs one job at a time, so each job sees the
@@ -26,6 +30,7 @@ final class FileKeeper {
   /** Work on a partition, and what follows it on the store's thread whether or not it failed. */
   private record Chore(Partition partition, Work work, Runnable then) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(FileKeeper.class);
   private static final long MAX_LOG_AGE_MILLIS = 60_000;
   private static final long RECOVERED_LOG_AGE_MILLIS = 1_000;
 
@@ -39,6 +44,7 @@ final class FileKeeper {
   private final DiskHealth health;
   private final Scrubber scrubber;
   private final Queue<String> doomedRuns = new ArrayDeque<>();
+  private final Set<String> keptAside = new HashSet<>();
   private final Map<String, Map<Long, Long>> trims = new LinkedHashMap<>();
   private final Queue<Chore> chores = new ArrayDeque<>();
   private long sealAtMillis;
@@ -74,6 +80,22 @@ final class FileKeeper {
   void deleteRun(String name) {
     doomedRuns.add(name);
     trims.remove(name);
+  }
+
+  /** As {@link #deleteRun}, but its directory is kept under another name. */
+  void setRunAside(String name) {
+    LOG.warn("The ledger knows no run {}, as after a restore. The store sets it aside", name);
+    keptAside.add(name);
+    deleteRun(name);
+  }
+
+  /** Whether a restart could still bring back a part of a deleted run. */
+  boolean isDeletingRuns() {
+    return !doomedRuns.isEmpty()
+        || log.hasOldFiles()
+        || catalog.setAside.files().stream()
+            .map(DamagedFile::run)
+            .anyMatch(run -> run != null && catalog.isDeleted(run));
   }
 
   void trim(String run, Map<Long, Long> offsets) {
@@ -154,15 +176,24 @@ final class FileKeeper {
 
   private void deleteRuns() {
     List<String> runs = List.copyOf(doomedRuns);
+    Set<String> kept = Set.copyOf(keptAside);
+    String prefix = "set-aside-" + clock.wallMicros() / 1_000 + "-";
     run(
         () -> {
           for (String name : runs) {
-            disk.delete(RunStorage.directoryOf(name));
+            String directory = RunStorage.directoryOf(name);
+            if (!kept.contains(name)) {
+              disk.delete(directory);
+            } else if (disk.list("").contains(directory)) {
+              disk.rename(directory, prefix + directory);
+              disk.syncDirectory("");
+            }
           }
           disk.delete(WriteAheadLog.SPARE);
         },
         () -> {
           runs.forEach(name -> doomedRuns.remove());
+          keptAside.removeAll(kept);
           log.seal();
         },
         () -> {});

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class Store {
   private final WriteAheadLog log;
   private final Worker transposer;
   private final Surplus surplus;
+  private final List<String> unknownRuns = new ArrayList<>();
   private @Nullable ClusterView view;
   private boolean gathering;
   private boolean transposing;
@@ -112,6 +114,29 @@ public final class Store {
       return session;
     }
     throw new MalformedException("a link cannot start with " + first.getClass().getSimpleName());
+  }
+
+  /**
+   * Sets aside the runs that a restored ledger has lost, whose histories would pass for those of a
+   * new run of that name. Repeat it, before the first view, until it returns true.
+   *
+   * @param known every run that the ledger has or has deleted
+   */
+  public boolean setAsideAllBut(Set<String> known) {
+    if (view != null) {
+      return true; // By now it may have heard of a run before its own ledger has.
+    }
+    for (String name : catalog.runNames()) {
+      if (!known.contains(name) && catalog.delete(name)) {
+        files.setRunAside(name);
+        unknownRuns.add(name);
+      }
+    }
+    if (!unknownRuns.isEmpty() && !files.isDeletingRuns()) {
+      catalog.freeNames(unknownRuns);
+      unknownRuns.clear();
+    }
+    return unknownRuns.isEmpty();
   }
 
   /** Takes the ledger's view, unless it is older than the last. */

@@ -147,6 +147,16 @@ final class StoreCatalog {
     return true;
   }
 
+  /** Frees the names of deleted runs, of which no file is left. */
+  void freeNames(Collection<String> names) {
+    deletedRuns.removeAll(names);
+    directories.clear(); // A namesake's segments will have the same names.
+  }
+
+  List<String> runNames() {
+    return List.copyOf(runs.keySet());
+  }
+
   /** Makes a page readable, and then tells of it. Unless {@code kept}, it is only cached. */
   void pageConfirmed(Partition partition, Page page, boolean kept) {
     Mirror mirror = partition.run.mirror;

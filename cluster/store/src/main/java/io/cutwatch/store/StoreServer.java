@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -86,6 +87,13 @@ public final class StoreServer implements AutoCloseable {
   /** Where the store listens. */
   public Address address() {
     return address;
+  }
+
+  /** As {@link Store#setAsideAllBut}. */
+  public boolean setAsideAllBut(Set<String> known) {
+    return CompletableFuture.supplyAsync(() -> store.setAsideAllBut(known), thread)
+        .completeOnTimeout(false, STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   /** Call whenever members, runs or awaited hosts change. Does not block. */

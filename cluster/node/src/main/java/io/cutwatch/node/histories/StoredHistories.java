@@ -5,6 +5,7 @@ import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.store.Copy;
 import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.StoreConfig;
@@ -13,8 +14,11 @@ import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -51,6 +55,23 @@ public final class StoredHistories implements Histories, LedgerListener {
     if (failure != null) {
       throw new DebuggerException("the store failed: " + failure, failure);
     }
+  }
+
+  /** As {@link StoreServer#setAsideAllBut}, for the runs of the ledger. */
+  public boolean setAsideUnknownRuns() {
+    // A ledger whose table fails starts over from nothing, so one look could miss sound runs.
+    Set<String> known = new HashSet<>();
+    for (int look = 0; look < 2; look++) {
+      Threads.await(ledger.barrier(), Duration.ofSeconds(PATIENCE_SECONDS));
+      LedgerView view = ledger.view();
+      long version = view.version();
+      view.runs().forEach(run -> known.add(run.name()));
+      known.addAll(view.deletedRuns());
+      if (view.clusterId() == 0 || view.version() < version) {
+        return false;
+      }
+    }
+    return store.setAsideAllBut(known);
   }
 
   /** Lets the store start its work. Call it once the ledger has caught up. */
