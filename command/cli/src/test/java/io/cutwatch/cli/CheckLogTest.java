@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class CheckLogTest {
@@ -37,12 +37,12 @@ class CheckLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"vector", "direct"})
-  void anExportedDetectionReadsBackAsOne(String stamps) throws IOException {
+  @CsvSource({"vector,term 2", "direct,term 2", "direct,the old [interval ends] here"})
+  void anExportedDetectionReadsBackAsOne(String stamps, String note) throws IOException {
     Path export = directory.resolve("cut.log");
     Outcome.of(
             "check",
-            file("trace.jsonl", CheckCommandTest.HANDOVER),
+            file("trace.jsonl", CheckCommandTest.HANDOVER.replace("term 2", note)),
             "--watches=" + file("leaders.yaml", "w: leader[17]@b AND leader[17]@c"),
             "--stamps=" + stamps,
             "--shiviz=" + export)

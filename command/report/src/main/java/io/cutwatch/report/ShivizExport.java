@@ -37,6 +37,9 @@ public final class ShivizExport {
           "__\\w+__|constructor|hasOwnProperty|isPrototypeOf|propertyIsEnumerable"
               + "|toLocaleString|toString|valueOf");
 
+  /** The words by which an export is read back. */
+  private static final Pattern MARK = Pattern.compile("(?<=interval) (?=starts|ends)");
+
   /** In the order that they have at one Lamport time. */
   private enum Kind {
     BEGINNING,
@@ -82,7 +85,7 @@ public final class ShivizExport {
     Interval interval = lane.interval();
     Event start = interval == null ? null : interval.start();
     Event end = interval == null ? null : interval.end();
-    String terms = interval == null ? "" : String.join(" AND ", interval.terms());
+    String terms = interval == null ? "" : unmarked(String.join(" AND ", interval.terms()));
     if (interval != null && start == null) {
       steps.add(new Step(0, Kind.BEGINNING, index, "[interval starts] " + terms, null));
     }
@@ -94,13 +97,19 @@ public final class ShivizExport {
                 ? " [interval starts]"
                 : event.equals(end) ? " [interval ends]" : "";
         String when = event.micros() == null ? "" : " at " + Units.time(event.micros());
-        String text = ExplanationLayout.what(event) + mark + ", event " + event.position() + when;
+        String text =
+            unmarked(ExplanationLayout.what(event)) + mark + ", event " + event.position() + when;
         steps.add(new Step(event.time(), Kind.EVENT, index, text, null));
       }
     }
     if (interval != null && lane.cut() != null) {
       steps.add(new Step(lane.cut(), Kind.CUT, index, ("[cut] " + terms).strip(), null));
     }
+  }
+
+  /** A note or a name must not pass for a mark. The space is escaped as by {@link SafeText}. */
+  private static String unmarked(String text) {
+    return MARK.matcher(text).replaceAll("\\\\u0020");
   }
 
   private void addMessage(Message message) {
