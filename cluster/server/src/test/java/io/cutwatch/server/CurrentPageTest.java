@@ -1,14 +1,20 @@
 package io.cutwatch.server;
 
 import static io.cutwatch.node.Patience.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Abandon;
+import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.spool.Spool;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class CurrentPageTest {
   private static final WatchSpec HELD = new WatchSpec("held", "lock[$k]@a", null);
+  private static final WatchSpec QUIET = new WatchSpec("quiet", "lock[9]@a", null);
 
   private static Browser browser;
   private static TestCluster cluster;
@@ -142,6 +149,68 @@ class CurrentPageTest {
       browser.await("#found", "cannot show it now");
       open("");
     }
+  }
+
+  @Test
+  void aShipperThatCannotReadASpoolIsNotKeepingUp(@TempDir Path root) throws Exception {
+    try (var own = new TestCluster(root, 1, null)) {
+      own.startShipper();
+      own.client.startRun("r", RunStart.watching(List.of(QUIET)));
+      try (Probe a = own.probe("r", "a")) {
+        a.keyedFlag("lock").set(0, true);
+      }
+      browser.open(own.addresses.get(0), "run=r&watch=quiet");
+      browser.await("#health", "Keeping up");
+      browser.await("#watches .badge", "not so far");
+
+      // Permissions would not stop root.
+      Path unreadable =
+          new Spool(root.resolve("spool"))
+              .run("r")
+              .directory()
+              .resolve("0000000000000001-000000000001.spool");
+      Files.createDirectory(unreadable);
+
+      browser.await("#health", "Shipping fails on host");
+      assertThat(browser.text("#health")).contains("Trouble with a spool");
+      browser.await("#watches .badge", "not known");
+      browser.await("#cluster .badge", "failing");
+      assertThat(metricsOf(own)).contains("host_problems{host=\"host\"} 1.0");
+
+      Files.delete(unreadable);
+      browser.await("#health", "Keeping up");
+      assertThat(metricsOf(own)).contains("host_problems{host=\"host\"} 0.0");
+      open("");
+    }
+  }
+
+  @Test
+  void aWatchIsNotKnownWhileTheOnlyNodeCannotWrite() {
+    start("full", QUIET);
+    hold("full", "a", 1);
+    open("run=full&watch=quiet");
+    browser.await("#watches .badge", "not so far");
+    browser.evaluate(
+        """
+        (window.plainFetch = window.fetch, window.fetch = async (url, options) => {
+          const response = await plainFetch(url, options);
+          if (!url.includes('api/status')) return response;
+          const status = await response.json();
+          status.nodes[0].problems = ['cannot write its log'];
+          return Response.json(status);
+        }, true)""");
+    try {
+      browser.await("#health", "cannot write its log");
+      browser.await("#watches .badge", "not known");
+    } finally {
+      browser.evaluate("(window.fetch = window.plainFetch, true)");
+    }
+    browser.await("#watches .badge", "not so far");
+  }
+
+  private static String metricsOf(TestCluster nodes) throws IOException {
+    var node = new HttpNode(nodes.addresses.get(0), null);
+    return new String(node.getBytes("/metrics", Duration.ofMinutes(1)), UTF_8);
   }
 
   private static void awaitRows(String sequences) {

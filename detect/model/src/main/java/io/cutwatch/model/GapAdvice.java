@@ -26,8 +26,9 @@ final class GapAdvice {
                   + " `cutwatch status` shows how far behind they are, and names a history that they cannot get."),
           rule(
               "host .* has not listed its histories",
-              "Start `cutwatch ship` on that host again, with the same spool directory. If that is"
-                  + " gone for good,"
+              "If `cutwatch status` shows that host's shipper as failing, mend what it names. If it is"
+                  + " away, start `cutwatch ship` there again, with the same spool directory. If"
+                  + " that is gone for good,"
                   + " `cutwatch abandon RUN --host NAME` ends the wait, and leaves it out of"
                   + " later runs."),
           rule(

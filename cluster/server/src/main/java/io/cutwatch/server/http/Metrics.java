@@ -68,6 +68,8 @@ public final class Metrics implements Routes {
       Labels labels = Labels.of("host", host.name());
       gauges.add(
           "host_connected", "1 if its shipper is connected", labels, host.connected() ? 1 : 0);
+      gauges.add(
+          "host_problems", "1 if status names a problem", labels, host.problem() == null ? 0 : 1);
       gauges.add("host_spool_bytes", "History yet to be confirmed", labels, host.spoolBytes());
     }
     status.runs().forEach(run -> addRun(run, gauges));

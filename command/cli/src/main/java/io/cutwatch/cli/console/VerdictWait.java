@@ -62,9 +62,20 @@ public final class VerdictWait {
   }
 
   private static String state(Debugger debugger, String run) {
-    return debugger.status().runs().stream()
-        .filter(status -> status.name().equals(run))
-        .flatMap(status -> status.watches().stream())
+    Status status = debugger.status();
+    return checking(status, run)
+        + debugger.runs().stream()
+            .filter(info -> info.name().equals(run))
+            .findAny()
+            .flatMap(info -> AwaitedHosts.trouble(info, status))
+            .map(trouble -> "; " + trouble)
+            .orElse("");
+  }
+
+  private static String checking(Status status, String run) {
+    return status.runs().stream()
+        .filter(each -> each.name().equals(run))
+        .flatMap(each -> each.watches().stream())
         .max(Comparator.comparingLong(Status.Watch::lagBytes))
         .map(VerdictWait::describe)
         .orElse("checking");

@@ -21,10 +21,12 @@ function tables({ nodes, hosts, runs }, here) {
   const processes = runs.find((run) => run.name === here.run && !run.finished)?.processes ?? [];
   return [
     table([["node", "", "disk", "free"], ...nodes.map(nodeRow)]),
-    worst(hosts, ["host", "hosts"], (host) => (host.connected ? host.spool_bytes : Number.MAX_VALUE),
+    worst(hosts, ["host", "hosts"],
+      (host) => (host.connected && !host.problem ? host.spool_bytes : Number.MAX_VALUE),
       ["", "in its spool"],
       (host) => [
-        host.connected ? badge("up", "connected") : badge("down", "away"),
+        !host.connected ? badge("down", "away")
+          : host.problem ? badge("down", "failing") : badge("up", "connected"),
         host.connected ? bytes(host.spool_bytes) : "",
       ]),
     worst(processes, ["process", "processes"], (process) => process.lag_millis ?? 0,

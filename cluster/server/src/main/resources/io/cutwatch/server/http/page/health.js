@@ -43,12 +43,16 @@ export function concernsOf({ silentSince, refusal, status, run, report }) {
 function ofHosts({ hosts }, run) {
   const awaited = new Set(run.awaited_hosts);
   const connected = hosts.filter((host) => host.connected && awaited.has(host.name));
-  const present = new Set(connected.map((host) => host.name));
+  // A shipper does not say which run its problem concerns, so it may be this one.
+  const failing = hosts.filter((host) => host.problem && (awaited.has(host.name) || !run.finished));
+  const present = new Set([...connected, ...failing].map((host) => host.name));
   const away = run.awaited_hosts.filter((name) => !present.has(name));
   const slow = connected.filter((host) => host.spool_bytes > BACKLOG_BYTES);
   return [
     away.length > 0 && concern("bad", `No shipper on ${names(away)}`,
       "Nothing from there is being checked. Start `cutwatch ship` there again."),
+    failing.length > 0 && concern("bad", `Shipping fails on ${names(failing.map((host) => host.name))}`,
+      `Some history from there may go unchecked. ${failing[0].name}: ${failing[0].problem}`),
     !run.finished && awaited.size === 0 && concern("bad", "No shipper feeds this run",
       "Start `cutwatch ship` on each host of the application."),
     slow.length > 0 && concern("late", `Shipping is behind on ${names(slow.map((host) => host.name))}`,
@@ -99,6 +103,8 @@ function ofNodes(nodes) {
   const down = nodes.filter((node) => !node.up).map((node) => node.address);
   const up = nodes.filter((node) => node.up);
   const hasMajority = 2 * up.length > nodes.length;
+  // A problem, such as a full disk or a checker with no memory, may stop that node's work.
+  const othersCarryOn = 2 * up.filter((node) => node.problems.length === 0).length > nodes.length;
   return [
     down.length > 0 && concern(hasMajority ? "warn" : "bad", `${names(down)} down`,
       hasMajority
@@ -106,7 +112,8 @@ function ofNodes(nodes) {
         : "Nothing is confirmed without a majority of the nodes. Restart them."),
     up.map((node) => [
       node.problems.map((problem) =>
-        concern("warn", `${node.address}: ${problem}`, "If this lasts, look at that node's log.")),
+        concern(othersCarryOn ? "warn" : "late", `${node.address}: ${problem}`,
+          "If this lasts, look at that node's log.")),
       node.missing_copies > 0
         && concern("warn", `${node.address} lacks ${count(node.missing_copies, "copy", "copies")}`,
           "It is fetching them. Stop no other node until it is done."),
