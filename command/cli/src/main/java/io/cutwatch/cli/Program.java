@@ -1,6 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ExactArguments;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
@@ -23,7 +24,7 @@ final class Program implements AutoCloseable {
    * @param keepStdoutClean send its standard output to standard error
    */
   Program(List<String> command, Map<String, String> environment, boolean keepStdoutClean) {
-    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+    ProcessBuilder builder = new ProcessBuilder(ExactArguments.command(command)).inheritIO();
     builder.environment().putAll(environment);
     restoreLocale(builder.environment());
     if (keepStdoutClean) {

@@ -1,5 +1,6 @@
 package io.cutwatch.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +149,43 @@ class LauncherIT {
     try (Running run = run(failingAtTheEnd())) {
       assertThat(run.outcome().expect(5).out()).contains("status 7", "unknown process d");
     }
+  }
+
+  @Test
+  void runSaysWhichSpoolItWaitsFor() throws Exception {
+    Path link = directory.resolve("unreadable");
+    // Permissions would not stop root.
+    String script =
+        """
+        "$@" && for run in "$CUTWATCH_SPOOL"/*.run; do
+          mkdir "$run/0000000000000001-000000000001.spool" && ln -s "$run"/0000000000000001-* "$0"
+        done
+        """;
+    List<String> command = new ArrayList<>(List.of("sh", "-c", script, link.toString()));
+    command.addAll(TwoLeaders.command());
+    try (Running run = run(command)) {
+      run.awaitOutput("whose shipper is failing: Trouble with a spool");
+      Files.delete(link.toRealPath());
+      run.outcome().expect(1);
+    }
+  }
+
+  @Test
+  void runPassesOnArgumentsThatAreNotUtf8() throws Exception {
+    Path got = directory.resolve("got");
+    ProcessBuilder command =
+        Running.withRawArguments(
+            Launcher.command("run", "--watches=" + watches, "--"),
+            "sh -c 'printf \"%s|\" \"$@\" >\"$0\"' '"
+                + got
+                + "'"
+                + " $'caf\\xe9' '' $'caf\\xef\\xbf\\xbd' $'\\xc3\\xa9 *' $'caf\\xe8' $'\\xff\\'$x\\n'");
+    try (Running run = new Running(command, directory)) {
+      run.outcome().expect(3);
+    }
+    assertThat(got)
+        .content(ISO_8859_1)
+        .isEqualTo("caf\351||caf\357\277\275|\303\251 *|caf\350|\377'$x\n|");
   }
 
   private static List<String> failingAtTheEnd() {

@@ -1,5 +1,6 @@
 package io.cutwatch.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,8 @@ class OperationsIT {
     await(() -> on("report", "earlier", "--wait", 0).expect(3).out().contains("`cutwatch ship`"));
     JsonNode gaps = on("report", "earlier", "--wait", 0, "--json").json().at("/watches/0/gaps");
     assertThat(gaps.findValuesAsText("advice")).anyMatch(text -> text.contains("abandon RUN"));
+    assertThat(on("report", "earlier", "--wait", "10s").expect(3).err())
+        .contains("waiting for host idle, whose shipper is not connected");
     try (Running returned = ship("idle")) {
       on("report", "earlier", "--wait", "1m").expect(1);
       returned.process.toHandle().destroy();
@@ -124,6 +127,22 @@ class OperationsIT {
     assertThat(got).extracting(json -> json.get("run").asText()).containsOnly("command");
     assertThat(got.stream().flatMap(json -> json.findValuesAsText("note").stream()))
         .containsExactlyInAnyOrder(SHELL_TEXT, "plain");
+  }
+
+  @Test
+  void aCommandGetsArgumentsThatAreNotUtf8() throws Exception {
+    start("bytes");
+    hold("bytes", "busy", "k");
+    on("finish", "bytes").expect(0);
+    Path got = directory.resolve("bytes.log");
+    ProcessBuilder command =
+        Running.withRawArguments(
+            Launcher.command("notify", "--cluster", cluster, "--run", "bytes", "--"),
+            "sh -c 'printf %s \"$1\" >\"$0\"' '" + got + "' $'caf\\xe9'");
+    try (Running notify = new Running(command, directory)) {
+      notify.outcome().expect(0);
+    }
+    assertThat(got).content(ISO_8859_1).isEqualTo("caf\351");
   }
 
   @Test

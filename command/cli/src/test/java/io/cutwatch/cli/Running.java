@@ -6,6 +6,8 @@ import io.cutwatch.launch.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A command that runs as a process of its own, with its output in files. */
 final class Running implements AutoCloseable {
@@ -21,6 +23,13 @@ final class Running implements AutoCloseable {
 
   static Running cutwatch(Path directory, Object... arguments) throws IOException {
     return new Running(Launcher.command(Outcome.words(arguments)), directory);
+  }
+
+  /** Adds arguments in bash's notation, since Java can pass only what is text. */
+  static ProcessBuilder withRawArguments(ProcessBuilder command, String words) {
+    List<String> shell = new ArrayList<>(List.of("bash", "-c", "exec \"$@\" " + words, "bash"));
+    shell.addAll(command.command());
+    return command.command(shell);
   }
 
   void awaitOutput(String text) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package io.cutwatch.cli.notify;
 
+import io.cutwatch.cli.options.ExactArguments;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import java.io.File;
@@ -20,7 +21,10 @@ public final class CommandHook implements Hook {
   public CommandHook(
       List<String> words, Duration timeout, Consumer<Map<String, String>> editEnvironment) {
     requireExecutable(words.get(0));
-    command = new ProcessBuilder(words).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
+    command =
+        new ProcessBuilder(ExactArguments.command(words))
+            .inheritIO()
+            .redirectInput(ProcessBuilder.Redirect.PIPE);
     editEnvironment.accept(command.environment());
     this.timeout = timeout;
   }
