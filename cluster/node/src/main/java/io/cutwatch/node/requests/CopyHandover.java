@@ -3,6 +3,7 @@ package io.cutwatch.node.requests;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until a leaving node's copies are on the stores where they now belong. It goes by the
@@ -118,7 +120,11 @@ public final class CopyHandover {
           return false;
         }
         // Fixed at the first look, or a live run would never be caught up with.
-        targets = targets == null ? targets(copies) : targets;
+        if (targets == null) {
+          Map<Long, Long> joint = jointLengths(copies);
+          requireLiveCopies(run, joint);
+          targets = targets(copies.get(leaver), joint);
+        }
         Map<String, Long> lacking = lacking(targets, copies);
         if (lacking.isEmpty()) {
           return true;
@@ -133,17 +139,41 @@ public final class CopyHandover {
       return stands();
     }
 
-    /**
-     * All that the leaver has, but for what lies behind a hole that no member can fill. If it is
-     * dead, all that the others have, which is then at risk.
-     */
-    private Map<Long, Long> targets(Map<Address, List<Copy>> copies) {
+    /** Confirmed bytes are on two stores. One silent node hides none of them, but two may. */
+    private void requireLiveCopies(String run, Map<Long, Long> joint) {
+      List<Address> silent = peers.addresses().stream().filter(n -> !live.contains(n)).toList();
+      RunFacts facts = ledger.findRun(run).map(Run::facts).orElse(null);
+      if (live.contains(leaver) || silent.size() < 2 || facts == null) {
+        return;
+      }
+      boolean allListed = facts.finished() && facts.unconfirmedHosts().isEmpty();
+      Set<Long> givenUp = new HashSet<>();
+      facts.losses().forEach(loss -> givenUp.add(loss.history()));
+      if (!allListed
+          || facts.listed().stream()
+              .filter(listed -> !givenUp.contains(listed.history()))
+              .anyMatch(listed -> joint.getOrDefault(listed.history(), 0L) < listed.length())) {
+        throw refusal(
+            ("the silent nodes %s may have the only copies of some history of run %s (start all"
+                    + " but one of them, with an empty directory if its disk is lost, or %s the run)")
+                .formatted(silent, run, allListed ? "delete" : "finish"));
+      }
+    }
+
+    private static Map<Long, Long> jointLengths(Map<Address, List<Copy>> copies) {
       Map<Long, Long> joint = new HashMap<>();
       copies.values().stream()
           .flatMap(List::stream)
           .collect(Collectors.groupingBy(Copy::history))
           .forEach((history, all) -> joint.put(history, Copy.jointLength(all)));
-      List<Copy> own = copies.get(leaver);
+      return joint;
+    }
+
+    /**
+     * All that the leaver has, but for what lies behind a hole that no member can fill. If it is
+     * dead, all that the others have, which is then at risk.
+     */
+    private Map<Long, Long> targets(@Nullable List<Copy> own, Map<Long, Long> joint) {
       Map<Long, Long> targets = own == null ? joint : new HashMap<>();
       boolean allAnswer = liveByStore.keySet().containsAll(placement.stores());
       for (Copy copy : own == null ? List.<Copy>of() : own) {
