@@ -1,11 +1,11 @@
 package io.cutwatch.server;
 
 import io.cutwatch.ledger.Command;
-import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import java.time.Duration;
@@ -19,11 +19,11 @@ final class Membership {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final NodeConfig config;
-  private final Ledger ledger;
+  private final RaftLedger ledger;
   private final StoreOwner owner;
   private final Map<String, Address> parsed = new ConcurrentHashMap<>();
 
-  Membership(NodeConfig config, Ledger ledger, StoreOwner owner) {
+  Membership(NodeConfig config, RaftLedger ledger, StoreOwner owner) {
     this.owner = owner;
     this.config = config;
     this.ledger = ledger;
@@ -50,8 +50,18 @@ final class Membership {
     return ledger.view().leaving().contains(config.self().toString());
   }
 
-  /** Asks a majority before it says yes: a ledger that is refilling lacks members too. */
+  /**
+   * Asks a majority before it says yes: a ledger that is refilling lacks members too.
+   *
+   * @throws BadInputException if the cluster is no longer the one that it entered
+   */
   boolean wasRemoved() {
+    if (ledger.wasSetBack()) {
+      throw new BadInputException(
+          "the cluster's ledger has gone back, as in a restore, and has lost entries on which "
+              + config.self()
+              + " has acted. Start this node again");
+    }
     if (isMember()) {
       return false;
     }
@@ -85,6 +95,7 @@ final class Membership {
           config.self() + " is not a member of the cluster; start it with the order to join");
     }
     owner.claim(ledger.view().clusterId());
+    ledger.haltIfSetBack();
   }
 
   private void add(List<Address> nodes) {

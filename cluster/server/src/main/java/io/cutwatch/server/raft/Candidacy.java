@@ -39,6 +39,7 @@ final class Candidacy {
       RaftLedgerConfig config,
       VoterDisk disk,
       Replica replica,
+      Divergence divergence,
       KnownPeers knownPeers,
       Rpc rpc,
       Observer observer,
@@ -50,7 +51,7 @@ final class Candidacy {
     this.rpc = rpc;
     this.observer = observer;
     this.notice = new Notice(config.self(), knownPeers, stop);
-    this.readmission = new Readmission(config, disk, replica, knownPeers, rpc, notice);
+    this.readmission = new Readmission(config, disk, replica, divergence, knownPeers, rpc, notice);
   }
 
   /** Nothing until the disk has been read: an early "I have none" would mislead the others. */

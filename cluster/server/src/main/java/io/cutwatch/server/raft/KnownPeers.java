@@ -91,6 +91,11 @@ final class KnownPeers {
     }
   }
 
+  /** Forgets these sightings, except where a disk has been seen further on since. */
+  synchronized void forget(Map<String, Long> sightings) {
+    sightings.forEach(seen::remove);
+  }
+
   synchronized Map<String, Long> seen() {
     return new LinkedHashMap<>(seen);
   }

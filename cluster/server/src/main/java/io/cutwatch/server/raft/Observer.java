@@ -33,6 +33,7 @@ final class Observer implements Runnable {
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(10);
 
   private final Replica replica;
+  private final Divergence divergence;
   private final KnownPeers knownPeers;
   private final Rpc rpc;
   private final Path download;
@@ -50,6 +51,7 @@ final class Observer implements Runnable {
 
   Observer(
       Replica replica,
+      Divergence divergence,
       KnownPeers knownPeers,
       Rpc rpc,
       Path download,
@@ -58,6 +60,7 @@ final class Observer implements Runnable {
       StopSignal stop) {
     this.sourceChanged = sourceChanged;
     this.replica = replica;
+    this.divergence = divergence;
     this.knownPeers = knownPeers;
     this.rpc = rpc;
     this.download = download;
@@ -108,10 +111,17 @@ final class Observer implements Runnable {
     Duration patience = firstPatience;
     try {
       while (!stop.isRaised() && !mustRest.getAsBoolean() && !replica.isDamaged()) {
+        // In this order, or Ratis might add an entry in between that the voter has yet to commit.
+        EntryPrint held = replica.lastEntry();
         long index = replica.applied();
-        var request = new Request.Fetch(index);
+        var request = new Request.Fetch(index, held);
         Request.Fetched fetched = rpc.await(voter, request, Request.Fetched.class, patience);
         if (!knownPeers.learn(fetched.group(), fetched.voters())) {
+          break;
+        }
+        if (fetched.diverged()) {
+          LOG.warn("The cluster has lost entries that this node has applied, as after a restore");
+          divergence.found();
           break;
         }
         boolean first = source == null;

@@ -2,6 +2,7 @@ package io.cutwatch.server.raft;
 
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,28 +18,51 @@ record ObserverFeed(Voter voter, RaftLog log, RatisStateMachine machine, Scrubbe
   private static final int FETCH_BYTES = 1 << 20;
 
   /** A voter that knows no leader may be cut off, so it sends it elsewhere. */
-  Request.Fetched fetch(long after) throws IOException, InterruptedException {
+  Request.Fetched fetch(Request.Fetch request) throws IOException, InterruptedException {
+    long after = request.after();
     long applied = machine.awaitBeyond(after, FETCH_WAIT);
     Address leader = voter.leader().orElseThrow(() -> new IOException("no leader is known"));
     if (applied < after) {
-      throw new IOException("this voter is behind");
+      if (!voter.leads()) {
+        throw new IOException("this voter is behind");
+      }
+      // An entry that commits now comes after every one that the cluster still has.
+      Rpc.outcome(voter.append(Barriers.newBarrier().entry()));
+      applied = machine.applied();
+    }
+    if (applied < after || contradicts(request.held())) {
+      return answer(leader, List.of(), null, /* diverged= */ true);
     }
     List<byte[]> entries = new ArrayList<>();
     int bytes = 0;
     for (long index = after + 1; index <= applied && bytes < FETCH_BYTES; index++) {
       LogEntryProto entry = read(index);
       if (entry == null) {
-        return new Request.Fetched(
-            voter.identity().group(),
-            voter.voters(),
-            leader,
-            List.of(),
-            voter.snapshots().listLatest());
+        return answer(leader, List.of(), voter.snapshots().listLatest(), /* diverged= */ false);
       }
       entries.add(RatisStateMachine.content(entry));
       bytes += entry.getSerializedSize();
     }
-    return new Request.Fetched(voter.identity().group(), voter.voters(), leader, entries, null);
+    return answer(leader, entries, null, /* diverged= */ false);
+  }
+
+  private Request.Fetched answer(
+      Address leader,
+      List<byte[]> entries,
+      RaftSnapshots.@Nullable Listing snapshot,
+      boolean diverged) {
+    return new Request.Fetched(
+        voter.identity().group(), voter.voters(), leader, entries, snapshot, diverged);
+  }
+
+  /** Whether another entry is committed in its place. One in the snapshot cannot be told. */
+  private boolean contradicts(@Nullable EntryPrint held) throws IOException {
+    LogEntryProto own = held == null ? null : read(held.index());
+    if (own == null) {
+      return false;
+    }
+    ByteBuffer content = own.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+    return !EntryPrint.of(own.getIndex(), content).equals(held);
   }
 
   /** Null if the entry is to be had only from the snapshot. */

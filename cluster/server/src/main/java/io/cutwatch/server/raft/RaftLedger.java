@@ -45,6 +45,7 @@ public final class RaftLedger implements Ledger {
   private final RequestHandler requestHandler;
   private final Barriers barriers;
   private final Replica replica;
+  private final Divergence divergence;
   private final PacedListeners listeners = new PacedListeners();
   private final ConclusionBatches conclusions;
   private final DetectionBatches detections;
@@ -64,13 +65,21 @@ public final class RaftLedger implements Ledger {
     var reverseForwarder = new ReverseForwarder(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
+    divergence = new Divergence(replica, this::halt);
     replica.state().addListener(listeners);
     conclusions = new ConclusionBatches(replica.state(), this::submit);
     detections = new DetectionBatches(batch -> commit(UUID.randomUUID(), batch), submitter.timer());
     knownPeers = new KnownPeers(config, rpc);
     supervisor =
         new Supervisor(
-            config, replica, knownPeers, rpc, reverseForwarder, submitter::resendAll, stop);
+            config,
+            replica,
+            divergence,
+            knownPeers,
+            rpc,
+            reverseForwarder,
+            submitter::resendAll,
+            stop);
     requestHandler =
         new RequestHandler(supervisor, knownPeers, submitter, reverseForwarder, election);
   }
@@ -171,6 +180,19 @@ public final class RaftLedger implements Ledger {
     new Removal(this, supervisor, rpc, node).run(request, handOverCopies);
   }
 
+  /**
+   * From now on, the view never goes back to an earlier history. If the cluster does, as in a
+   * restore, this ledger halts instead of starting afresh.
+   */
+  public void haltIfSetBack() {
+    divergence.rely();
+  }
+
+  /** Whether it has {@linkplain #haltIfSetBack halted}. It then commits and applies nothing. */
+  public boolean wasSetBack() {
+    return divergence.hasHalted();
+  }
+
   public LedgerStatus status() {
     Optional<Voter> voter = supervisor.voter().filter(Voter::hasFullVote);
     Optional<Address> leader = supervisor.leader();
@@ -205,10 +227,13 @@ public final class RaftLedger implements Ledger {
   }
 
   private void bearWitness() {
+    var voidEvidence =
+        new VoidEvidence(knownPeers, replica, barriers, supervisor::hasJudgedItsDisk);
     try {
       while (true) {
         replica.keepReserve();
         stop.sleep(WITNESS_PAUSE);
+        voidEvidence.look();
         supervisor.bearWitness();
         supervisor.voter().ifPresent(election::rehearse);
       }
@@ -217,10 +242,14 @@ public final class RaftLedger implements Ledger {
     }
   }
 
-  @Override
-  public void close() {
+  private void halt() {
     stop.raise();
     submitter.close();
+  }
+
+  @Override
+  public void close() {
+    halt();
     detections.close();
     listeners.close();
     rpc.close();

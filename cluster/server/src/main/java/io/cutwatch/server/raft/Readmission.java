@@ -30,6 +30,7 @@ final class Readmission {
   private final RaftLedgerConfig config;
   private final VoterDisk disk;
   private final Replica replica;
+  private final Divergence divergence;
   private final KnownPeers knownPeers;
   private final Rpc rpc;
   private final Notice notice;
@@ -41,12 +42,14 @@ final class Readmission {
       RaftLedgerConfig config,
       VoterDisk disk,
       Replica replica,
+      Divergence divergence,
       KnownPeers knownPeers,
       Rpc rpc,
       Notice notice) {
     this.config = config;
     this.disk = disk;
     this.replica = replica;
+    this.divergence = divergence;
     this.knownPeers = knownPeers;
     this.rpc = rpc;
     this.notice = notice;
@@ -155,10 +158,15 @@ final class Readmission {
       boolean old = Math.max(seenAt, disk.mark().committed()) > last.index();
       Proof proof = old ? Proof.COPY : vouched ? Proof.CURRENT : content.proof();
       Optional<String> obstacle =
-          seenAt > admission.best().index()
-              ? Optional.of("a voter that has entry " + seenAt + ", which this disk has lost")
-              : admission.obstacle(proof, Duration.ofNanos(System.nanoTime() - quorumSinceNanos));
+          admission.obstacle(proof, Duration.ofNanos(System.nanoTime() - quorumSinceNanos));
       if (obstacle.isEmpty()) {
+        if (seenAt > admission.best().index()) {
+          LOG.warn(
+              "All voters are back, and none has entries {} to {}. They are given up, since this"
+                  + " disk is vouched for",
+              admission.best().index() + 1,
+              seenAt);
+        }
         long highest = answers.stream().mapToLong(PeerState::term).max().orElse(0);
         Position needed = proof == Proof.CURRENT ? last : admission.best();
         long skipTo = Math.max(highest, content.ballot().term()) + TERMS_TO_SKIP;
@@ -205,7 +213,7 @@ final class Readmission {
 
   private Optional<Ticket> contradicted() throws IOException {
     contradicted = disk.setAside();
-    replica.clear();
+    divergence.found();
     LOG.error(
         "The cluster has lost entries that this node has committed, as when an old disk was"
             + " vouched for. Its files are kept in {}. It will rejoin as a new member",

@@ -6,9 +6,11 @@ import io.cutwatch.os.CheckedFile;
 import io.cutwatch.server.rocksdb.DiskTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ final class Replica implements AutoCloseable {
   private final LedgerState state;
   private final Submitter submitter;
   private volatile long applied = -1;
+  private volatile @Nullable EntryPrint lastEntry;
 
   Replica(Path scratch, Submitter submitter) {
     this.table = DiskTable.unopened(scratch);
@@ -73,6 +76,11 @@ final class Replica implements AutoCloseable {
     return applied;
   }
 
+  /** The last applied entry that was not Raft's own. Null if there was none since a snapshot. */
+  @Nullable EntryPrint lastEntry() {
+    return lastEntry;
+  }
+
   /** The table has failed, perhaps in the middle of a command. Only {@link #clear} helps. */
   boolean isDamaged() {
     return table.hasFailed();
@@ -100,6 +108,7 @@ final class Replica implements AutoCloseable {
     Optional<String> refusal =
         command == null ? Optional.empty() : state.apply(entry.request(), command);
     applied = index;
+    lastEntry = EntryPrint.of(index, ByteBuffer.wrap(bytes));
     submitter.applied(entry.request(), refusal);
   }
 
@@ -132,6 +141,7 @@ final class Replica implements AutoCloseable {
       throw e.getCause();
     }
     applied = index;
+    lastEntry = null;
     submitter.resendAll(); // Their entries may be among those that were skipped.
   }
 
@@ -144,6 +154,7 @@ final class Replica implements AutoCloseable {
   synchronized void clear() {
     state.clear(this::emptyTable);
     applied = -1;
+    lastEntry = null;
   }
 
   @Override

@@ -65,21 +65,25 @@ sealed interface Request {
 
   /**
    * Asks a voter for committed entries. It waits a moment for some, then answers {@link Fetched}.
+   *
+   * @param held an entry that the observer has applied
    */
-  record Fetch(long after) implements Request {}
+  record Fetch(long after, @Nullable EntryPrint held) implements Request {}
 
   /**
    * The answer to {@link Fetch}.
    *
    * @param entries consecutive; empty arrays stand for Raft's own
    * @param snapshot given instead, if the log no longer reaches back that far
+   * @param diverged the cluster has lost entries that the observer has applied
    */
   record Fetched(
       UUID group,
       Voters voters,
       Address leader,
       List<byte[]> entries,
-      RaftSnapshots.@Nullable Listing snapshot) {}
+      RaftSnapshots.@Nullable Listing snapshot,
+      boolean diverged) {}
 
   /** Answered with the next bytes of a snapshot's file. */
   record ReadSnapshot(Position snapshot, String file, long offset) implements Request {}

@@ -73,7 +73,7 @@ final class RequestHandler implements Acceptor.Handler {
     } else if (request instanceof Request.Stand stand) {
       return CompletableFuture.completedFuture(voter.stand(stand));
     } else if (request instanceof Request.Fetch fetch) {
-      return CompletableFuture.completedFuture(voter.feed().fetch(fetch.after()));
+      return CompletableFuture.completedFuture(voter.feed().fetch(fetch));
     } else if (request instanceof Request.ReadSnapshot read) {
       return CompletableFuture.completedFuture(voter.feed().readSnapshot(read));
     } else if (request instanceof Request.MayHold question) {

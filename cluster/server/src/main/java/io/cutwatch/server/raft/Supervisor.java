@@ -46,6 +46,7 @@ final class Supervisor implements Runnable {
   Supervisor(
       RaftLedgerConfig config,
       Replica replica,
+      Divergence divergence,
       KnownPeers knownPeers,
       Rpc rpc,
       ReverseForwarder reverseForwarder,
@@ -62,8 +63,16 @@ final class Supervisor implements Runnable {
     Path download = config.directory().resolve("download");
     this.observer =
         new Observer(
-            replica, knownPeers, rpc, download, this::observerMustRest, routeChanged, stop);
-    this.candidacy = new Candidacy(config, disk, replica, knownPeers, rpc, observer, stop);
+            replica,
+            divergence,
+            knownPeers,
+            rpc,
+            download,
+            this::observerMustRest,
+            routeChanged,
+            stop);
+    this.candidacy =
+        new Candidacy(config, disk, replica, divergence, knownPeers, rpc, observer, stop);
   }
 
   /** A leader feeds the replica, or the disk is being read, which may spare a download. */
@@ -85,6 +94,11 @@ final class Supervisor implements Runnable {
 
   Optional<Office> office() {
     return Optional.ofNullable(office);
+  }
+
+  /** It votes with its disk, or has none with which it could. */
+  boolean hasJudgedItsDisk() {
+    return office != null || candidacy.state().filter(said -> !said.hasUsableDisk()).isPresent();
   }
 
   Office requireOffice() throws IOException {

@@ -1,0 +1,112 @@
+package io.cutwatch.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Run;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three voters go back to their backups. A fourth node has seen what came after those. */
+class RestoreWithObserverTest extends ClusterFixture {
+  private static final int OBSERVER = 3;
+  private static final int LOST_ENTRIES = 60;
+
+  private final AtomicBoolean cutOff = new AtomicBoolean();
+
+  @BeforeEach
+  void backUpAndGoOn() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      TestCluster.copy(cluster.directory(node), root.resolve("backup-" + node));
+      cluster.start(node, false);
+    }
+    startRun("lost");
+    commit(LOST_ENTRIES);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+  }
+
+  /** The new log is shorter than what the observer has applied, or has grown past it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2 * LOST_ENTRIES})
+  void aRunningObserverDoesNotMixTheTwoHistories(int newEntries) throws IOException {
+    cluster.startCutOffWhile(OBSERVER, cutOff::get);
+    cluster.assertComplete(OBSERVER);
+    cutOff.set(true);
+    restoreVoters(List.of());
+    startRun("new");
+    commit(newEntries);
+
+    cutOff.set(false);
+
+    cluster.assertComplete(OBSERVER);
+    assertThat(cluster.node(OBSERVER).view().runs())
+        .extracting(Run::name)
+        .containsExactlyInAnyOrder(TestCluster.RUN, "new");
+  }
+
+  @Test
+  void whatAnObserverHasSeenHoldsUpNeitherTheRestoreNorTheNextRestart() throws IOException {
+    cluster.start(OBSERVER, false);
+    cluster.assertComplete(OBSERVER);
+    cluster.stop(OBSERVER);
+    long applied = cluster.node(0).status().applied();
+    KnownPeers evidence = savedEvidence(OBSERVER);
+    IntStream.range(0, 3).forEach(node -> evidence.witness(cluster.seated(node), applied));
+    evidence.save();
+    cluster.start(OBSERVER, false);
+
+    restoreVoters(List.of(OBSERVER));
+
+    IntStream.range(0, 4).forEach(cluster::assertComplete);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    cluster.until(
+        () ->
+            IntStream.range(0, 4)
+                .allMatch(node -> !savedEvidence(node).seen().containsValue(applied)));
+    assertThat(cluster.node(0).status().applied()).isLessThan(applied);
+    cluster.stop(0, 1, 2);
+    IntStream.range(0, 3).forEach(node -> start(node, List.of(OBSERVER)));
+    IntStream.range(0, 4).forEach(cluster::assertComplete);
+  }
+
+  private KnownPeers savedEvidence(int node) {
+    try (var unused = new Rpc(null, address -> address)) {
+      return new KnownPeers(
+          new RaftLedgerConfig(
+              cluster.address(node), cluster.directory(node), false, List.of(), null),
+          unused);
+    }
+  }
+
+  private void restoreVoters(List<Integer> peers) throws IOException {
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      TestCluster.copy(root.resolve("backup-" + node), cluster.directory(node));
+      Files.createFile(cluster.directory(node).resolve("voter/is-current"));
+      start(node, peers);
+    }
+  }
+
+  private void start(int node, List<Integer> peers) {
+    cluster.start(node, false, peers.stream().map(cluster::address).toList());
+  }
+
+  private void startRun(String name) {
+    cluster.done(cluster.node(0).submit(new Command.StartRun(name, null, List.of(), List.of(), 1)));
+  }
+
+  private void commit(int entries) {
+    IntStream.range(0, entries).forEach(entry -> cluster.done(cluster.node(0).barrier()));
+  }
+}
