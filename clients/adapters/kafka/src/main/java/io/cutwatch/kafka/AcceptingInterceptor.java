@@ -31,12 +31,14 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   @SuppressWarnings("NullAway.Init")
   private UnreadRecords unread;
 
+  private long consumer;
   private boolean waitsForCommits;
 
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
     unread = UnreadRecords.of(probe);
+    consumer = unread.newConsumer();
     waitsForCommits =
         String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
             .trim()
@@ -50,7 +52,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
     for (TopicPartition partition : batch.partitions()) {
       List<AcceptingRecord<K, V>> records =
           batch.records(partition).stream()
-              .map(record -> new AcceptingRecord<>(record, stampOf(record), unread))
+              .map(record -> new AcceptingRecord<>(record, stampOf(record), unread, consumer))
               .toList();
       // That the batch is not empty is already news of its first record.
       if (isEmpty && !records.isEmpty()) {

@@ -17,21 +17,24 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
   private final ConsumerRecord<K, V> record;
   private final RecordStamp stamp;
   private final UnreadRecords unread;
+  private final long consumer;
   private volatile boolean leftBatch;
   private volatile boolean wasRead;
   private volatile UnreadRecords.@Nullable Taken taken;
 
-  AcceptingRecord(ConsumerRecord<K, V> record, RecordStamp stamp, UnreadRecords unread) {
+  AcceptingRecord(
+      ConsumerRecord<K, V> record, RecordStamp stamp, UnreadRecords unread, long consumer) {
     super(record.topic(), record.partition(), record.offset(), record.key(), record.value());
     this.record = record;
     this.stamp = stamp;
     this.unread = unread;
+    this.consumer = consumer;
   }
 
   /** Call this when the application knows of the record, and so may act on it unread. */
   void takeInHand() {
     synchronized (unread) {
-      taken = unread.take(this, stamp, taken);
+      taken = unread.take(this, stamp, consumer, taken);
     }
   }
 

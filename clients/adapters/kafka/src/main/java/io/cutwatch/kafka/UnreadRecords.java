@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records that a process has taken out of their batches, and may not have read. To be handed a
  * record can itself be the news, so they are accepted before the process next changes a flag or
- * stamps. But a thread that takes several and then goes back to read one was only copying them:
- * each is then accepted as it is read. Thread-safe.
+ * stamps. But a thread that takes several from one consumer and then goes back to read one was only
+ * copying them: each is then accepted as it is read. Thread-safe.
  */
 final class UnreadRecords {
   private static final int BETWEEN_SWEEPS = 10_000;
@@ -27,13 +27,15 @@ final class UnreadRecords {
     private final WeakReference<Object> record;
     private final RecordStamp stamp;
     private final long thread;
+    private final long consumer;
     private final long turn;
     private volatile boolean copied;
 
-    private Taken(Object record, RecordStamp stamp, long thread, long turn) {
+    private Taken(Object record, RecordStamp stamp, long thread, long consumer, long turn) {
       this.record = new WeakReference<>(record);
       this.stamp = stamp;
       this.thread = thread;
+      this.consumer = consumer;
       this.turn = turn;
     }
 
@@ -45,7 +47,9 @@ final class UnreadRecords {
   private final NavigableSet<Taken> inHand =
       new TreeSet<>(
           Comparator.<Taken>comparingLong(taken -> taken.thread)
+              .thenComparingLong(taken -> taken.consumer)
               .thenComparingLong(taken -> taken.turn));
+  private long consumers;
   private long turns;
   private int sweepAt = BETWEEN_SWEEPS;
   private volatile boolean any;
@@ -65,17 +69,23 @@ final class UnreadRecords {
     }
   }
 
+  /** A number that tells one consumer's records from another's. */
+  synchronized long newConsumer() {
+    return consumers++;
+  }
+
   /**
    * @param earlier the same record's last taking, which this one replaces
    */
-  synchronized Taken take(Object record, RecordStamp stamp, @Nullable Taken earlier) {
+  synchronized Taken take(
+      Object record, RecordStamp stamp, long consumer, @Nullable Taken earlier) {
     if (earlier != null) {
       inHand.remove(earlier);
     }
     if (inHand.size() >= sweepAt) {
       acceptDiscarded();
     }
-    Taken taken = new Taken(record, stamp, Thread.currentThread().getId(), turns++);
+    Taken taken = new Taken(record, stamp, Thread.currentThread().getId(), consumer, turns++);
     inHand.add(taken);
     any = true;
     return taken;
@@ -86,7 +96,7 @@ final class UnreadRecords {
     inHand.remove(taken);
     if (taken.thread == Thread.currentThread().getId()) {
       for (Taken later = inHand.higher(taken);
-          later != null && later.thread == taken.thread;
+          later != null && later.thread == taken.thread && later.consumer == taken.consumer;
           later = inHand.higher(taken)) {
         later.copied = true;
         inHand.remove(later);

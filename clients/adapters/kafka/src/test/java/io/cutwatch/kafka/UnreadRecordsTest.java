@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class UnreadRecordsTest {
@@ -74,6 +76,77 @@ class UnreadRecordsTest {
           handover.take();
         },
         Verdict.DETECTED,
+        0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readingABufferDoesNotPutBackAnotherConsumersRecord(boolean leavesItsBatch) throws Exception {
+    assertOutcome(
+        handover -> {
+          var order = poll(consumer(handover), handover).iterator().next();
+          handover.release();
+          var grants = poll(consumer(handover), handover);
+          if (leavesItsBatch) {
+            grants.forEach(grant -> {});
+          }
+          read(order);
+          handover.take();
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  void anotherConsumersRecordDoesNotSplitABuffer() throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+          poll(consumer, handover).forEach(buffer::add);
+          poll(consumer(handover), handover).forEach(record -> {});
+          handover.release();
+          poll(consumer, handover).forEach(buffer::add);
+          read(buffer.get(0));
+          handover.take();
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the calls are those of a program that acts on the second consumer's record unread",
+      withExceptions = AssertionError.class)
+  void aBufferThatTwoConsumersFillDoesNotHideAnOverlap() throws Exception {
+    assertOutcome(
+        handover -> {
+          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+          poll(consumer(handover), handover).forEach(buffer::add);
+          handover.release();
+          poll(consumer(handover), handover).forEach(buffer::add);
+          read(buffer.get(0));
+          handover.take();
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the calls are those of a program that sorts its records into buffers",
+      withExceptions = AssertionError.class)
+  void anUnreadRecordIsAcceptedThoughAnOlderOneOfItsConsumerIsRead() throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          var order = poll(consumer, handover).iterator().next();
+          handover.release();
+          poll(consumer, handover).forEach(grant -> assertThat(grant.topic()).isEqualTo("t"));
+          read(order);
+          handover.take();
+        },
+        Verdict.NEVER_HELD,
         0);
   }
 
