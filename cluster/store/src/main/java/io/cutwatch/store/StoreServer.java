@@ -60,7 +60,8 @@ public final class StoreServer implements AutoCloseable {
     try {
       return new StoreServer(config, growth, control);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot open the store in " + config.directory(), e);
+      throw new UncheckedIOException(
+          "cannot open the store in " + config.directory() + ": " + e, e);
     }
   }
 

@@ -16,6 +16,7 @@ import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -86,6 +87,14 @@ class StoreServerTest {
       assertThatThrownBy(storeThread.take()::run).isSameAs(BUG);
       assertThat(retried).containsExactly(full);
     }
+  }
+
+  /** The command line shows only the message. */
+  @Test
+  void aStoreThatCannotOpenSaysWhy() throws IOException {
+    directory = Files.createFile(directory.resolve("file")).resolve("store");
+    assertThatThrownBy(() -> start(DEAF, WILLING))
+        .hasMessageContainingAll("cannot open the store", "FileSystemException");
   }
 
   private static Message page(long number) {
