@@ -12,7 +12,7 @@ A leader that is behind the observer commits a barrier, and if it is still behin
 One that has halts its ledger and exits, since its checkers remember what they have reported. A running voter that finds its commits contradicted used to keep its checkers, and now exits too.
 
 **What is left.** Nothing can be compared if the voter has that entry only in a snapshot, or if the observer has applied none since its own. It then needs to have been out of touch while the new log was
-purged. It takes the voter's snapshot, so its ledger is right, but its checkers are not restarted. This is from the code, and has no test.
+purged. It takes the voter's snapshot, so its ledger is right, but its checkers are not restarted. No fix was tried. `RestoreWithObserverTest.anObserverThatReturnsAfterTheNewLogWasPurgedHalts` shows it, and is expected to fail.
 
 **Cost.** A checksum of each entry on each node, and of one entry for each fetch.
 

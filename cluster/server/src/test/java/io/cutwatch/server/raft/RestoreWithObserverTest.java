@@ -5,19 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Run;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three voters go back to their backups. A fourth node has seen what came after those. */
 class RestoreWithObserverTest extends ClusterFixture {
   private static final int OBSERVER = 3;
-  private static final int LOST_ENTRIES = 60;
+  private static final int LOST_ENTRIES = 150;
 
   private final AtomicBoolean cutOff = new AtomicBoolean();
 
@@ -56,6 +59,28 @@ class RestoreWithObserverTest extends ClusterFixture {
   }
 
   @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "an entry that the voters have only in a snapshot cannot be compared",
+      withExceptions = AssertionError.class)
+  void anObserverThatReturnsAfterTheNewLogWasPurgedHalts() throws IOException {
+    RaftLedger observer = cluster.startCutOffWhile(OBSERVER, cutOff::get);
+    cluster.assertComplete(OBSERVER);
+    observer.haltIfSetBack();
+    cutOff.set(true);
+    restoreVoters(List.of());
+    while (IntStream.range(0, 3)
+        .anyMatch(node -> mayHaveLogged(node, observer.status().applied()))) {
+      cluster.outgrowTheLog(0, 1, 2);
+    }
+
+    cutOff.set(false);
+
+    cluster.until(() -> observer.wasSetBack() || observer.view().findRun("lost").isEmpty());
+    assertThat(observer.wasSetBack()).as("it has halted").isTrue();
+  }
+
+  @Test
   void whatAnObserverHasSeenHoldsUpNeitherTheRestoreNorTheNextRestart() throws IOException {
     cluster.start(OBSERVER, false);
     cluster.assertComplete(OBSERVER);
@@ -78,6 +103,16 @@ class RestoreWithObserverTest extends ClusterFixture {
     cluster.stop(0, 1, 2);
     IntStream.range(0, 3).forEach(node -> start(node, List.of(OBSERVER)));
     IntStream.range(0, 4).forEach(cluster::assertComplete);
+  }
+
+  private boolean mayHaveLogged(int node, long index) {
+    try {
+      return cluster.files(node, "log_(inprogress_\\d+|\\d+-\\d+)").stream()
+          .map(file -> file.toFile().getName().replaceFirst("\\D+(\\d+).*", "$1"))
+          .anyMatch(first -> Long.parseLong(first) <= index);
+    } catch (IOException | UncheckedIOException e) {
+      return true; // A file went while they were being listed.
+    }
   }
 
   private KnownPeers savedEvidence(int node) {
