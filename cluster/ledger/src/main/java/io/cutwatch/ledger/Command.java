@@ -11,6 +11,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.DetectionCodec;
 import io.cutwatch.wire.HostId;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the ledger. The names of these records and their fields are a stored format. */
@@ -177,10 +178,11 @@ public sealed interface Command {
    * Records for good that a spool's list may lack histories, if the run still waits for that list.
    *
    * @param run null for every run
-   * @param unlessListed if not empty, the doubt is only whether the run has these histories listed
+   * @param unlessListed if not empty, the doubt is only whether the run has these histories listed,
+   *     with at least these lengths
    */
   record DoubtList(
-      @Nullable String run, String host, long spool, String cause, List<Long> unlessListed)
+      @Nullable String run, String host, long spool, String cause, Map<Long, Long> unlessListed)
       implements OfHost {}
 
   /** Records for good that the rest of a history, or a process that never appeared, is lost. */

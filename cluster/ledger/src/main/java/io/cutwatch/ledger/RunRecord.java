@@ -237,9 +237,15 @@ final class RunRecord {
     return confirm(host);
   }
 
-  boolean doubtList(HostId host, String cause, List<Long> unlessListed) {
-    boolean dispelled = !unlessListed.isEmpty() && listed.keySet().containsAll(unlessListed);
+  boolean doubtList(HostId host, String cause, Map<Long, Long> unlessListed) {
+    boolean dispelled =
+        !unlessListed.isEmpty() && unlessListed.entrySet().stream().allMatch(this::isListed);
     return !dispelled && spools.awaits(host) && loseUnlisted(cause);
+  }
+
+  private boolean isListed(Map.Entry<Long, Long> length) {
+    Listed known = listed.get(length.getKey());
+    return known != null && known.length() >= length.getValue();
   }
 
   void list(HostId host, List<Listed> histories, boolean complete) {

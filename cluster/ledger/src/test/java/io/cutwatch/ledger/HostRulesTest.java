@@ -8,6 +8,7 @@ import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -80,8 +81,8 @@ class HostRulesTest {
     commit(new Command.ListHistories(RUN, "h", 1, List.of(), true));
     start("live");
 
-    commit(new Command.DoubtList(null, "h", 1, "deleted", List.of()));
-    commit(new Command.DoubtList("live", "h", 1, "deleted", List.of()));
+    commit(new Command.DoubtList(null, "h", 1, "deleted", Map.of()));
+    commit(new Command.DoubtList("live", "h", 1, "deleted", Map.of()));
 
     assertThat(state.run(RUN).facts().losses()).isEmpty();
     assertThat(state.run("live").facts().losses())

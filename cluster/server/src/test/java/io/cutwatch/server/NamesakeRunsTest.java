@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
@@ -20,10 +21,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -202,6 +205,60 @@ class NamesakeRunsTest extends HostFixture {
     void theLostRunsHistoriesStayOut() {
       assertThat(cluster.client.histories(RUN)).hasSize(2);
     }
+  }
+
+  /**
+   * The restored ledger lists every archived history, but as it was before its process restarted.
+   */
+  @Test
+  @Tag("slow")
+  void historyThatGrewAndWasArchivedAgainAfterTheBackupIsAGap() throws Exception {
+    List<String> processes = liveUntilAllAreListed();
+    backUp();
+    liveUntilSomeAreArchived(processes);
+    cluster.stop(0);
+    restore();
+
+    finish(RUN);
+    awaitListsBut(RUN, 0);
+
+    assertThat(cluster.run(RUN).facts().losses())
+        .anyMatch(loss -> loss.cause().contains("restored"));
+  }
+
+  @Test
+  @Tag("slow")
+  void historyThatWasArchivedAgainWithNoRestoreIsNoGap() throws Exception {
+    liveUntilSomeAreArchived(liveUntilAllAreListed());
+
+    finish(RUN);
+    awaitListsBut(RUN, 0);
+
+    assertThat(cluster.run(RUN).facts().losses()).isEmpty();
+  }
+
+  private List<String> liveUntilAllAreListed() throws InterruptedException {
+    ship("h", "spool");
+    start(RUN);
+    List<String> processes = IntStream.range(0, 300).mapToObj(i -> "p" + i).toList();
+    while (listedProcesses().size() < processes.size()) {
+      List<String> listed = listedProcesses();
+      liveUntilSomeAreArchived(
+          processes.stream().sorted(Comparator.comparing(listed::contains)).toList());
+    }
+    return processes;
+  }
+
+  private List<String> listedProcesses() {
+    return cluster.run(RUN).facts().listed().stream().map(RunFacts.Listed::process).toList();
+  }
+
+  private void liveUntilSomeAreArchived(List<String> processes) {
+    processes.forEach(process -> live(RUN, "spool", process, true));
+    File files = directory().directory().toFile();
+    eventually(
+        "some are archived",
+        () -> files.list((in, name) -> name.endsWith(".spool")).length < processes.size());
   }
 
   private void loseARunButNotItsStore() throws IOException, InterruptedException {

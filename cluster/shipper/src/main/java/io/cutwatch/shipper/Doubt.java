@@ -3,7 +3,7 @@ package io.cutwatch.shipper;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
-import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ final class Doubt {
       this.text = text;
     }
 
-    HostRequest request(@Nullable String run, HostId host, List<Long> unlessListed) {
+    HostRequest request(@Nullable String run, HostId host, Map<Long, Long> unlessListed) {
       return new HostRequest.DoubtList(run, host, text.formatted(host.name()), unlessListed);
     }
   }
@@ -39,7 +39,7 @@ final class Doubt {
   Doubt(@Nullable String run, HostId host, Cause cause, Requests requests, Clock clock) {
     this.clock = clock;
     requests.add(
-        cause.request(run, host, List.of()),
+        cause.request(run, host, Map.of()),
         () -> settledAtMillis = clock.millis() + SETTLING_MILLIS);
   }
 

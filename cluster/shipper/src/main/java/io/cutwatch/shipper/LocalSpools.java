@@ -157,8 +157,8 @@ final class LocalSpools implements Spools {
     }
 
     @Override
-    public List<Long> archived() throws IOException {
-      return run.archivedIds();
+    public Map<Long, Long> archived() throws IOException {
+      return run.archivedLengths();
     }
 
     @Override

@@ -231,16 +231,21 @@ final class RunShipping {
     return lengths;
   }
 
-  /** The ledger had every archived history, but may have been restored from a backup since. */
+  /**
+   * The ledger had all of each archived history, but may have been restored from a backup since.
+   */
   private void checkArchive() throws IOException {
     if (archiveChecked) {
       return;
     }
-    List<Long> ids = spools.archived();
+    Map<Long, Long> lengths = spools.archived();
+    List<Long> ids = List.copyOf(lengths.keySet());
     for (int from = 0; from < ids.size(); from += MAX_IDS_PER_REQUEST) {
-      List<Long> part = ids.subList(from, Math.min(ids.size(), from + MAX_IDS_PER_REQUEST));
+      Map<Long, Long> part =
+          ids.subList(from, Math.min(ids.size(), from + MAX_IDS_PER_REQUEST)).stream()
+              .collect(Collectors.toMap(id -> id, lengths::get));
       dispatcher.requests.add(
-          Doubt.Cause.SET_BACK.request(name, dispatcher.registration.id(), List.copyOf(part)));
+          Doubt.Cause.SET_BACK.request(name, dispatcher.registration.id(), part));
     }
     archiveChecked = true;
   }

@@ -79,9 +79,9 @@ public interface Spools {
     /** The ids of its histories, with {@code fresh} as in {@link #runNames}. */
     List<Long> histories(boolean fresh) throws IOException;
 
-    /** The ids of those that {@link History#archive} has taken. */
-    default List<Long> archived() throws IOException {
-      return List.of();
+    /** The lengths by id of those that {@link History#archive} has taken. */
+    default Map<Long, Long> archived() throws IOException {
+      return Map.of();
     }
 
     /** The lengths by history that {@link #noteDelivered} was last given. */

@@ -2,6 +2,7 @@ package io.cutwatch.wire;
 
 import io.cutwatch.model.RunFacts;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a shipper asks of the ledger. Any request may be repeated. */
@@ -42,9 +43,10 @@ public sealed interface HostRequest {
    * The host's list may lack histories. That is a gap if the run still waits for the list.
    *
    * @param run null for every run
-   * @param unlessListed if not empty, the doubt is only whether the run has these histories listed
+   * @param unlessListed if not empty, the doubt is only whether the run has these histories listed,
+   *     with at least these lengths
    */
-  record DoubtList(@Nullable String run, HostId host, String cause, List<Long> unlessListed)
+  record DoubtList(@Nullable String run, HostId host, String cause, Map<Long, Long> unlessListed)
       implements HostRequest {}
 
   /**

@@ -2,6 +2,8 @@ package io.cutwatch.wire;
 
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Decodes what {@link MessageWriter} encodes. */
 public final class MessageReader {
@@ -79,7 +81,7 @@ public final class MessageReader {
           new Message.Request(
               in.number(),
               new HostRequest.DoubtList(
-                  in.flag() ? in.text() : null, host(), in.text(), in.list(this::history)));
+                  in.flag() ? in.text() : null, host(), in.text(), lengths()));
       case CONFIRM_VIEW -> new Message.Request(in.number(), new HostRequest.ConfirmView());
       case LIST_HISTORIES ->
           new Message.Request(
@@ -129,6 +131,11 @@ public final class MessageReader {
 
   private RunFacts.Listed listed() {
     return new RunFacts.Listed(history(), in.text(), in.length(), in.signed());
+  }
+
+  private Map<Long, Long> lengths() {
+    return in.list(() -> Map.entry(history(), in.length())).stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
   }
 
   private RunFacts.Loss loss() {

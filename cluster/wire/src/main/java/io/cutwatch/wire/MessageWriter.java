@@ -105,7 +105,8 @@ public final class MessageWriter {
       if (r.run() != null) {
         out.text(r.run());
       }
-      host(r.host()).text(r.cause()).list(r.unlessListed(), history -> out.number(history));
+      host(r.host()).text(r.cause());
+      out.list(r.unlessListed().entrySet(), h -> out.number(h.getKey()).number(h.getValue()));
     } else if (request instanceof HostRequest.ConfirmView) {
       type(MessageType.CONFIRM_VIEW).number(id);
     } else if (request instanceof HostRequest.ListHistories r) {

@@ -8,6 +8,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -49,8 +50,8 @@ class MessageCodecTest {
           new Message.Request(1, new HostRequest.Register(HOST, List.of(3L, 0L))),
           new Message.Request(2, new HostRequest.Retire(HOST, List.of(), false)),
           new Message.Request(2, new HostRequest.Retire(HOST, List.of("a", "b"), true)),
-          new Message.Request(6, new HostRequest.DoubtList("a", HOST, "why", List.of(4L))),
-          new Message.Request(6, new HostRequest.DoubtList(null, HOST, "why", List.of())),
+          new Message.Request(6, new HostRequest.DoubtList("a", HOST, "why", Map.of(4L, 9L))),
+          new Message.Request(6, new HostRequest.DoubtList(null, HOST, "why", Map.of())),
           new Message.Request(7, new HostRequest.ConfirmView()),
           new Message.Request(
               3,

@@ -4,14 +4,18 @@ import io.cutwatch.probe.StampKind;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Where a shipper puts the spools of processes that ended some time ago, so that a run's directory
@@ -69,14 +73,30 @@ final class Archive {
     }
   }
 
-  static List<Long> idsIn(SpoolRun run) throws IOException {
-    List<Long> ids = new ArrayList<>();
+  static Map<Long, Long> lengthsIn(SpoolRun run) throws IOException {
+    Map<Long, Long> lengths = new HashMap<>();
     for (Path shard : PrivateFiles.list(run.directory().resolve(DIRECTORY), "", "")) {
       for (Path file : PrivateFiles.list(shard, "", SpoolEntry.SUFFIX)) {
-        SpoolEntry.parse(run.name(), file).ifPresent(entry -> ids.add(entry.id()));
+        Optional<SpoolEntry> entry = SpoolEntry.parse(run.name(), file);
+        if (entry.isPresent()) {
+          lengths.put(entry.get().id(), released(file));
+        }
       }
     }
-    return ids;
+    return lengths;
+  }
+
+  /**
+   * It was the length when the spool came here, and no restart moves it. The file is not mapped,
+   * since an archive may have more files than a process may have mappings.
+   */
+  private static long released(Path archived) throws IOException {
+    ByteBuffer word = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    try (FileChannel file = FileChannel.open(archived)) {
+      return file.read(word, SpoolFile.RELEASED_AT) == Long.BYTES ? word.getLong(0) : 0;
+    } catch (NoSuchFileException restarted) {
+      return 0;
+    }
   }
 
   /** Deletes a part of a run's archive, and returns whether none is left. */

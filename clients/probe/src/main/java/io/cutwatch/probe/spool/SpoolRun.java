@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One run's directory in a spool. */
 public final class SpoolRun {
@@ -52,9 +53,9 @@ public final class SpoolRun {
     return entries;
   }
 
-  /** The ids of the histories that {@link SpoolReader#archive} has taken. */
-  public List<Long> archivedIds() throws IOException {
-    return Archive.idsIn(this);
+  /** The lengths by id of the histories that {@link SpoolReader#archive} has taken. */
+  public Map<Long, Long> archivedLengths() throws IOException {
+    return Archive.lengthsIn(this);
   }
 
   /** Whether a probe that is opening must record nothing. If so, it leaves a trace. */
