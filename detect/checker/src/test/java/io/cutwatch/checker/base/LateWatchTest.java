@@ -56,7 +56,7 @@ class LateWatchTest implements Findings {
     Base newest = MemoryBase.START.next(goOnAndCut(), Map.of("first", 0L)).base();
     checker.rebase(new KeptBases(Base.START, newest));
 
-    checker.addWatch(new WatchSpec("late", "other@$x AND other@a", null));
+    checker.addWatch(new WatchSpec("late", "other@$x AND other@$y", null));
 
     Needs needs = goOnAndSurvey();
     assertThat(needs.sparesAllButEnded(newest)).isTrue();
