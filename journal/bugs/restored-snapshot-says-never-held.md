@@ -10,6 +10,8 @@ Found by the tester of `operator`, a model.
 If the node's ledger has not reached the mark once it has caught up with a majority, the snapshot is erased. No other node gets it before that is decided.
 A count alone would not do, since the restored ledger can get as many detections again.
 
+The manifest's new version at first made each upgrade log a warning, as the tester of `cluster` found. Another version now counts as no snapshot (`WorkspaceTest`).
+
 **Cost.** A restarted node whose ledger is behind its snapshot waits for a majority before it checks.
 
 **Tests.** `ResumptionTest.aSnapshotThatIsNewerThanARestoredLedgerHidesNoDetection` and `norDoesItOnceThatLedgerHasAsManyDetectionsAgain`.

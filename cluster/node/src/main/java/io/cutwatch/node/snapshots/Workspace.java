@@ -49,14 +49,14 @@ public final class Workspace {
     return manifestFile.toFile().lastModified() * 1_000;
   }
 
-  /** Returns null if there is none, and throws if it is damaged. */
+  /** Returns null if there is none of this version, and throws if it is damaged. */
   public @Nullable Manifest load() throws IOException {
     if (!hasSnapshot()) {
       return null;
     }
     byte[] file = CheckedFile.read(manifestFile);
     if (file.length < Integer.BYTES || ByteBuffer.wrap(file).getInt() != VERSION) {
-      throw new IOException(manifestFile + " is of another version");
+      return null;
     }
     return Codec.decode(Arrays.copyOfRange(file, Integer.BYTES, file.length), Manifest.class);
   }
