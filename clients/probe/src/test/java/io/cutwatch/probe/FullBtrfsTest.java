@@ -53,6 +53,15 @@ class FullBtrfsTest {
     assertSurvivesAFullDisk(application);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aSpoolInItsOwnSubvolumeIsLeftOutOfASnapshot(Application language) throws Exception {
+    shell("btrfs subvolume create disk/spool && chmod 700 disk/spool");
+    Process application = language.start(spool);
+    shell("btrfs subvolume snapshot disk disk/snapshot");
+    assertSurvivesAFullDisk(application);
+  }
+
   private void assertSurvivesAFullDisk(Process application) throws Exception {
     try {
       shell("for n in 1 2 3 4 5 6; do dd if=/dev/urandom of=disk/$n bs=4k; sync -f disk; done");

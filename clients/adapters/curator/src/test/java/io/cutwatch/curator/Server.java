@@ -93,6 +93,11 @@ final class Server implements AutoCloseable {
         client, () -> connections.closeSession(session, ServerCnxn.DisconnectReason.UNKNOWN));
   }
 
+  /** Cuts the connections that are ignored, and waits for nothing. */
+  void cutIgnored() {
+    ignored.forEach(connection -> connection.close(ServerCnxn.DisconnectReason.UNKNOWN));
+  }
+
   /** Closes an ignored client, and cuts its connection once that close waits. */
   void closeAndDisconnect(CuratorFramework client) throws Exception {
     long session = sessionOf(client);

@@ -2,6 +2,7 @@ package io.cutwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.kafka.ReleaseStamps.Release;
@@ -95,6 +96,34 @@ class ReleaseStampsTest {
       new ReleaseStamps(run.probe("c"), new Shared(stored), patience).accept(List.of(PARTITION));
       run.probe("c").keyedFlag("owns").set(0, true);
       assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  /** The broker answers only once the assignment has returned, so no length of wait passes. */
+  @Test
+  @ExpectedToFail(
+      value = "a stamp cannot be accepted after the fact, so an assignment waits until it gives up",
+      withExceptions = AssertionError.class)
+  void anAssignmentNeedNotWaitForItsStamps() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      CountDownLatch returned = new CountDownLatch(1);
+      StampGroup away =
+          new StampGroup("billing", Map.of()) {
+            @Override
+            Map<TopicPartition, List<String>> read(Collection<TopicPartition> partitions)
+                throws InterruptedException {
+              returned.await();
+              return Map.of(PARTITION, List.of());
+            }
+
+            @Override
+            void write(Map<TopicPartition, List<String>> words) {}
+          };
+      new ReleaseStamps(run.probe("a"), away, Duration.ofSeconds(1)).accept(List.of(PARTITION));
+      run.probe("a").keyedFlag("owns").set(0, true);
+      returned.countDown();
+      run.probe("b").keyedFlag("owns").set(1, true);
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
 

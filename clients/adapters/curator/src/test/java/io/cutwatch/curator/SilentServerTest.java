@@ -1,0 +1,86 @@
+package io.cutwatch.curator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Overlaps;
+import io.cutwatch.junit.TestRun;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.leader.LeaderLatch;
+import org.apache.curator.framework.recipes.locks.InterProcessLock;
+import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Calls that would not wait for a silent server, but for their stamps. */
+@Timeout(120)
+class SilentServerTest {
+  private static final String PATH = "/lock";
+
+  @AutoClose private final Server server;
+
+  SilentServerTest() throws Exception {
+    server = new Server();
+  }
+
+  /** The server answers again only once the acquire has returned, so no length of wait passes. */
+  @Test
+  @ExpectedToFail(
+      value = "a stamp cannot be accepted after the fact, so an acquire waits until it gives up",
+      withExceptions = AssertionError.class)
+  void anAcquireNeedNotWaitForItsStamps() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      InterProcessLock silentOnceGranted =
+          new InterProcessMutex(client, PATH) {
+            @Override
+            public void acquire() throws Exception {
+              super.acquire();
+              server.ignore(client);
+            }
+          };
+      InterProcessLock lock =
+          new CuratorOwnership(run.probe("a"), client).lock("lock", PATH, silentOnceGranted);
+      lock.acquire();
+      server.disconnect(client);
+      lock.release();
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a close would lose the queued stamp, which makes a false alarm",
+      withExceptions = AssertionError.class)
+  void aCloseReachesZooKeeperWhileAStampIsStillOut() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      CuratorFramework client = server.client();
+      LeaderLatch latch = new CuratorOwnership(run.probe("a"), client).latch("leader", PATH, "a");
+      latch.start();
+      latch.await();
+      server.ignore(client);
+      latch.close();
+      Thread closing = new Thread(client::close);
+      closing.start();
+      boolean waitsForTheStamp = false;
+      while (closing.isAlive() && !waitsForTheStamp && !waitsIn(closing, "org.apache.zookeeper")) {
+        closing.join(1);
+        waitsForTheStamp = waitsIn(closing, StampWrite.class.getName());
+      }
+      server.cutIgnored();
+      closing.join();
+      assertThat(waitsForTheStamp).as("the close waits for the stamp").isFalse();
+    }
+  }
+
+  private static boolean waitsIn(Thread thread, String classPrefix) {
+    StackTraceElement[] frames = thread.getStackTrace();
+    return frames.length > 0
+        && frames[0].getMethodName().matches("park|wait0?")
+        && Arrays.stream(frames).anyMatch(frame -> frame.getClassName().startsWith(classPrefix));
+  }
+}
