@@ -5,8 +5,9 @@ Found by the tester of `clients`, a model.
 | how it showed | cause | fix |
 | --- | --- | --- |
 | One host logged `acquired x` in colour, and an overlap ended `never-held`. A release in colour gave a false alarm | The closing code became part of the key | Patterns are tried on the text without its codes, and then with them, since a pattern may name a colour. Keys never keep them |
+| After that fix, `state: (?!follower)` still matched a coloured `follower`: a false alarm, found by the tester of the newest fixes, a model | The second try served any pattern | It is not made for a pattern that also matches with a filler in place of the codes. That costs a third search of a coloured event. A pattern that steps over a code with `.....` must drop the dots |
 | A file with CR CR LF had only empty events | Each CR ended a line | All the CRs before an LF are one line break |
 
 **Open.** A blank line between a clock and its text still makes the text empty, as it does in ShiViz.
 
-**Tests.** `LogTest.colourCodesMakeNoDifferenceToAFlag` and `lineEndsThatWereConvertedTwiceMakeNoDifference`.
+**Tests.** `LogTest.colourCodesMakeNoDifferenceToAFlag`, `colourCodesDoNotDefeatAnExclusion` and `lineEndsThatWereConvertedTwiceMakeNoDifference`.

@@ -14,6 +14,15 @@ final class Colours {
 
   /** With spaces in their place, so that every index stays. */
   static String blanked(String text) {
-    return CODE.matcher(text).replaceAll(code -> " ".repeat(code.group().length()));
+    return overwritten(text, " ");
+  }
+
+  /** With the codes as wide as ever, but with nothing in them that a pattern would ask for. */
+  static String masked(String text) {
+    return overwritten(text, "\0");
+  }
+
+  private static String overwritten(String text, String filler) {
+    return CODE.matcher(text).replaceAll(code -> filler.repeat(code.group().length()));
   }
 }

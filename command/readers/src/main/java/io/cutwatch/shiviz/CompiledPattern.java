@@ -52,13 +52,15 @@ final class CompiledPattern {
 
   /**
    * The first match in an event, or with {@code all} each. Colours count only if nothing else
-   * matches.
+   * matches, and only for a pattern that asks for them: {@code [^f]} would match any filler.
    */
   List<Regex.Match> find(Regex.Match event, String host, boolean all) {
     String coloured = event.group(pattern.group());
     String text = Colours.removed(coloured);
     List<Regex.Match> matches = find(text, host, all);
-    if (matches.isEmpty() && !text.equals(coloured)) {
+    if (matches.isEmpty()
+        && !text.equals(coloured)
+        && find(Colours.masked(coloured), host, false).isEmpty()) {
       matches = find(coloured, host, all);
     }
     matched |= !matches.isEmpty();

@@ -107,6 +107,20 @@ class LogTest {
     assertThat(checked.verdict()).isEqualTo("detected");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "up (?!never), up <32mnever<0m",
+    "up [^n], up <32mnever<0m",
+    "(?<!not )up, not <1mup<0m"
+  })
+  void colourCodesDoNotDefeatAnExclusion(String pattern, String coloured) {
+    String text =
+        log("a {'a':1}|up x|b {'b':1}|").strip() + "\n" + coloured.replace("<", "\033[") + "\n";
+    String flags = "f: {raise: '" + pattern + "'}";
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, flags, "f@a AND f@b");
+    assertThat(checked.verdict()).isEqualTo("never-held");
+  }
+
   @Test
   void choosesAnExecutionByLabelOrNumber() {
     String text =
