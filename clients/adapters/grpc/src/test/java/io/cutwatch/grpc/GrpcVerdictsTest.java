@@ -199,7 +199,8 @@ class GrpcVerdictsTest {
             talk(link.newCall(), BIDI_STREAMING, on("two", handover::release), event -> {});
           }
         };
-    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.INCOMPLETE);
+    // Both requests are gaps, and the half-close is counted.
+    Handover.assertGapAtTaker(program, "2 stamps could not be read", 1);
   }
 
   @Test
@@ -256,6 +257,38 @@ class GrpcVerdictsTest {
   void aHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
     assertThat(Handover.verdictOf(handover -> halfCloseAfterShutdown(handover, "half-close")))
         .isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
+  void aRoundRequestAfterAGracefulShutdownRaisesNoFalseAlarm() throws Exception {
+    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
+        .isNotEqualTo(Verdict.DETECTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an envelope may not fit, and a channel that is shutting down takes no notice",
+      withExceptions = AssertionError.class)
+  void aRoundRequestAfterAGracefulShutdownIsStamped() throws Exception {
+    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
+        .isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  private static void roundRequestAfterShutdown(Handover handover) throws Exception {
+    String round = "x".repeat(1024);
+    CountDownLatch heardFirst = new CountDownLatch(1);
+    ServerCallHandler<String, String> server =
+        closingServer(on("one", heardFirst::countDown).andThen(on(round, handover::take)));
+    try (Loopback link = new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
+      ClientCall<String, String> call = Script.start(link.newCall(), event -> {});
+      call.sendMessage("one");
+      Handover.await(heardFirst);
+      link.channel().shutdown();
+      handover.release();
+      call.sendMessage(round);
+      call.halfClose();
+      handover.awaitTaken();
+    }
   }
 
   private static void halfCloseAfterShutdown(Handover handover, String releasedBefore)

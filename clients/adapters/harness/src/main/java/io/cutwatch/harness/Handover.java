@@ -65,6 +65,18 @@ public final class Handover {
     }
   }
 
+  /** Asserts that the run is incomplete, and that its one gap is the taker's, with this reason. */
+  public static void assertGapAtTaker(Program program, String reason, long unstamped)
+      throws Exception {
+    for (StampKind kind : StampKind.values()) {
+      Report report = report(program, kind, true);
+      assertThat(outcomeOf(report)).isEqualTo(new Outcome(Verdict.INCOMPLETE, unstamped));
+      assertThat(watch(report, "both").gaps())
+          .extracting(gap -> gap.process() + ": " + gap.reason())
+          .containsExactly("taker: " + reason);
+    }
+  }
+
   /** The verdict with the adapter, which must be the same for each kind of stamp. */
   public static Verdict verdictOf(Program program) throws Exception {
     Verdict direct = play(program, StampKind.DIRECT, true).verdict();
@@ -75,17 +87,23 @@ public final class Handover {
   }
 
   private static Outcome play(Program program, StampKind kind, boolean stamped) throws Exception {
+    return outcomeOf(report(program, kind, stamped));
+  }
+
+  private static Report report(Program program, StampKind kind, boolean stamped) throws Exception {
     try (TestRun run = TestRun.start(WATCHES, kind)) {
       Handover handover = new Handover(run.probe("giver"), run.probe("taker"), stamped);
       handover.giver.flag("token").set(true);
       program.run(handover);
       handover.awaitTaken();
       handover.taker.flag("end").set(true);
-      Report report = run.finish();
-      long unstamped =
-          watch(report, "end").detections().get(0).detection().cut().get(0).unstamped();
-      return new Outcome(watch(report, "both").verdict(), unstamped);
+      return run.finish();
     }
+  }
+
+  private static Outcome outcomeOf(Report report) {
+    long unstamped = watch(report, "end").detections().get(0).detection().cut().get(0).unstamped();
+    return new Outcome(watch(report, "both").verdict(), unstamped);
   }
 
   private static WatchReport watch(Report report, String name) {

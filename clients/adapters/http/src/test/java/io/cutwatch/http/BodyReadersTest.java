@@ -72,7 +72,7 @@ class BodyReadersTest {
   @ParameterizedTest
   @MethodSource("lazyReaders")
   <T> void aBodyThatWasOnlyFetchedHidesNoOverlap(Reader<T> reader) throws Exception {
-    Reader<T> idle = new Reader<>(reader.subscriber(), body -> Thread.sleep(FETCH_MS));
+    Reader<T> idle = new Reader<>(reader.subscriber(), BodyReadersTest::awaitFetch);
     assertOutcome(reading(idle, YOURS, YOURS.length()), Verdict.DETECTED, 0);
   }
 
@@ -146,6 +146,14 @@ class BodyReadersTest {
   private static <T> Named<Reader<?>> reader(
       String name, Supplier<BodySubscriber<T>> subscriber, ThrowingConsumer<T> read) {
     return Named.of(name, new Reader<>(subscriber, read));
+  }
+
+  /** Only a stream can be asked whether its bytes have come. */
+  private static void awaitFetch(Object body) throws Exception {
+    while (body instanceof InputStream stream && stream.available() == 0) {
+      Thread.sleep(5);
+    }
+    Thread.sleep(FETCH_MS);
   }
 
   private static void isYours(String body) {
