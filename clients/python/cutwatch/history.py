@@ -102,6 +102,9 @@ class Sink(Protocol):
     def report_unrecorded(self) -> bool:
         """Marks that a change is missing, for a gap at the history's end. Returns whether it is sure to be seen."""
 
+    def set_heard_late(self, heard: bool) -> None:
+        """Tells the history's next probe whether the clock lacks a receive which came after the close."""
+
     def begin_ending(self) -> bool:
         """Returns whether there is such a mark."""
 

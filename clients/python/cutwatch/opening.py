@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import boot, encoding, forebears, spool_layout
+from .atomic import this_process
 from .history import Identity
 from .name_index import NameIndex
 from .own_errors import is_own
@@ -60,11 +61,13 @@ def open_probe(
 
     def attempt(run: str) -> Probe:
         opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
-        inherited = forebears.stamps(run, kind)
+        made = opener.directory, (opener.directory / "name").stat().st_mtime_ns
+        origin = forebears.Origin(this_process(), run, kind, process, made)
+        inherited = forebears.stamps(origin)
         probe = Probe(opener.open(), open_in_child=opener.open_child, on_close=forebears.note_close)
         for stamp in inherited:
             probe.accept(stamp)
-        forebears.note_open(probe, run, kind)
+        forebears.note_open(probe, origin)
         return probe
 
     for _ in range(_MAX_TRIES - 1):
@@ -157,6 +160,9 @@ class _Opener:
                 recorder.open()
             else:
                 recorder.restart()
+                if file.was_heard_late():
+                    recorder.accept(UNREADABLE, None)
+                    file.set_heard_late(False)
                 file.sync()  # Or a power loss could bring back a header that says "ended".
             return recorder
 

@@ -133,6 +133,7 @@ class Recorder:
 
         if not self._record(draft) and stamp:
             self._clock_lost = True  # No stamp can tell what this process has heard.
+            self._sink.set_heard_late(True)
 
     def note_gap(self, cause: int = GAP_UNRECORDED) -> None:
         """Records that something is missing here. The next call goes on from it."""

@@ -42,7 +42,7 @@ _RETRY_SECONDS = 0.05
 class SpoolFile:
     """Writes one history. With no thread of its own, it spills a backlog in the call that needs room.
 
-    The file stays mapped after the close, for report_unrecorded.
+    The file stays mapped after the close, for report_unrecorded and set_heard_late.
     """
 
     def __init__(self, path: Path, lock: WriterLock, limit: int) -> None:
@@ -71,6 +71,12 @@ class SpoolFile:
         with suppress_own(OSError):
             self._leave_archive()
         return False
+
+    def set_heard_late(self, heard: bool) -> None:
+        self._store_now(spool_layout.HEARD_LATE, int(heard))
+
+    def was_heard_late(self) -> bool:
+        return bool(self._load(spool_layout.HEARD_LATE))
 
     def begin_ending(self) -> bool:
         self._store_now(ENDING, 1)

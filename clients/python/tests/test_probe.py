@@ -20,6 +20,14 @@ from cutwatch.spool_layout import UNRECORDED
 UNREADABLE = b"\xff"
 
 
+def time_of(probe: Probe) -> int:
+    return int.from_bytes(probe.stamp()[6:8], "little") % (1 << 13) // 2
+
+
+def is_tainted(probe: Probe) -> bool:
+    return bool(probe.stamp()[6] & 1)
+
+
 class ProbeTest(unittest.TestCase):
     def setUp(self) -> None:
         directory = tempfile.TemporaryDirectory()
@@ -126,16 +134,32 @@ class ProbeTest(unittest.TestCase):
         for step in range(20):
             parent.flag("x").set(step % 2 == 0)
 
-        def time_of(probe: Probe) -> int:
-            return int.from_bytes(probe.stamp()[6:8], "little") % (1 << 13) // 2
-
         def open_own() -> bool:
             parent.close()
             child = self.open("b")
-            return time_of(child) > time_of(parent) >= 20 and not child.stamp()[6] & 1
+            return time_of(child) > time_of(parent) >= 20 and not is_tainted(child)
 
         self.assert_in_child(open_own)
         self.assertEqual(time_of(self.open("c")), 0, "with no fork, probes are independent")
+
+    def test_a_probe_that_is_opened_after_a_fork_has_heard_one_that_was_closed_before(self) -> None:
+        with self.open("a") as parent:
+            for step in range(20):
+                parent.flag("x").set(step % 2 == 0)
+
+        self.assert_in_child(lambda: time_of(self.open("b")) > time_of(parent) >= 20)
+        self.assertEqual(time_of(self.open("c")), 0, "with no fork, probes are independent")
+        self.root = self.root.with_name("of a later run with the same name")
+        self.assert_in_child(lambda: time_of(self.open("d")) < 20)
+
+    def test_a_receive_after_the_close_is_damage_in_the_next_life(self) -> None:
+        for name in "a", "b":
+            self.open(name).close()
+        with self.open("a") as late:
+            self.assertFalse(is_tainted(late))
+        late.accept(self.open("c").stamp())
+        self.assertTrue(is_tainted(self.open("a")))
+        self.assertFalse(is_tainted(self.open("b")))
 
     def test_a_forked_child_leaves_its_parents_history_alone(self) -> None:
         probe = self.open("a")

@@ -43,6 +43,9 @@ class MemorySink:
     def report_unrecorded(self) -> bool:
         raise AssertionError("nothing is dropped")
 
+    def set_heard_late(self, heard: bool) -> None:
+        raise AssertionError("nothing is dropped")
+
     def begin_ending(self) -> bool:
         return False
 

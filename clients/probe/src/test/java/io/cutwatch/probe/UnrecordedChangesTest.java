@@ -61,6 +61,49 @@ class UnrecordedChangesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"DIRECT,true", "DIRECT,false", "VECTOR,true", "VECTOR,false"})
+  void aReceiveAfterTheCloseIsDamageInTheNextLife(StampKind kind, boolean archived)
+      throws IOException {
+    Probe probe = Shipment.probe(root, "a", kind).open();
+    probe.close();
+    try (Probe sender = Shipment.probe(root, "b", kind).open();
+        Shipment shipment = new Shipment(root, "a")) {
+      if (archived) {
+        shipment.shipAll();
+        assertThat(shipment.reader.archive()).isTrue();
+      }
+      sender.flag("x").set(true);
+      probe.accept(sender.stamp());
+      assertThat(shipment.reader.hasUnrecorded()).as("a gap, even with no restart").isFalse();
+    }
+
+    try (Probe restarted = Shipment.probe(root, "a", kind).open();
+        Probe receiver = Shipment.probe(root, "c", kind).open();
+        Shipment received = new Shipment(root, "c")) {
+      receiver.accept(restarted.stamp());
+      assertThat(received.shipAll().records).contains("taint");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void receivesAfterTheCloseAreOneDamageHoweverManyRestartsFollow(StampKind kind)
+      throws IOException {
+    Probe probe = Shipment.probe(root, "a", kind).open();
+    probe.close();
+    probe.accept(new byte[1]);
+    probe.accept(new byte[1]);
+
+    Shipment.probe(root, "a", kind).open().close();
+    Shipment.probe(root, "a", kind).open().close();
+
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().last(5))
+          .containsExactly("restart", "damage", "closed", "restart", "closed");
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource
   void aStampWithNoRoomAtAllIsAGapAndDamageAtReceiversOfItsSpool(StampKind kind)
       throws IOException {

@@ -46,6 +46,9 @@ public interface HistorySink {
   /** Says whether one has. It may follow the close, and then needs {@link #doChores}. */
   void setUnrecorded(boolean unrecorded);
 
+  /** Tells the history's next probe that the clock lacks a receive which came after the close. */
+  void markHeardLate();
+
   /** Tells the processes of this spool that a message with no stamp may be one of theirs. */
   void markStampLost();
 

@@ -88,6 +88,9 @@ final class MemorySink implements HistorySink {
   }
 
   @Override
+  public void markHeardLate() {}
+
+  @Override
   public void markStampLost() {}
 
   @Override

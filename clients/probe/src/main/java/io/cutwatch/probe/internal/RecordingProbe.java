@@ -213,6 +213,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   final boolean canHear() {
     if (closed) {
       loseClock();
+      sink.markHeardLate();
     }
     return !closed;
   }

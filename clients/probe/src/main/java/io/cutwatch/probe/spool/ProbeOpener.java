@@ -189,6 +189,10 @@ final class ProbeOpener {
     if (file.length() == 0) {
       probe.open(process, Host.name(), 0);
     } else if (probe.restart()) {
+      if (file.wasHeardLate()) {
+        probe.accept(IdleProbe.TOO_LATE.stamp());
+        file.clearHeardLate();
+      }
       file.syncHeader(); // Or a power loss could bring back a header that says "ended".
     } else {
       throw new IOException("the disk has no room to continue " + entry.file());

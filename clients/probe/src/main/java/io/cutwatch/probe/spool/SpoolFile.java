@@ -39,6 +39,7 @@ import java.nio.file.StandardOpenOption;
  *   56  1 if a forked child created it
  *   64  commit: length * 2 + which state is current           72  spilled
  *   80  timing: 1 + the length at which the wall clock was last read for a record
+ *   88  1 while a receive after a close is missing and no DAMAGE says so
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
  *  208  hash of a boot id, under which a reader found the process alive
@@ -70,6 +71,7 @@ class SpoolFile {
   private static final int ENDING_AT = 48;
   private static final int FORKED_AT = 56;
   static final int SPILLED_AT = 72;
+  private static final int HEARD_LATE_AT = 88;
   static final int RELEASED_AT = 192;
   static final int LAST_SEEN_AT = 200;
   private static final int SEEN_IN_BOOT_AT = 208;
@@ -189,6 +191,18 @@ class SpoolFile {
 
   public void setUnrecorded(boolean unrecorded) {
     WORDS.setVolatile(map, UNRECORDED_AT, unrecorded ? 1L : 0L);
+  }
+
+  public void markHeardLate() {
+    release(HEARD_LATE_AT, 1);
+  }
+
+  boolean wasHeardLate() {
+    return acquire(HEARD_LATE_AT) != 0;
+  }
+
+  void clearHeardLate() {
+    release(HEARD_LATE_AT, 0);
   }
 
   boolean isForked() {
