@@ -11,6 +11,7 @@ import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of five that checks a run, one of whose groups does not belong on it. */
 class MirrorTest {
@@ -107,6 +109,48 @@ class MirrorTest {
     }
     assertThat(read).isCompleted();
     node.assertServes(RUN, history, 1_000_000, 4_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "fetched bytes are only cached, so a search that looks back waits for them again",
+      withExceptions = AssertionError.class)
+  void aBacklogThatOutgrowsTheCacheIsFetchedOnce() {
+    int piece = 200_000;
+    long backlog = 48_000_000;
+    offer(backlog);
+    for (long offset = 0; offset < backlog; offset += piece) {
+      requestsToRead(offset, piece);
+    }
+
+    assertThat(requestsToRead(0, piece)).isZero();
+  }
+
+  private int requestsToRead(long offset, int length) {
+    try {
+      node.store.read(RUN, history, offset, new byte[length], length);
+      return 0;
+    } catch (UncheckedIOException notHere) {
+      return requestsToFetch(offset, length);
+    }
+  }
+
+  private int requestsToFetch(long offset, int length) {
+    String owner = owners.get(0);
+    int before = node.linkTo(owner).sent(Message.FetchBytes.class).size();
+    CompletableFuture<byte[]> read = node.store.fetch(RUN, history, offset, length);
+    node.work();
+    List<Message.FetchBytes> all = node.linkTo(owner).sent(Message.FetchBytes.class);
+    for (Message.FetchBytes fetch : all.subList(before, all.size())) {
+      Message.Range range = fetch.ranges().get(0);
+      node.fromPeer(
+          owner, new Message.Bytes(fetch.id(), page(history, range.offset(), range.length(), 0)));
+    }
+    node.ticks(1);
+    if (!read.isDone() || read.isCompletedExceptionally()) {
+      throw new IllegalStateException("the read at " + offset + " was not served");
+    }
+    return all.size() - before;
   }
 
   @Test
