@@ -13,6 +13,10 @@ public final class EventCursor {
   /** The position of the last event that has been passed. */
   private long passed;
 
+  /**
+   * The timeline's latest events, or an excerpt of older ones. It is never a block's own window,
+   * which thousands of resting cursors would keep alive after the cache had dropped it.
+   */
   private EventWindow window;
 
   /** The next event's entry. If the window no longer has it, it must be found again. */
@@ -38,6 +42,7 @@ public final class EventCursor {
   /** False if no further event has been read yet. */
   public boolean hasNext() {
     if (passed >= timeline.position()) {
+      dropExcerpt();
       return false;
     }
     boolean found =
@@ -50,16 +55,28 @@ public final class EventCursor {
       window = timeline.eventsAfterPosition(passed);
       next = window.firstBeyond(passed);
       if (window.type(next) != HistoryFormat.SKIP) {
+        if (window != timeline.recentEvents()) {
+          window = window.excerpt(next);
+          next = window.first() + 1;
+        }
         return true;
       }
       passed = window.position(next);
     }
+    dropExcerpt();
     return false;
+  }
+
+  private void dropExcerpt() {
+    if (window != timeline.recentEvents()) {
+      window = timeline.recentEvents();
+      next = -1;
+    }
   }
 
   /** The next event's entry in {@link #window}, which this may replace. */
   private long entry() {
-    if (next <= window.first()) {
+    if (next <= window.first() || next >= window.end()) {
       findNext();
     }
     return next;

@@ -7,6 +7,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
 
 import io.cutwatch.history.HistoryDecoder;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,8 @@ final class EventWindow extends Window {
   private static final int WALL = 2;
   private static final int KIND = 3;
   private static final int DETAIL = 4;
+
+  private static final int EXCERPT_ENTRIES = 16;
 
   private static final int TYPE_MASK = 15;
   private static final int TEXT_KEY = 16;
@@ -51,14 +54,36 @@ final class EventWindow extends Window {
       kind |= (long) key.route() << Integer.SIZE;
       detail = key.number();
       if (key.wordCount() > 0) {
-        if (texts == null) {
-          texts = new KeyTexts(budget);
-        }
-        detail = texts.add(key);
+        detail = addText(key);
         kind |= TEXT_KEY;
       }
     }
     add(record, kind, detail);
+  }
+
+  private long addText(Key key) {
+    if (texts == null) {
+      texts = new KeyTexts(budget);
+    }
+    return texts.add(key);
+  }
+
+  /** Of a block's window: a copy of a few entries, in which this one follows {@link #first}. */
+  EventWindow excerpt(long from) {
+    long before = from - 1;
+    var copy =
+        new EventWindow(WindowBudget.UNBOUNDED, time(before), position(before), wall(before));
+    int count = (int) Math.min(end - from, EXCERPT_ENTRIES - 1);
+    copy.reserve(count);
+    for (long index = from; index < from + count; index++) {
+      long kind = words[slot(index) + KIND];
+      long detail =
+          (kind & TEXT_KEY) == 0
+              ? words[slot(index) + DETAIL]
+              : copy.addText(Objects.requireNonNull(key(index)));
+      copy.put(time(index), position(index), wall(index), kind, detail);
+    }
+    return copy;
   }
 
   /** Adds any other event that was just read. */

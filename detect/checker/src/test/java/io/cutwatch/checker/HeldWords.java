@@ -1,0 +1,62 @@
+package io.cutwatch.checker;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.platform.commons.support.HierarchyTraversalMode;
+import org.junit.platform.commons.support.ReflectionSupport;
+
+/** Weighs the arrays of words that a checker keeps alive, which are most of its heap. */
+final class HeldWords {
+  private HeldWords() {}
+
+  static long bytesOf(ScriptedRun run) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    seen.addAll(List.of(run, run.scratch));
+    Deque<Object> left = new ArrayDeque<>(List.of(run.checker));
+    long bytes = 0;
+    while (!left.isEmpty()) {
+      Object next = left.pop();
+      if (next instanceof long[] words) {
+        bytes += (long) Long.BYTES * words.length;
+      } else {
+        referents(next).stream().filter(Objects::nonNull).filter(seen::add).forEach(left::push);
+      }
+    }
+    return bytes;
+  }
+
+  private static Collection<?> referents(Object holder) {
+    if (holder instanceof Object[] array) {
+      return Arrays.asList(array);
+    }
+    if (holder.getClass().getName().startsWith("io.cutwatch")) {
+      return ReflectionSupport.findFields(
+              holder.getClass(), HeldWords::isReference, HierarchyTraversalMode.TOP_DOWN)
+          .stream()
+          .map(field -> ReflectionSupport.tryToReadFieldValue(field, holder).toOptional())
+          .flatMap(Optional::stream)
+          .toList();
+    }
+    if (holder instanceof Map<?, ?> map) {
+      return map.values();
+    }
+    return holder instanceof Collection<?> items ? items : List.of();
+  }
+
+  private static boolean isReference(Field field) {
+    return !Modifier.isStatic(field.getModifiers())
+        && !field.getType().isPrimitive()
+        && field.getDeclaringClass().getName().startsWith("io.cutwatch");
+  }
+}
