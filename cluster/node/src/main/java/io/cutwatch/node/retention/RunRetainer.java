@@ -37,6 +37,7 @@ final class RunRetainer {
   private final Retainer.Parts parts;
   private final Executor background;
   private final Lock turn;
+  private final BaseDates dates = new BaseDates();
 
   /** Of the time between bases, how much longer it waits than the first checker would. */
   private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
@@ -74,16 +75,17 @@ final class RunRetainer {
             .orElse(jobs.get(0));
     long spacingMicros = spacingMicros(retention);
     long waitMicros = parts.plans().isFirst(lead) ? 0 : (long) (reluctance * spacingMicros);
+    Retention dated = dates.byOwnClock(retention, nowMicros);
     boolean latecomer = retention.hasLatecomer(run.watches());
     boolean due =
-        (nowMicros >= retention.newest().madeMicros() + spacingMicros + waitMicros
+        (nowMicros >= dated.newest().madeMicros() + spacingMicros + waitMicros
                 && !retention.awaitsTrim())
             || (latecomer && retention.bases().size() > 1);
     if (due && !making && nowMicros >= notBeforeMicros) {
       beginBase(run, retention, lead, nowMicros);
     }
     if (!latecomer) {
-      trim(run, retention, nowMicros - waitMicros);
+      trim(run, dated, nowMicros - waitMicros);
     }
   }
 
