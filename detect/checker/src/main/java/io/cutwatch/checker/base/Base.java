@@ -253,6 +253,15 @@ public final class Base {
         .collect(Collectors.toSet());
   }
 
+  /** Of a flag with no key. Each life of a process declares it again, among {@code names}. */
+  long omittedRises(long history, List<String> names, String flag) {
+    long[] omitted = omittedChanges(history);
+    return IntStream.range(0, names.size())
+        .filter(number -> names.get(number).equals(flag))
+        .mapToLong(number -> countAt(omitted, indexOfChanges(number, false, true)))
+        .sum();
+  }
+
   private static long countAt(long[] counts, int index) {
     return index < counts.length ? counts[index] : 0;
   }

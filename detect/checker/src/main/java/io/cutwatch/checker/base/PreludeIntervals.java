@@ -40,8 +40,7 @@ final class PreludeIntervals {
       for (PartShape shape : shapes) {
         FlagKind flag = shape.slots().get(0).flag();
         if (shape.isOneFlagUp() && !flag.keyed() && omitted.contains(flag)) {
-          int rises = Base.indexOfChanges(replay.flags.indexOf(flag.name()), false, true);
-          totals.add(shape, List.of(), base.omittedChanges(history)[rises]);
+          totals.add(shape, List.of(), base.omittedRises(history, replay.flags, flag.name()));
         }
       }
     }
