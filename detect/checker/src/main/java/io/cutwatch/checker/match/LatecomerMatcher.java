@@ -11,6 +11,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class LatecomerMatcher {
   private final RunIndex run;
   private final Pattern pattern;
   private final List<Search> searches = new ArrayList<>();
+  private final Map<Integer, Partners> partnersByFlag = new HashMap<>();
   private @Nullable Base watchBase;
   private @Nullable Base indexBase;
 
@@ -46,6 +48,7 @@ final class LatecomerMatcher {
       watchBase = watch.origin().base();
       indexBase = run.base();
       searches.clear();
+      partnersByFlag.clear();
     }
     List<FirstRaise> rises = watch.origin().latecomers().all();
     while (searches.size() < rises.size()) {
@@ -67,29 +70,62 @@ final class LatecomerMatcher {
     return watch.origin().base().equals(watchBase) && run.base().equals(indexBase);
   }
 
-  /** One latecomer's way through the other processes. */
+  /** A process's first interval that has ended in the cut, and would fill {@code theirs}. */
+  private record Partner(Atom own, Timeline other, Atom theirs, FirstHolds.Hold hold) {}
+
+  /** What the latecomers of one flag could match. They may be thousands, so they share the list. */
+  private final class Partners {
+    final int flag;
+    final List<Partner> found = new ArrayList<>();
+    int processesSeen;
+
+    Partners(int flag) {
+      this.flag = flag;
+    }
+
+    List<Partner> all() {
+      List<Atom> atoms = pattern.atoms();
+      for (; processesSeen < run.opened().size(); processesSeen++) {
+        Timeline other = run.opened().get(processesSeen);
+        consider(atoms.get(0), other, atoms.get(1));
+        consider(atoms.get(1), other, atoms.get(0));
+      }
+      return found;
+    }
+
+    private void consider(Atom own, Timeline other, Atom theirs) {
+      FirstHolds inCut = watch.origin().base().firstHolds(other.history());
+      FirstHolds.Hold hold = inCut == null ? null : inCut.byFlag().get(theirs.flagName());
+      if (own.flag() == flag && hold != null && hold.end() != null) {
+        found.add(new Partner(own, other, theirs, hold));
+      }
+    }
+  }
+
+  /** One latecomer's way through its partners. */
   private final class Search {
     final FirstRaise rise;
     final Timeline process;
+    final Partners partners;
     @Nullable StreamedIntervals interval;
-    int othersSeen;
+    int partnersSeen;
 
     Search(FirstRaise rise) {
       this.rise = rise;
       process = rise.timeline();
+      partners = partnersByFlag.computeIfAbsent(rise.flag(), Partners::new);
     }
 
     /** No matcher can use an interval that is open in a prelude, until it has read all of that. */
     boolean hasWork() {
-      return othersSeen < run.opened().size() && process.known() >= watch.origin().floor(process);
+      return partnersSeen < partners.all().size()
+          && process.known() >= watch.origin().floor(process);
     }
 
     boolean advance() {
-      for (; hasWork(); othersSeen++) {
-        Timeline other = run.opened().get(othersSeen);
-        List<Atom> atoms = pattern.atoms();
-        if (!match(atoms.get(0), other, atoms.get(1))
-            || !match(atoms.get(1), other, atoms.get(0))) {
+      for (; hasWork(); partnersSeen++) {
+        Partner next = partners.all().get(partnersSeen);
+        if (next.other != process && !match(next.own, next.other, next.theirs, next.hold)) {
           return false;
         }
       }
@@ -97,12 +133,7 @@ final class LatecomerMatcher {
     }
 
     /** False if it is to be tried again. */
-    private boolean match(Atom own, Timeline other, Atom theirs) {
-      FirstHolds inCut = watch.origin().base().firstHolds(other.history());
-      FirstHolds.Hold hold = inCut == null ? null : inCut.byFlag().get(theirs.flagName());
-      if (own.flag() != rise.flag() || other == process || hold == null || hold.end() == null) {
-        return true;
-      }
+    private boolean match(Atom own, Timeline other, Atom theirs, FirstHolds.Hold hold) {
       if (watch.shard().effort().exhausted() || !watch.hasRoom()) {
         return false;
       }

@@ -1,0 +1,141 @@
+package io.cutwatch.checker.base;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.internal.ScriptedProbe;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a checker makes of the plain flags in a base's cut. */
+class AfterABaseTest implements Findings {
+  private final List<ScriptedProbe> probes = new ArrayList<>();
+  private final Map<Long, byte[]> histories = new HashMap<>();
+  private final Map<Long, Long> lengths = new HashMap<>();
+  private final List<Detection> detections = new ArrayList<>();
+  private Checker checker = checkerAt(Base.START);
+  private long nowNanos;
+
+  @Test
+  void aLateWatchCountsTheIntervalsOfEveryLife() {
+    ScriptedProbe a = open("a");
+    a.probe().flag("never");
+    checker.addWatch(new WatchSpec("w", "never@a", null));
+    for (int life = 0; life < 3; life++) {
+      for (int time = 0; time < 100; time++) {
+        a.probe().flag("again" + life).set(true);
+        a.probe().flag("again" + life).set(false);
+      }
+      a.restart();
+    }
+    Base base = makeBase();
+    assertThat(base.cutoff(a.id()).position()).isGreaterThan(500);
+    checker = checkerAt(base);
+
+    checker.addWatch(new WatchSpec("late", "again0@a", null));
+    a.probe().flag("again2").set(true);
+    a.probe().flag("again2").set(false);
+    catchUp();
+
+    assertThat(detections).flatMap(Detection::cut).map(CutEntry::interval).containsExactly(301L);
+  }
+
+  @Test
+  void latecomersDoNotGoThroughEachOther() {
+    int workers = 3_000;
+    checker.addWatch(new WatchSpec("w", "ready@$w AND stopping@boss", null));
+    ScriptedProbe boss = open("boss");
+    boss.probe().flag("stopping");
+    for (int i = 0; i < workers; i++) {
+      ScriptedProbe worker = open("w" + i);
+      worker.probe().flag("ready").set(true);
+      boss.probe().accept(worker.probe().stamp());
+    }
+    Base base = makeBase();
+    assertThat(base.cutoffs()).filteredOn(at -> at.lastEvent() > 0).hasSize(workers);
+    long before = allocatedBytes();
+
+    checker.rebase(KeptBases.of(base));
+    catchUp();
+
+    // A look at a pair with no match costs no effort, but it boxes a history's id.
+    assertThat(allocatedBytes() - before).isLessThan(10_000L * workers);
+    assertThat(detections).isEmpty();
+  }
+
+  private static long allocatedBytes() {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
+  }
+
+  private Checker checkerAt(Base base) {
+    return Checker.at(
+        base, new Checker.Resources(this::read, new MemoryPageFile(), 32 << 20), this);
+  }
+
+  private ScriptedProbe open(String process) {
+    probes.add(ScriptedProbe.open("run", process, probes.size() + 1, StampKind.DIRECT, 0));
+    return probes.get(probes.size() - 1);
+  }
+
+  private Base makeBase() {
+    catchUp();
+    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
+    Needs needs = survey.step();
+    while (needs == null) {
+      needs = survey.step();
+    }
+    var maker = new BaseMaker(Base.START, this::read, lengths, RunFacts.NONE, List.of(needs));
+    return MemoryBase.START.next(maker, Map.of("w", 0L)).base();
+  }
+
+  private void catchUp() {
+    for (ScriptedProbe probe : probes) {
+      histories.put(probe.id(), redeclared(probe.bytes()));
+      lengths.put(probe.id(), probe.length());
+      checker.historyGrew(probe.id(), probe.length(), 0);
+    }
+    for (int quiet = 0; quiet < 10; ) {
+      nowNanos += 100_000_000;
+      quiet = checker.step(nowNanos) ? 0 : quiet + 1;
+    }
+  }
+
+  /** A scripted restart keeps its flags' numbers. A real one declares the same name again. */
+  private static byte[] redeclared(byte[] history) {
+    return new String(history, ISO_8859_1).replaceAll("again\\d", "again0").getBytes(ISO_8859_1);
+  }
+
+  private void read(long history, long offset, byte[] into, int length) {
+    System.arraycopy(histories.get(history), (int) offset, into, 0, length);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public void detected(Detection detection) {
+    detections.add(detection);
+  }
+
+  @Override
+  public void concluded(Conclusion conclusion) {
+    throw new AssertionError("the run is not finished");
+  }
+}
