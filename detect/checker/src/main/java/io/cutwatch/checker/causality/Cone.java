@@ -84,6 +84,12 @@ public final class Cone {
     droppedBefore = 0;
   }
 
+  /** Clears it, and frees what grew with the points that were added. */
+  void release() {
+    clear();
+    unscanned.release();
+  }
+
   /** Whether clearing it and adding the latest points again would free much memory. */
   public boolean isCluttered() {
     return unscanned.size() > 4 * reached.length + 1024;

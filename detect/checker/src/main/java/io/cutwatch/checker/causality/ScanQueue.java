@@ -4,9 +4,11 @@ import java.util.Arrays;
 
 /** A heap of stretches of history that are yet to be scanned, the newest on top. */
 final class ScanQueue {
-  private long[] newest = new long[16];
-  private long[] after = new long[16];
-  private int[] timelines = new int[16];
+  private static final int FIRST_CAPACITY = 16;
+
+  private long[] newest = new long[FIRST_CAPACITY];
+  private long[] after = new long[FIRST_CAPACITY];
+  private int[] timelines = new int[FIRST_CAPACITY];
   private int size;
 
   int size() {
@@ -15,6 +17,20 @@ final class ScanQueue {
 
   void clear() {
     size = 0;
+  }
+
+  /** Clears it, and gives back the room that it has grown to. */
+  void release() {
+    clear();
+    if (newest.length > FIRST_CAPACITY) {
+      resize(FIRST_CAPACITY);
+    }
+  }
+
+  private void resize(int capacity) {
+    newest = Arrays.copyOf(newest, capacity);
+    after = Arrays.copyOf(after, capacity);
+    timelines = Arrays.copyOf(timelines, capacity);
   }
 
   /** The top stretch's latest time, or 0 if there is none. */
@@ -33,9 +49,7 @@ final class ScanQueue {
 
   void add(int timeline, long afterTime, long newestTime) {
     if (size == newest.length) {
-      newest = Arrays.copyOf(newest, 2 * size);
-      after = Arrays.copyOf(after, 2 * size);
-      timelines = Arrays.copyOf(timelines, 2 * size);
+      resize(2 * size);
     }
     int at = size++;
     for (; at > 0 && newest[(at - 1) >> 1] < newestTime; at = (at - 1) >> 1) {

@@ -35,6 +35,11 @@ public final class Starts {
     timelines.clear();
   }
 
+  /** Call when no more will be asked. */
+  public void release() {
+    joined.release();
+  }
+
   /** Whether clearing it and adding the latest starts again would free much memory. */
   public boolean isCluttered() {
     return joined.isCluttered();

@@ -54,6 +54,15 @@ final class FixedMatcher implements Matcher {
 
   @Override
   public boolean step(long nowNanos, Watermark watermark) {
+    boolean busy = search(nowNanos);
+    if (done) {
+      // It stays for as long as its watch does, beside those of all other armings.
+      elimination.starts().release();
+    }
+    return busy;
+  }
+
+  private boolean search(long nowNanos) {
     done = done || (watch.origin().latecomers().areMatched() && watch.isDetected(instance));
     if (isSettled() || !watch.hasRoom()) {
       return false;
