@@ -15,7 +15,7 @@ class SpentWatchesTest {
   private static final long CHARGED_BYTES = 1_600;
   private static final long SINCE_MICROS = 60_000_000;
 
-  private final ScriptedRun run = new ScriptedRun();
+  private final ScriptedRun run = new ScriptedRun(64 << 20);
 
   @Test
   void aSearchThatHasEndedKeepsNothingOfTheIntervalsThatItDropped() {
