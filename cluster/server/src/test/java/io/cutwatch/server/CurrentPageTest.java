@@ -100,6 +100,9 @@ class CurrentPageTest {
   void aDoubleClickRearmsOnce() {
     start("twice", HELD);
     open("run=twice&watch=held");
+    // Each of these moves the button as it appears, from under the pointer.
+    browser.await("#watches", "waits for a process to declare");
+    browser.await("#watches", "Check the flag's spelling");
     browser.await("#watches", "Re-arm from now");
     browser.evaluate(
         """

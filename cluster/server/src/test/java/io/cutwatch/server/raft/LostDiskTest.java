@@ -34,7 +34,7 @@ class LostDiskTest extends ClusterFixture {
     for (int node = 0; node < 3; node++) {
       // As a loss of power leaves it: the start of an entry, in space that was set aside.
       byte[] torn = Arrays.copyOf(new byte[] {40, 8, 1, 16}, 4096);
-      Files.write(cluster.files(node, "log_inprogress.*").get(0), torn, StandardOpenOption.APPEND);
+      Files.write(openSegment(node), torn, StandardOpenOption.APPEND);
       cluster.start(node, false);
     }
     IntStream.range(0, 3).forEach(cluster::assertComplete);
@@ -297,5 +297,21 @@ class LostDiskTest extends ClusterFixture {
       var greeting = new Request.Greet(null, Voters.NONE);
       return rpc.call(cluster.address(node), greeting, PeerState.class, PATIENCE).join();
     }
+  }
+
+  /** Stopping the nodes in turn can begin a term, which closes a segment before it opens one. */
+  private Path openSegment(int node) throws IOException {
+    List<Path> open = cluster.files(node, "log_inprogress.*");
+    if (!open.isEmpty()) {
+      return open.get(0);
+    }
+    List<Path> closed = cluster.files(node, "log_\\d+-\\d+");
+    long last =
+        closed.stream()
+            .mapToLong(file -> Long.parseLong(file.toString().replaceFirst(".*-", "")))
+            .max()
+            .orElseThrow();
+    return Files.writeString(
+        closed.get(0).resolveSibling("log_inprogress_" + (last + 1)), "RaftLog1");
   }
 }
