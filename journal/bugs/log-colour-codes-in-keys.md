@@ -8,6 +8,7 @@ Found by the tester of `clients`, a model.
 | After that fix, `state: (?!follower)` still matched a coloured `follower`: a false alarm, found by the tester of the newest fixes, a model | The second try served any pattern | It is not made for a pattern that also matches with a filler in place of the codes. That costs a third search of a coloured event. A pattern that steps over a code with `.....` must drop the dots |
 | A file with CR CR LF had only empty events | Each CR ended a line | All the CRs before an LF are one line break |
 
-**Open.** A blank line between a clock and its text still makes the text empty, as it does in ShiViz.
+**Open.** A pattern such as `state: .+leader`, which stepped over a code in 0.3.0, now matches nothing, and only standard error says so (`aWildcardMayStepOverAColourCode`, expected to fail). It could be refused as a slip.
+A blank line between a clock and its text still makes the text empty, as it does in ShiViz.
 
 **Tests.** `LogTest.colourCodesMakeNoDifferenceToAFlag`, `colourCodesDoNotDefeatAnExclusion` and `lineEndsThatWereConvertedTwiceMakeNoDifference`.

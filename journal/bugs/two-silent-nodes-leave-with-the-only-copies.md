@@ -13,3 +13,6 @@ that is not given up. Otherwise it is refused, and names the nodes, the run and 
 **Cost.** Two dead nodes cannot be removed during an unfinished run, until all but one are started, if need be with empty directories. The refused node stays marked as leaving, so its groups still move to live stores.
 
 **Tests.** `TwoSilentNodesTest`.
+
+**Still open,** as the tester of `observers`, a model, showed. The lists do not bound what is confirmed if a process outlives the finish, or if a host was abandoned. Both leaves then succeed, and history is lost.
+No fix has been tried. Accepting the lists as proof only when every history has ended and nothing was abandoned should do. `theyStayThoughTheHostWasAbandoned` is expected to fail.

@@ -4,6 +4,7 @@ import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.StoredHistory;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of a history's three stores are stopped, and are then told to leave a cluster of five. */
 @Tag("slow")
@@ -93,6 +95,25 @@ class TwoSilentNodesTest {
     leave(1);
     leave(0);
     assertThat(cluster.client.histories(RUN)).hasSize(2).isEqualTo(confirmed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a run whose host was abandoned passes for one that has all its lists",
+      withExceptions = AssertionError.class)
+  void theyStayThoughTheHostWasAbandoned() {
+    cluster.stop(holders.get(2));
+    endProcesses();
+    eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
+    cluster.stopShipper();
+    cluster.client.finishRun(RUN, RunFinish.of(List.of("a", "b")));
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "host"));
+    cluster.stop(holders.get(0));
+    cluster.stop(holders.get(1));
+    cluster.start(holders.get(2), Start.RESTART);
+    cluster.client.runs();
+
+    assertThatThrownBy(() -> leave(0)).hasMessageContaining("only copies");
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogTest {
   private static final String FLAGS = "f: {raise: up, lower: down}";
@@ -119,6 +120,16 @@ class LogTest {
     String flags = "f: {raise: '" + pattern + "'}";
     Checked checked = Checked.of(text, LogFormat.DEFAULT, flags, "f@a AND f@b");
     assertThat(checked.verdict()).isEqualTo("never-held");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "colour codes count only for a pattern that names one",
+      withExceptions = AssertionError.class)
+  void aWildcardMayStepOverAColourCode() {
+    String text = log("a {'a':1}|is \033[1mup|b {'b':1}|is \033[1mup");
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: 'is .+up'}", BOTH);
+    assertThat(checked.verdict()).isEqualTo("detected");
   }
 
   @Test
