@@ -37,12 +37,16 @@ class NameIndex:
 
     def namesakes(self, name_hash: int) -> list[Path]:
         """The main files that exist, here or archived, of the histories whose name has this hash."""
+        paths = (self.main_file(name_hash, history) for history in sorted(self.histories(name_hash)))
+        return [path for path in paths if path.exists() or archived(path).exists()]
+
+    def histories(self, name_hash: int) -> set[int]:
+        """All that were ever added with this hash."""
         if not self._bucket(name_hash).exists():
-            return []
+            return set()
         rows = self._bucket(name_hash).read_bytes()
         whole_rows = _ROW.iter_unpack(rows[: len(rows) - len(rows) % _ROW.size])
-        paths = {self.main_file(name_hash, history) for hashed, history in whole_rows if hashed == name_hash}
-        return [path for path in sorted(paths) if path.exists() or archived(path).exists()]
+        return {history for hashed, history in whole_rows if hashed == name_hash}
 
     def _add_row(self, name_hash: int, history: int) -> None:
         _append(self._bucket(name_hash), _ROW.pack(name_hash, history))

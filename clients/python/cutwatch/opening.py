@@ -61,13 +61,13 @@ def open_probe(
 
     def attempt(run: str) -> Probe:
         opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
-        made = opener.directory, (opener.directory / "name").stat().st_mtime_ns
-        origin = forebears.Origin(this_process(), run, kind, process, made)
-        inherited = forebears.stamps(origin)
-        probe = Probe(opener.open(), open_in_child=opener.open_child, on_close=forebears.note_close)
+        origin = forebears.Origin(this_process(), run, kind, process)
+        inherited = forebears.stamps(origin, opener.has_history)
+        recorder = opener.open()
+        probe = Probe(recorder, open_in_child=opener.open_child, on_close=forebears.note_close)
         for stamp in inherited:
             probe.accept(stamp)
-        forebears.note_open(probe, origin)
+        forebears.note_open(probe, origin, recorder.trace if recorder else None)
         return probe
 
     for _ in range(_MAX_TRIES - 1):
@@ -102,6 +102,9 @@ class _Opener:
             return self._succeed(sorted(filter(None, found), reverse=True), index)
         except _Finished:
             return None
+
+    def has_history(self, process: str, history: int) -> bool:
+        return history in NameIndex(self.directory).histories(_hash(process))
 
     def open_child(self) -> Recorder | None:
         """A forked child is no restart: continuing a dead sibling's history would order the two."""

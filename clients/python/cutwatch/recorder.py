@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 
 from . import encoding
 from .atomic import Forked, Step, Versioned
@@ -17,6 +18,14 @@ _RESTART_BYTES = 40
 _MAX_TRUE_FLAGS = 1 << 14
 _RAISES_IN_A_DRAFT = 64
 _RESUME_KEYS_MISSING = 1
+
+
+@dataclass
+class Trace:
+    """What can be kept of a recorder without keeping its spool mapped."""
+
+    history: int
+    clock_lost: bool = False
 
 
 class Recorder:
@@ -43,7 +52,7 @@ class Recorder:
         self._wall_micros = wall_micros
         self._numbers: dict[str, int | None] = {}
         self._true: dict[FlagId, None] = {}
-        self._clock_lost = False
+        self.trace = Trace(identity.history)
         self._changed_after_close = False
 
     def open(self) -> None:
@@ -104,14 +113,14 @@ class Recorder:
                 _change(writer, number, key, value, note)
 
         if not self._record(draft) and is_change(self._state.peek()) and not self._changed_after_close:
-            self._clock_lost = True
+            self.trace.clock_lost = True
             self._sink.report_unrecorded()
             self._changed_after_close = True
 
     def stamp(self, link: Link | None) -> bytes:
         made: list[bytes] = []
         self._draft(lambda writer: made.append(self._clock.stamp(writer, link)))
-        return UNREADABLE if self._clock_lost else made[-1]
+        return UNREADABLE if self.trace.clock_lost else made[-1]
 
     def accept(self, stamp: bytes, link: Link | None) -> None:
         if not stamp and self._sink.was_stamp_lost():
@@ -132,7 +141,7 @@ class Recorder:
                     writer.event(Record.DAMAGE)
 
         if not self._record(draft) and stamp:
-            self._clock_lost = True  # No stamp can tell what this process has heard.
+            self.trace.clock_lost = True  # No stamp can tell what this process has heard.
             self._sink.set_heard_late(True)
 
     def note_gap(self, cause: int = GAP_UNRECORDED) -> None:
@@ -166,7 +175,7 @@ class Recorder:
 
     def stamp_at_fork(self) -> bytes:
         writer = Writer(self._sink, self._state.peek(), self._wall_micros)
-        return UNREADABLE if self._clock_lost else self._clock.stamp(writer, None)
+        return UNREADABLE if self.trace.clock_lost else self._clock.stamp(writer, None)
 
     def true_flags(self) -> Iterable[FlagId]:
         return self._true.keys()

@@ -152,7 +152,6 @@ class ProbeTest(unittest.TestCase):
         self.root = self.root.with_name("of a later run with the same name")
         self.assert_in_child(lambda: time_of(self.open("d")) < 20)
 
-    @unittest.expectedFailure
     def test_a_closed_probe_is_heard_though_a_rival_opener_has_rewritten_the_runs_name(self) -> None:
         with self.open("a") as parent:
             for step in range(20):
@@ -161,7 +160,6 @@ class ProbeTest(unittest.TestCase):
 
         self.assert_in_child(lambda: time_of(self.open("b")) > time_of(parent))
 
-    @unittest.expectedFailure
     def test_a_receive_after_the_close_is_damage_in_a_forked_childs_own_probe(self) -> None:
         parent = self.open("a")
         parent.close()
