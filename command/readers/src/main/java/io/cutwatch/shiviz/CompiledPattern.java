@@ -58,10 +58,8 @@ final class CompiledPattern {
     String coloured = event.group(pattern.group());
     String text = Colours.removed(coloured);
     List<Regex.Match> matches = find(text, host, all);
-    if (matches.isEmpty()
-        && !text.equals(coloured)
-        && find(Colours.masked(coloured), host, false).isEmpty()) {
-      matches = find(coloured, host, all);
+    if (matches.isEmpty() && !text.equals(coloured)) {
+      matches = findInColour(coloured, host, all);
     }
     matched |= !matches.isEmpty();
     if (matches.isEmpty() && !isAscii && InputFiles.hasStrayByte(text)) {
@@ -76,6 +74,23 @@ final class CompiledPattern {
           correction.cause() + "; '" + correction.source() + "' would match " + Names.excerpt(text);
     }
     return matches;
+  }
+
+  private List<Regex.Match> findInColour(String coloured, String host, boolean all) {
+    String masked = Colours.masked(coloured);
+    List<Regex.Match> inAnyColour = find(masked, host, false);
+    if (inAnyColour.isEmpty()) {
+      return find(coloured, host, all);
+    }
+    int start = inAnyColour.get(0).start();
+    int length = inAnyColour.get(0).end() - start;
+    if (slip == null && !masked.regionMatches(start, coloured, start, length)) {
+      slip =
+          "colour codes are left out of the text, and it needs the room of one in "
+              + Names.excerpt(Colours.removed(coloured))
+              + "; remove the wildcard that steps over the code";
+    }
+    return List.of();
   }
 
   private List<Regex.Match> find(String text, String host, boolean all) {

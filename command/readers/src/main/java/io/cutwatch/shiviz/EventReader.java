@@ -76,6 +76,7 @@ final class EventReader {
     for (Regex.Match match = search.next(); match != null; match = search.next()) {
       Window window = search.window();
       unread.skipTo(match, window);
+      int unreadFrom = last == null ? section.start() : last.end();
       last = match;
       int clockIndex = window.text.indexOf(match.group("clock"), match.start() - window.offset);
       int line = window.lineAt(Math.max(match.start(), window.offset + clockIndex));
@@ -84,6 +85,12 @@ final class EventReader {
         event = event(match, file.file(), line, micros(match, timeGroup));
         scanSwallowed(match, window, regex, unread);
         tryRestOfLine(match, window, event);
+        if (match.group("event").isBlank()
+            && PartedText.readings(regex, window, unreadFrom, match).stream()
+                .anyMatch(joined -> !joined.group("event").isBlank() && setsAFlag(joined))) {
+          unread.wasCutOff(event, "a blank line parts this clock from text that sets a flag");
+          continue;
+        }
       } catch (BadInputException e) {
         throw InputFiles.refusal(file.file(), line, String.valueOf(e.getMessage()));
       }
@@ -136,14 +143,16 @@ final class EventReader {
     int line = tail.lineAt(tail.offset + lastLine);
     try {
       Regex.Match joined = section.events().find(lone + "\n" + clockLine + "\n", 0);
-      if (joined != null
-          && joined.start() < lone.length()
-          && flags.stream().anyMatch(flag -> flag.isTriggeredBy(joined, joined.group("host")))) {
+      if (joined != null && joined.start() < lone.length() && setsAFlag(joined)) {
         unread.lacksClock(line);
       }
     } catch (BadInputException e) {
       throw InputFiles.refusal(section.source().file(), line, String.valueOf(e.getMessage()));
     }
+  }
+
+  private boolean setsAFlag(Regex.Match event) {
+    return flags.stream().anyMatch(flag -> flag.isTriggeredBy(event, event.group("host")));
   }
 
   /**

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogTest {
   private static final String FLAGS = "f: {raise: up, lower: down}";
@@ -122,14 +122,20 @@ class LogTest {
     assertThat(checked.verdict()).isEqualTo("never-held");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "colour codes count only for a pattern that names one",
-      withExceptions = AssertionError.class)
-  void aWildcardMayStepOverAColourCode() {
+  @ParameterizedTest
+  @ValueSource(strings = {"is .+up", "is \\S+up", "is .{4}up", "is \\W"})
+  void aPatternThatOnlyStepsOverAColourCodeIsRefused(String pattern) {
     String text = log("a {'a':1}|is \033[1mup|b {'b':1}|is \033[1mup");
-    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: 'is .+up'}", BOTH);
-    assertThat(checked.verdict()).isEqualTo("detected");
+    String flags = "f: {raise: '" + pattern + "'}";
+    assertThatThrownBy(() -> Checked.of(text, LogFormat.DEFAULT, flags, BOTH))
+        .hasMessageContaining("remove the wildcard that steps over the code");
+  }
+
+  @Test
+  void anExclusionThatNoColouredEventMeetsIsNotRefused() {
+    String text = log("a {'a':1}|is \033[1mdown|b {'b':1}|is \033[1mdown");
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: 'is (?!down)'}", BOTH);
+    assertThat(checked.verdict()).isEqualTo("never-held");
   }
 
   @Test

@@ -55,6 +55,9 @@ class UnreadTextTest {
         A_HOLDS + "b {|; log:5: this line is cut off",
         A_HOLDS + "b {'b':2}|; log:5: the log is cut off after this clock",
         A_HOLDS + "b {'b':2}|took do; log:5: the file seems cut off",
+        A_HOLDS + "b {'b':2}||took door|; log:5: a blank line parts",
+        A_HOLDS + "b {'b':2}| ||took door||a {'a':2}|up|; log:5: a blank line parts",
+        TEXT_FIRST + "took door|a {'a':1}|took door||b {'b':1}|; log:7: a blank line parts",
         A_HOLDS + "b; log:5: the file seems cut off",
         TEXT_FIRST + "up|b {'b':1}|took door|a {'a':1}|took door|; log:7: the log is cut off"
       })
@@ -69,6 +72,9 @@ class UnreadTextTest {
       strings = {
         A_HOLDS + "b {'b':2}|bye",
         A_HOLDS + "b {'b':2}||",
+        A_HOLDS + "b {'b':2}||bye|",
+        A_HOLDS + "b {'b':2}||a {'a':2}|took door|",
+        TEXT_FIRST + "took door|a {'a':1}||b {'b':1}|took key|a {'a':2}|",
         A_HOLDS + "a={'a':0, 'b':0}|",
         A_HOLDS + "sizes={'rows':3}|sizes={'rows':4}|config {|  'rows': 1|}|",
         A_HOLDS + "b {'b':2}|put x {'x':9}|",
