@@ -92,12 +92,11 @@ final class MissingCopies {
     if (facts == null) {
       return history -> false;
     }
-    boolean allListed = facts.finished() && facts.unconfirmedHosts().isEmpty();
     Set<Long> named = new HashSet<>();
     for (RunFacts.Loss loss : facts.losses()) {
       if (loss.history() != null) {
         named.add(loss.history());
-      } else if (allListed && loss.process().equals(Gap.WHOLE_RUN)) {
+      } else if (facts.hasEveryList() && loss.process().equals(Gap.WHOLE_RUN)) {
         return history -> true;
       }
     }

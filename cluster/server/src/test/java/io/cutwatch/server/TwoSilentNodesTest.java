@@ -17,6 +17,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Placement;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of a history's three stores are stopped, and are then told to leave a cluster of five. */
 @Tag("slow")
@@ -98,9 +98,6 @@ class TwoSilentNodesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a run whose host was abandoned passes for one that has all its lists",
-      withExceptions = AssertionError.class)
   void theyStayThoughTheHostWasAbandoned() {
     cluster.stop(holders.get(2));
     endProcesses();
@@ -113,16 +110,44 @@ class TwoSilentNodesTest {
     cluster.start(holders.get(2), Start.RESTART);
     cluster.client.runs();
 
-    assertThatThrownBy(() -> leave(0)).hasMessageContaining("only copies");
+    assertThatThrownBy(() -> leave(0)).hasMessageContainingAll("only copies", "delete the run");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyStayIfAProcessOutlivedTheFinish(boolean abandoned) {
+    cluster.probe(RUN, "b").close();
+    cluster.client.finishRun(RUN, RunFinish.of(List.of("a", "b")));
+    assertThat(cluster.client.awaitVerdicts(RUN, Duration.ofMinutes(1))).isTrue();
+    eventually("no copy is missing", this::noCopyIsMissing);
+    cluster.stop(holders.get(2));
+    List<StoredHistory> listed = cluster.client.histories(RUN);
+    long before = listed.stream().mapToLong(StoredHistory::length).sum();
+    probe.flag("f").set(false);
+    eventually(
+        "more is confirmed",
+        () ->
+            cluster.client.histories(RUN).stream().mapToLong(StoredHistory::length).sum() > before);
+    cluster.stopShipper();
+    if (abandoned) {
+      cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
+      cluster.finalReport(RUN);
+    }
+    cluster.stop(holders.get(0));
+    cluster.stop(holders.get(1));
+    cluster.start(holders.get(2), Start.RESTART);
+    cluster.client.runs();
+
+    assertThatThrownBy(() -> leave(0)).hasMessageContainingAll("only copies", "delete the run");
+    cluster.client.deleteRun(RUN);
+    leave(0);
   }
 
   @Test
   void theyLeaveIfTheOthersHaveAllThatWasListed() {
     endProcesses();
     finish();
-    eventually(
-        "no copy is missing",
-        () -> cluster.client.status().nodes().stream().allMatch(n -> n.missingCopies() == 0));
+    eventually("no copy is missing", this::noCopyIsMissing);
     List<StoredHistory> confirmed = cluster.client.histories(RUN);
     cluster.stop(holders.get(0));
     cluster.stop(holders.get(1));
@@ -131,6 +156,10 @@ class TwoSilentNodesTest {
     leave(1);
 
     assertThat(cluster.client.histories(RUN)).hasSize(2).isEqualTo(confirmed);
+  }
+
+  private boolean noCopyIsMissing() {
+    return cluster.client.status().nodes().stream().allMatch(n -> n.missingCopies() == 0);
   }
 
   private void endProcesses() {

@@ -25,6 +25,11 @@ public record RunFacts(
     List<Loss> losses) {
   public static final RunFacts NONE = new RunFacts(0, null, false, List.of(), List.of(), List.of());
 
+  /** Whether the run has finished, and each host has listed its histories or was given up. */
+  public boolean hasEveryList() {
+    return finished && unconfirmedHosts.isEmpty();
+  }
+
   /** Those of these processes that the roster lacks, in order. None while it is not known. */
   public List<String> offRoster(Stream<String> processes) {
     if (roster == null) {

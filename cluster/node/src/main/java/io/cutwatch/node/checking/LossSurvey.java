@@ -31,7 +31,7 @@ final class LossSurvey {
   /** Call before the checker takes a step with these facts. */
   void factsChanged(RunFacts facts) {
     // A loss that names no history takes effect once every host has spoken.
-    boolean listed = facts.finished() && facts.unconfirmedHosts().isEmpty();
+    boolean listed = facts.hasEveryList();
     if (facts.losses().size() > losses || (losses > 0 && listed != allListed)) {
       checker.storesHold(StoredLengths.UNKNOWN);
       asked = stores.get();

@@ -3,7 +3,7 @@ package io.cutwatch.node.requests;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.Gap;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
@@ -140,24 +140,32 @@ public final class CopyHandover {
     }
 
     /** Confirmed bytes are on two stores. One silent node hides none of them, but two may. */
-    private void requireLiveCopies(String run, Map<Long, Long> joint) {
+    private void requireLiveCopies(String name, Map<Long, Long> joint) {
       List<Address> silent = peers.addresses().stream().filter(n -> !live.contains(n)).toList();
-      RunFacts facts = ledger.findRun(run).map(Run::facts).orElse(null);
-      if (live.contains(leaver) || silent.size() < 2 || facts == null) {
+      Run run = ledger.findRun(name).orElse(null);
+      if (live.contains(leaver) || silent.size() < 2 || run == null) {
         return;
       }
-      boolean allListed = facts.finished() && facts.unconfirmedHosts().isEmpty();
-      Set<Long> givenUp = new HashSet<>();
-      facts.losses().forEach(loss -> givenUp.add(loss.history()));
-      if (!allListed
-          || facts.listed().stream()
-              .filter(listed -> !givenUp.contains(listed.history()))
+      if (!listsCoverAllBytes(run)
+          || run.facts().listed().stream()
               .anyMatch(listed -> joint.getOrDefault(listed.history(), 0L) < listed.length())) {
         throw refusal(
             ("the silent nodes %s may have the only copies of some history of run %s (start all"
                     + " but one of them, with an empty directory if its disk is lost, or %s the run)")
-                .formatted(silent, run, allListed ? "delete" : "finish"));
+                .formatted(silent, name, run.facts().finished() ? "delete" : "finish"));
       }
+    }
+
+    /**
+     * A process that outlives the finish grows past its listed length, and only a checker can tell
+     * that none has. Of a history or a host that was given up, any amount may be stored.
+     */
+    private static boolean listsCoverAllBytes(Run run) {
+      return run.facts().hasEveryList()
+          && run.facts().losses().stream()
+              .allMatch(loss -> loss.history() == null && !loss.process().equals(Gap.WHOLE_RUN))
+          && run.watches().stream()
+              .anyMatch(watch -> watch.conclusion() != null && watch.conclusion().isFinal());
     }
 
     private static Map<Long, Long> jointLengths(Map<Address, List<Copy>> copies) {

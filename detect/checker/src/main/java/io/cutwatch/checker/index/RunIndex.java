@@ -356,9 +356,8 @@ public final class RunIndex {
         || timelines.stream().anyMatch(each -> each.lossCause() != null && each.isAwaited());
   }
 
-  /** Whether the run has finished, and each host has listed its histories or was given up. */
   public boolean hasEveryList() {
-    return facts.finished() && facts.unconfirmedHosts().isEmpty();
+    return facts.hasEveryList();
   }
 
   boolean hasLostAHost() {
