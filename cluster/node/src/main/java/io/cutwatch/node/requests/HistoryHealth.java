@@ -56,11 +56,13 @@ final class HistoryHealth {
     } catch (InterruptedException e) {
       throw Threads.interrupted(e);
     }
-    Map<Long, Long> sightings =
-        stored.stream().collect(Collectors.toMap(Peer.Held::history, Peer.Held::aliveMicros));
+    Map<Long, Peer.Held> before =
+        stored.stream().collect(Collectors.toMap(Peer.Held::history, held -> held));
     Set<Long> arriving = new HashSet<>();
     for (Peer.Held now : peers.histories(run, peers.addresses())) {
-      if (now.aliveMicros() > sightings.getOrDefault(now.history(), now.aliveMicros())) {
+      Peer.Held then = before.getOrDefault(now.history(), now);
+      // A backlog brings no sighting until its last piece.
+      if (now.aliveMicros() > then.aliveMicros() || now.length() > then.length()) {
         arriving.add(now.history());
       }
     }
@@ -83,7 +85,11 @@ final class HistoryHealth {
     bytesLeft -= length;
     try {
       return endsWithMark(base.over(this::read), held.history(), length);
-    } catch (BadInputException | CorruptHistoryException | UncheckedIOException unreadable) {
+    } catch (BadInputException | UncheckedIOException unreadable) {
+      // A store has just said that it has these bytes. If they are gone, it will stop saying so.
+      throw new UnavailableException(
+          "a history cannot be read just now: " + unreadable.getMessage());
+    } catch (CorruptHistoryException corrupt) {
       if (Bases.oldest(ledger, run).number() != base.number()) {
         throw new UnavailableException("the run is being trimmed");
       }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -24,6 +25,7 @@ import java.util.stream.Collectors;
  */
 final class Losses {
   private static final String CAUSE = "abandoned";
+  private static final int MAX_NAMED = 20;
 
   private final Run run;
   private final HistoryHealth health;
@@ -67,7 +69,10 @@ final class Losses {
             .map(history -> new RunFacts.Loss(history.getKey(), process, CAUSE))
             .toList();
     if (!losses.isEmpty()) {
-      return unlessWhole(losses.size() == 1 ? losses : unlessHealthy(losses), process);
+      List<RunFacts.Loss> missing =
+          unlessWhole(losses.size() == 1 ? losses : unlessHealthy(losses), process);
+      requireNoChoice(missing, process);
+      return missing;
     }
     List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
     boolean awaited =
@@ -95,6 +100,30 @@ final class Losses {
       }
     }
     return losses.stream().filter(loss -> !healthy.contains(loss.history())).toList();
+  }
+
+  /**
+   * A healthy history is silent too while its shipper restarts, or its host's clock has stepped
+   * back. Beside the one that is lost, it makes two.
+   */
+  private void requireNoChoice(List<RunFacts.Loss> losses, String process) {
+    Set<Long> silent = new TreeSet<>();
+    losses.forEach(loss -> silent.add(Objects.requireNonNull(loss.history())));
+    run.facts().losses().stream()
+        .map(RunFacts.Loss::history)
+        .filter(Objects::nonNull)
+        .forEach(silent::remove);
+    if (silent.size() > 1) {
+      throw new BadInputException(
+          "%s has %d histories that are neither whole nor arriving (%s); abandon each lost one with --history"
+              .formatted(
+                  Names.excerpt(process),
+                  silent.size(),
+                  silent.stream()
+                      .limit(MAX_NAMED)
+                      .map(HistoryIds::format)
+                      .collect(Collectors.joining(", "))));
+    }
   }
 
   /** Abandoning is final, so it must not turn a history that arrived whole into a gap. */
