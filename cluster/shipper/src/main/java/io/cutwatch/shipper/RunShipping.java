@@ -37,6 +37,10 @@ final class RunShipping {
   private @Nullable List<Long> opened;
   private @Nullable Map<Shipment, Long> lengthsAtFinish;
   private @Nullable Map<Long, Long> delivered;
+
+  /** It stays due once the spools are deleted, since writing it makes their deletion last. */
+  private boolean noteIsDue;
+
   private long listByMillis;
   private boolean behind;
   private boolean marked;
@@ -140,10 +144,12 @@ final class RunShipping {
         shipments.values().stream()
             .filter(each -> each.isDelivered() && !each.isLost() && each.length > 0)
             .collect(Collectors.toMap(each -> each.id, each -> each.length));
-    if (!delivered().entrySet().containsAll(lengths.entrySet())) {
-      delivered = lengths;
+    noteIsDue |= !delivered().entrySet().containsAll(lengths.entrySet());
+    if (noteIsDue) {
       try {
         spools.noteDelivered(lengths);
+        delivered = lengths;
+        noteIsDue = false;
       } catch (IOException e) {
         dispatcher.noteTrouble(e); // A full disk must not hold up the list, which frees it.
       }

@@ -75,6 +75,22 @@ class PowerLossTest {
   }
 
   @Test
+  void aNoteOfDeliveryThatCouldNotBeWrittenIsTriedAgain() throws Exception {
+    Path note = file.resolveSibling("delivered");
+    Path obstacle = Files.createDirectories(file.resolveSibling("delivered.new/obstacle"));
+    probe.close();
+    try (Probe living = Probe.builder("b").run(RUN).spool(spool()).open()) {
+      living.flag("x").set(true);
+      cluster.setRun(RunState.FINISHED, "host");
+      try (Shipper unused = ship()) {
+        await("the spool to be deleted", () -> Files.notExists(file));
+        Files.delete(obstacle);
+        await("the note, whose sync makes that deletion last", () -> Files.exists(note));
+      }
+    }
+  }
+
+  @Test
   void oneThatRestartedSinceIsLost() throws Exception {
     probe.close();
     shipAndRetire();
