@@ -8,6 +8,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.Donors;
@@ -28,12 +29,15 @@ import io.cutwatch.os.Daemons;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.store.StoreConfig;
+import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -52,6 +56,9 @@ public final class EmbeddedNode extends LocalDebugger {
   private static final String HOST = "embedded";
   private static final Duration DISK_PATIENCE = Duration.ofSeconds(10);
 
+  /** Longer than a shipper goes on reporting a trouble that has passed. */
+  private static final Duration SPOOL_PATIENCE = Duration.ofSeconds(15);
+
   /** The embedded node has no HTTP address, but status shows one for each node. */
   private static final Address SELF = new Address(HOST, 0);
 
@@ -59,7 +66,8 @@ public final class EmbeddedNode extends LocalDebugger {
   private final Ledger ledger;
   private final Histories histories;
   private volatile @Nullable Throwable shipperFailure;
-  private @Nullable Long unwritableSinceNanos;
+  private final LastingTrouble unwritable = new LastingTrouble(DISK_PATIENCE);
+  private final LastingTrouble unshipped = new LastingTrouble(SPOOL_PATIENCE);
 
   private EmbeddedNode(Resources resources, Ledger ledger, Histories histories, Parts parts) {
     super(parts, UUID::randomUUID);
@@ -224,20 +232,21 @@ public final class EmbeddedNode extends LocalDebugger {
     }
     if (histories instanceof StoredHistories store) {
       store.failIfStopped();
-      failIfUnwritable(store.status().problem());
+      failIfStuck(store.status(), ledger.view().run(run).facts());
     }
     super.failIfHopeless(run);
   }
 
-  /** A cluster's store waits for an operator to make room. Here nobody will. */
-  private synchronized void failIfUnwritable(@Nullable String problem) {
-    long nowNanos = System.nanoTime();
-    if (problem == null) {
-      unwritableSinceNanos = null;
-    } else if (unwritableSinceNanos == null) {
-      unwritableSinceNanos = nowNanos;
-    } else if (nowNanos - unwritableSinceNanos > DISK_PATIENCE.toNanos()) {
-      throw new DebuggerException("the store " + problem + "; give TMPDIR more room");
+  /** A cluster waits for an operator to make room, or to mend a spool. Here nobody will. */
+  private void failIfStuck(StoreStatus store, RunFacts facts) {
+    if (unwritable.hasLasted(store.problem() != null)) {
+      throw new DebuggerException("the store " + store.problem() + "; give TMPDIR more room");
+    }
+    Optional<String> trouble =
+        store.hosts().stream().map(StoreStatus.Host::problem).filter(Objects::nonNull).findAny();
+    if (unshipped.hasLasted(
+        trouble.isPresent() && facts.unconfirmedHosts().contains(HOST) && facts.finished())) {
+      throw new DebuggerException("the shipper cannot ship the run. " + trouble.orElseThrow());
     }
   }
 

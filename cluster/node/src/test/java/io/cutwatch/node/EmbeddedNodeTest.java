@@ -19,9 +19,11 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.report.TextReport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -69,6 +71,23 @@ class EmbeddedNodeTest {
       node.finishRun("r", RunFinish.of(List.of("a")));
       assertThatThrownBy(() -> node.awaitVerdicts("r", Patience.PATIENCE))
           .hasMessageContaining("cannot write its log");
+    }
+  }
+
+  @Test
+  void soDoesASpoolThatCannotBeRead(@TempDir Path root) throws IOException {
+    Path spool = root.resolve("spool");
+    Probe.builder("a").run("r").spool(spool).open().close();
+    for (Path file : Directories.list(new Spool(spool).run("r").directory())) {
+      if (file.toString().endsWith(".spool")) {
+        Files.writeString(file, "no spool".repeat(1_000));
+      }
+    }
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
+      node.startRun("r", RunStart.watching(List.of(QUIET)));
+      node.finishRun("r", RunFinish.of(List.of("a")));
+      assertThatThrownBy(() -> node.awaitVerdicts("r", Patience.PATIENCE.multipliedBy(3)))
+          .hasMessageContainingAll("cannot ship", ".spool");
     }
   }
 
