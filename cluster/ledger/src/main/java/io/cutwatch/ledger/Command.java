@@ -111,16 +111,25 @@ public sealed interface Command {
    * @param nowMicros null in logs before version 5, whose re-arming gave up the arming so far
    * @param detectionsThen how many the run had at {@code nowMicros}. One that overtook this command
    *     is not recorded again for the new arming. Null in logs before version 6, where it was
+   * @param armingThen the watch's id just before {@code nowMicros}, which shows whether another
+   *     re-arming overtook this one. Null in logs before version 6
    */
   record RearmWatch(
       String run,
       String watch,
       long sinceMicros,
       @Nullable Long nowMicros,
-      @Nullable Long detectionsThen)
+      @Nullable Long detectionsThen,
+      @Nullable Long armingThen)
       implements Command {
     public RearmWatch(String run, String watch, long sinceMicros, @Nullable Long nowMicros) {
-      this(run, watch, sinceMicros, nowMicros, null);
+      this(run, watch, sinceMicros, nowMicros, null, null);
+    }
+
+    /** As if it had been asked for at that later moment. */
+    RearmWatch delayedTo(long micros) {
+      long since = Long.valueOf(sinceMicros).equals(nowMicros) ? micros : sinceMicros;
+      return new RearmWatch(run, watch, since, micros, detectionsThen, armingThen);
     }
   }
 

@@ -152,8 +152,9 @@ final class RunRecord {
     }
   }
 
-  void rearm(Command.RearmWatch command) {
-    WatchRecord watch = watch(command.watch());
+  void rearm(Command.RearmWatch given) {
+    WatchRecord watch = watch(given.watch());
+    Command.RearmWatch command = watch.inOrder(given);
     var spec = new WatchSpec(command.watch(), watch.spec.condition(), command.sinceMicros());
     if (!spec.equals(watch.spec)) {
       if (command.nowMicros() != null) {

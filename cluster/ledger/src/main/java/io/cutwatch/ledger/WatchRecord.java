@@ -1,5 +1,7 @@
 package io.cutwatch.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
@@ -62,6 +64,18 @@ final class WatchRecord {
     ids.add(id);
     spec = armed;
     reopen();
+  }
+
+  /**
+   * A re-arming that a later one overtook takes effect at that one's moment, or two armings would
+   * cover the time in between. Any other keeps its own moment: the last one's clock may be fast.
+   */
+  Command.RearmWatch inOrder(Command.RearmWatch command) {
+    Long seen = command.armingThen();
+    Long own = command.nowMicros();
+    Long last = earlier.isEmpty() ? null : earlier.get(earlier.size() - 1).untilMicros;
+    boolean overtaken = seen != null && seen != id() && own != null && last != null && own < last;
+    return overtaken ? command.delayedTo(requireNonNull(last)) : command;
   }
 
   /** Keeps the current arming as one that has ended. Call it just before {@link #arm}. */

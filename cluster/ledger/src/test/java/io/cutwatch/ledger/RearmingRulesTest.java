@@ -52,7 +52,7 @@ class RearmingRulesTest {
     state.apply(UUID.randomUUID(), new Command.StartRun("r", null, List.of(), List.of(WATCH), 1));
     Detection found = Findings.of("w", 1, 1, true);
     state.apply(UUID.randomUUID(), recording(1, found));
-    state.apply(UUID.randomUUID(), new Command.RearmWatch("r", "w", 5, 5L, 0L));
+    state.apply(UUID.randomUUID(), new Command.RearmWatch("r", "w", 5, 5L, 0L, 1L));
     state.restore(state.saveCatalog(), () -> {});
     state.apply(UUID.randomUUID(), recording(2, found));
 
@@ -64,8 +64,8 @@ class RearmingRulesTest {
   void soIsOneThatOvertookTwoRearmings() {
     Detection found = Findings.of("w", 1, 1, true);
     commit(recording(1, found));
-    commit(new Command.RearmWatch("r", "w", 5, 5L, 0L));
-    commit(new Command.RearmWatch("r", "w", 6, 6L, 0L));
+    commit(new Command.RearmWatch("r", "w", 5, 5L, 0L, 1L));
+    commit(new Command.RearmWatch("r", "w", 6, 6L, 0L, 1L));
     commit(recording(3, found));
 
     assertThat(watch().detections()).isOne();
@@ -77,7 +77,8 @@ class RearmingRulesTest {
     List<CutEntry> cut = Findings.of("w", 1, 2, true).cut();
     var other = new Detection("w", first.instance(), first.bindings(), cut, null, true, List.of());
 
-    assertThat(countAround(first, new Command.RearmWatch("r", "w", 5, 5L, 0L), other)).isEqualTo(2);
+    assertThat(countAround(first, new Command.RearmWatch("r", "w", 5, 5L, 0L, 1L), other))
+        .isEqualTo(2);
   }
 
   @Test
@@ -85,8 +86,25 @@ class RearmingRulesTest {
     Detection found = Findings.of("w", 1, 1, true);
     long start = Objects.requireNonNull(found.cut().get(0).startMicros());
 
-    assertThat(countAround(found, new Command.RearmWatch("r", "w", start, start, 0L), found))
+    assertThat(countAround(found, new Command.RearmWatch("r", "w", start, start, 0L, 1L), found))
         .isEqualTo(2);
+  }
+
+  @Test
+  void aRearmingThatALaterOneOvertookKeepsASinceOfItsOwn() {
+    commit(new Command.RearmWatch("r", "w", 9, 9L, 0L, 1L));
+    commit(new Command.RearmWatch("r", "w", 2, 5L, 0L, 1L));
+
+    assertThat(watch().earlier()).extracting(Arming::untilMicros).containsExactly(9L, 9L);
+    assertThat(watch().spec().sinceMicros()).isEqualTo(2);
+  }
+
+  @Test
+  void aRearmingAfterOneFromAFastClockTakesEffectAtOnce() {
+    commit(new Command.RearmWatch("r", "w", 9, 9L, 0L, 1L));
+    commit(new Command.RearmWatch("r", "w", 5, 5L, 0L, 2L));
+
+    assertThat(watch().spec().sinceMicros()).isEqualTo(5);
   }
 
   @Test

@@ -14,7 +14,6 @@ import io.cutwatch.wire.Clock;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,25 +25,47 @@ class SlowRearmingTest {
   private static final WatchSpec SPLIT = new WatchSpec("split", "up@a AND up@b", null);
 
   private final ThreadLocal<Runnable> beforeCommit = ThreadLocal.withInitial(() -> () -> {});
-  private long reported;
-
-  @BeforeEach
-  void rearmSlowly(@TempDir Path root) {
-    Path spool = root.resolve("spool");
-    try (var node =
-        EmbeddedNode.shipping(root.resolve("node"), spool, "r", unused -> slowLedger())) {
-      node.startRun("r", new RunStart(ROSTER, List.of(), List.of(SPLIT)));
-      beforeCommit.set(() -> overlap(node, spool));
-      node.rearmWatch("r", SPLIT.name(), null);
-      node.finishRun("r", RunFinish.of(null));
-      assertThat(node.awaitVerdicts("r", PATIENCE)).isTrue();
-      reported = detections(node);
-    }
-  }
+  @TempDir private Path root;
 
   @Test
   void theNewArmingDoesNotReportItAgain() {
-    assertThat(reported).isOne();
+    try (var node = openNode()) {
+      node.startRun("r", new RunStart(ROSTER, List.of(), List.of(SPLIT)));
+      beforeCommit.set(
+          () -> {
+            overlap();
+            eventually("it is reported", () -> detections(node) == 1);
+          });
+      node.rearmWatch("r", SPLIT.name(), null);
+      node.finishRun("r", RunFinish.of(null));
+      assertThat(node.awaitVerdicts("r", PATIENCE)).isTrue();
+      assertThat(detections(node)).isOne();
+    }
+  }
+
+  /** ALL waits for the roster, so no arming reports until both re-armings are committed. */
+  @Test
+  void norIsItReportedTwiceIfALaterRearmingIsCommittedFirst() {
+    try (var node = openNode()) {
+      node.startRun("r", RunStart.watching(List.of(new WatchSpec("all", "ALL up@*", null))));
+      beforeCommit.set(
+          () -> {
+            overlap();
+            letAMomentPass();
+            node.rearmWatch("r", "all", null);
+          });
+
+      node.rearmWatch("r", "all", null);
+
+      node.finishRun("r", RunFinish.of(ROSTER));
+      assertThat(node.awaitVerdicts("r", PATIENCE)).isTrue();
+      assertThat(detections(node)).isOne();
+    }
+  }
+
+  private EmbeddedNode openNode() {
+    return EmbeddedNode.shipping(
+        root.resolve("node"), root.resolve("spool"), "r", unused -> slowLedger());
   }
 
   private Ledger slowLedger() {
@@ -63,17 +84,20 @@ class SlowRearmingTest {
             });
   }
 
-  private static void overlap(EmbeddedNode node, Path spool) {
-    // A probe's clock is coarse.
+  /** A probe's clock is coarse. */
+  private static void letAMomentPass() {
     long soon = Clock.SYSTEM.wallMicros() + 100_000;
     eventually("a moment has passed", () -> Clock.SYSTEM.wallMicros() > soon);
+  }
+
+  private void overlap() {
+    letAMomentPass();
     for (String process : ROSTER) {
-      try (Probe probe = Probe.builder(process).run("r").spool(spool).open()) {
+      try (Probe probe = Probe.builder(process).run("r").spool(root.resolve("spool")).open()) {
         probe.flag("up").set(true);
         probe.flag("up").set(false);
       }
     }
-    eventually("it is reported", () -> detections(node) == 1);
   }
 
   private static long detections(EmbeddedNode node) {

@@ -63,11 +63,17 @@ final class WatchRequests {
   Command rearming(String run, String watch, @Nullable Long sinceMicros) {
     catalog.checkRearming();
     Room room = expansion.checkRearming(run, watch);
+    long arming = view.run(run).watch(watch).id();
     long detections = view.extent(run).count();
     long nowMicros = Clock.SYSTEM.wallMicros();
     return room.takenBy(
         new Command.RearmWatch(
-            run, watch, sinceMicros == null ? nowMicros : sinceMicros, nowMicros, detections));
+            run,
+            watch,
+            sinceMicros == null ? nowMicros : sinceMicros,
+            nowMicros,
+            detections,
+            arming));
   }
 
   /** Checks again if the run changed meanwhile. A client's repeat comes to the same ids. */
