@@ -7,10 +7,12 @@ Found by the audit's `skewed-trimmed-node-wiped`, with both kinds of stamp.
 **Cause.** A base is dated by its maker's clock, and each node compared that with its own. One from a fast node put off the next base by the difference.
 By the same code, a fast node takes a slow one's base for old at once, and trims what is younger than the retention.
 
-**Fix.** Each node dates a base by when it first saw it (`BaseDates`).
+**Fix.** Each node dates a base by when it first saw it (`BaseAges`).
 
-**Cost.** A trim comes later by the time that its base took to make.
+The first fix took that date from the node's wall clock, and kept the makers' dates of the bases that it found as it started. A model that read it saw two faults, which tests then showed:
+a node that started with a fast clock, or whose clock jumped ahead, trimmed at once, and one whose clock jumped back stopped trimming. Ages now come from the steady clock alone.
+They are saved every 2 s, or a node that restarts more often than the retention would never trim.
 
-**Open.** A node that has just started keeps the makers' dates of the bases that it finds, or each restart would put off a trim by a whole retention. If its clock is fast, it can trim those too soon. So can a node whose clock jumps ahead.
+**Cost.** A trim comes later by the time that its base took to make. Time for which a node is down does not count on that node, and the first trim after an upgrade waits a whole retention.
 
-**Tests.** `BaseDatesTest`, and that scenario.
+**Tests.** `RetainerTest`, and that scenario.

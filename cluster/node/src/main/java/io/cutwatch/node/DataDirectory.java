@@ -52,6 +52,10 @@ public final class DataDirectory implements AutoCloseable {
     return privatePart("checkers");
   }
 
+  public Path baseAges() {
+    return privatePart("retention").resolve("ages");
+  }
+
   long checkerBytes() {
     return bytesUnder(root.resolve("checkers").toFile());
   }

@@ -127,7 +127,9 @@ public final class Node implements AutoCloseable {
     host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
     retainer =
         resources.add(
-            new Retainer(new Retainer.Parts(ledger, store, peers, plans, scheduler, background)));
+            new Retainer(
+                new Retainer.Parts(ledger, store, peers, plans, scheduler, background),
+                data.baseAges()));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var departures = new Departures(this::remove);

@@ -13,6 +13,7 @@ import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.UnavailableException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,12 +37,18 @@ public final class Retainer implements Agent, AutoCloseable {
       Executor background) {}
 
   private final Parts parts;
+  private final BaseAges ages;
   private final Map<String, RunRetainer> runs = new ConcurrentHashMap<>();
   private final Lock turn = new ReentrantLock(true);
   private volatile boolean closed;
 
-  public Retainer(Parts parts) {
+  public Retainer(Parts parts, Path agesFile) {
     this.parts = parts;
+    ages = new BaseAges(agesFile, steadyMicros());
+  }
+
+  private long steadyMicros() {
+    return Math.floorDiv(parts.scheduler().nanoTime(), 1_000);
   }
 
   /** Call it once the ledger has caught up. */
@@ -62,15 +69,17 @@ public final class Retainer implements Agent, AutoCloseable {
     List<Run> retained =
         parts.ledger().view().runs().stream().filter(run -> run.retention() != null).toList();
     runs.keySet().retainAll(retained.stream().map(Run::name).toList());
+    long steadyMicros = steadyMicros();
+    ages.review(
+        retained.stream().filter(Run::isTrimming).map(Run::retention).toList(), steadyMicros);
     for (Run run : retained) {
-      long nowMicros = parts.scheduler().wallMicros();
       RunRetainer own =
           runs.computeIfAbsent(
               run.name(),
               name ->
                   new RunRetainer(
-                      parts, task -> parts.background().execute(() -> attempt(task)), turn));
-      attempt(() -> own.review(run, Objects.requireNonNull(run.retention()), nowMicros));
+                      parts, task -> parts.background().execute(() -> attempt(task)), turn, ages));
+      attempt(() -> own.review(run, Objects.requireNonNull(run.retention()), steadyMicros));
     }
   }
 

@@ -37,13 +37,13 @@ final class RunRetainer {
   private final Retainer.Parts parts;
   private final Executor background;
   private final Lock turn;
-  private final BaseDates dates = new BaseDates();
+  private final BaseAges ages;
 
   /** Of the time between bases, how much longer it waits than the first checker would. */
   private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
 
   private long trimmedTo;
-  private volatile long notBeforeMicros;
+  private volatile long notBeforeMicros = Long.MIN_VALUE;
   private volatile boolean making;
   private volatile boolean hostWasAway;
   private volatile Held held = Held.NOTHING;
@@ -53,12 +53,14 @@ final class RunRetainer {
     static final Held NOTHING = new Held(0, 0, List.of());
   }
 
-  RunRetainer(Retainer.Parts parts, Executor background, Lock turn) {
+  RunRetainer(Retainer.Parts parts, Executor background, Lock turn, BaseAges ages) {
+    this.ages = ages;
     this.turn = turn;
     this.parts = parts;
     this.background = background;
   }
 
+  /** {@code nowMicros}, here and below, is by the steady clock. */
   void review(Run run, Retention retention, long nowMicros) {
     if (retention.oldest().number() > trimmedTo) {
       parts.store().trim(run.name(), Bases.oldest(parts.ledger().view(), run.name()).offsets());
@@ -75,7 +77,7 @@ final class RunRetainer {
             .orElse(jobs.get(0));
     long spacingMicros = spacingMicros(retention);
     long waitMicros = parts.plans().isFirst(lead) ? 0 : (long) (reluctance * spacingMicros);
-    Retention dated = dates.byOwnClock(retention, nowMicros);
+    Retention dated = ages.bySteadyClock(retention);
     boolean latecomer = retention.hasLatecomer(run.watches());
     boolean due =
         (nowMicros >= dated.newest().madeMicros() + spacingMicros + waitMicros
@@ -117,10 +119,11 @@ final class RunRetainer {
   }
 
   private void make(Run run, Retention retention, long nowMicros) {
+    long wallMicros = parts.scheduler().wallMicros();
     try {
       // One that was away at the last try may still be shipping what it had.
       boolean away = hasHostAway(run);
-      var compaction = new Compaction(parts, run, retention, nowMicros, !away && !hostWasAway);
+      var compaction = new Compaction(parts, run, retention, wallMicros, !away && !hostWasAway);
       hostWasAway = away;
       List<Needs.Hold> holds = compaction.make(turn);
       if (holds == null) {
@@ -132,7 +135,7 @@ final class RunRetainer {
       String reason = "the last try at a base failed: " + e.getMessage();
       held =
           new Held(
-              nowMicros,
+              wallMicros,
               retention.newest().number(),
               List.of(new Needs.Hold(reason, retention.newest().madeMicros())));
       throw e;

@@ -1,0 +1,141 @@
+package io.cutwatch.node.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.Scheduler;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a node trims to a base, whatever the wall clocks say. */
+class RetainerTest {
+  private static final int RETAIN_SECONDS = 60;
+  private static final long HOUR_MICROS = 3_600_000_000L;
+  private static final long MADE_MICROS = 1_800_000_000_000_000L;
+  private static final Address SELF = new Address(Address.LOOPBACK, 1);
+
+  private final Ledger ledger = LocalLedger.inMemory();
+  @TempDir private Path root;
+  private Retainer retainer;
+  private long wallMicros = MADE_MICROS;
+  private long nanos;
+
+  @BeforeEach
+  void startRun() {
+    commit(
+        new Command.StartRun("r", null, List.of(), List.of(), 1, false, 1_000L * RETAIN_SECONDS));
+    restart();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MICROS, 0, HOUR_MICROS})
+  void aBaseExpiresAfterTheRetentionWhateverItsMakersClockSaid(long skew) {
+    pass(1);
+    commitBase(1, 0, MADE_MICROS + skew);
+    assertTrimAfter(RETAIN_SECONDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MICROS, HOUR_MICROS})
+  void aNodeThatStartsWithAWrongClockKeepsTheRetention(long skew) {
+    commitBase(1, 0, MADE_MICROS);
+    wallMicros += skew;
+    assertTrimAfter(RETAIN_SECONDS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MICROS, HOUR_MICROS})
+  void soDoesOneWhoseClockJumps(long jump) {
+    pass(1);
+    commitBase(1, 0, MADE_MICROS);
+    pass(10);
+    wallMicros += jump;
+    assertTrimAfter(RETAIN_SECONDS - 10);
+  }
+
+  @Test
+  void aNodeThatRestartsMoreOftenThanTheRetentionStillTrims() {
+    commitBase(1, 0, MADE_MICROS);
+    for (int life = 0; life < 6; life++) {
+      assertThat(isTrimmed()).isFalse();
+      restart();
+      pass(12);
+    }
+    assertThat(isTrimmed()).isTrue();
+  }
+
+  @Test
+  void aDamagedRecordOfAgesOnlyPutsTheTrimOff() throws IOException {
+    commitBase(1, 0, MADE_MICROS);
+    pass(30);
+    Files.write(root.resolve("ages"), new byte[20]);
+    restart();
+    assertTrimAfter(RETAIN_SECONDS);
+  }
+
+  @Test
+  void aBaseThatIsMadeAgainForALateWatchKeepsItsAge() {
+    commitBase(1, 0, MADE_MICROS);
+    pass(30);
+    commit(new Command.AddWatches("r", List.of(new WatchSpec("late", "up@a", null))));
+    commitBase(2, 1, MADE_MICROS);
+    assertTrimAfter(RETAIN_SECONDS - 30);
+  }
+
+  private void assertTrimAfter(int seconds) {
+    pass(seconds);
+    assertThat(isTrimmed()).as("trimmed too soon").isFalse();
+    pass(1);
+    assertThat(isTrimmed()).as("trimmed in time").isTrue();
+  }
+
+  /** The node looks at the start of each second. */
+  private void pass(int seconds) {
+    for (int second = 0; second < seconds && !isTrimmed(); second++) {
+      retainer.step(nanos);
+      nanos += 1_000_000_000;
+      wallMicros += 1_000_000;
+    }
+  }
+
+  private boolean isTrimmed() {
+    return ledger.view().run("r").retention().oldest().number() > 0;
+  }
+
+  private void commitBase(long draft, long lastWatchId, long madeMicros) {
+    commit(new Command.PutBasePiece("r", draft, 0, new byte[1]));
+    commit(new Command.CommitBase("r", draft, 0, lastWatchId, madeMicros, List.of()));
+  }
+
+  private void commit(Command command) {
+    ledger.submit(command).join();
+  }
+
+  /** It makes no bases of its own. A steady clock starts anywhere. */
+  private void restart() {
+    nanos -= 1_000 * HOUR_MICROS;
+    var clock =
+        (Scheduler)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (self, method, args) -> method.getName().equals("nanoTime") ? nanos : wallMicros);
+    var plans = new Plans(SELF, ledger.view(), () -> List.of(SELF));
+    retainer =
+        new Retainer(
+            new Retainer.Parts(ledger, null, null, plans, clock, task -> {}), root.resolve("ages"));
+  }
+}
