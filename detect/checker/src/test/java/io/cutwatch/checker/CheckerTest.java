@@ -216,7 +216,9 @@ class CheckerTest {
       run.ship(probe);
       run.settle();
     }
-    assertThat(run.conclude(probes.toArray(ScriptedProbe[]::new)).gaps()).isEmpty();
+    assertThat(run.conclude(probes.toArray(ScriptedProbe[]::new)).gaps())
+        .map(Gap::reason)
+        .isEqualTo(namesakes == 8 ? List.of() : List.of(OpenLimitsTest.UNREPORTED));
     assertThat(run.detections).hasSize(64);
     assertThat(run.detections).map(found -> found.instance()).doesNotHaveDuplicates();
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.util.ArrayList;
@@ -150,7 +151,9 @@ class ManyHoldersTest {
       workers[i].probe().flag("waiting").set(true);
     }
     finish(run, all);
-    assertThat(run.conclusions).map(Conclusion::gaps).containsExactly(List.of());
+    assertThat(run.conclusions)
+        .map(end -> end.gaps().stream().map(Gap::reason).toList())
+        .containsExactly(allWait ? List.of(OpenLimitsTest.UNREPORTED) : List.of());
     assertThat(run.detections)
         .map(found -> found.cut().size())
         .isEqualTo(allWait ? List.of(600) : List.of());

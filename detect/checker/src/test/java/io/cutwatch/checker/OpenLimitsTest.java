@@ -12,6 +12,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real matches that the records at hand do not show. */
 class OpenLimitsTest {
+  static final String UNREPORTED =
+      "too many separate processes share names to report each combination";
+
   @Test
   @ExpectedToFail(
       value = "the lost records may have carried the end to the start",
@@ -108,7 +111,21 @@ class OpenLimitsTest {
 
   @Test
   void upTo64CombinationsOfNamesakesAreEachReported() {
-    assertThat(detectionsAmongNamesakes(8)).isEqualTo(64);
+    ScriptedRun run = amongNamesakes(8, true);
+    assertThat(run.detections).hasSize(64);
+    assertThat(run.conclusions.get(0).gaps()).isEmpty();
+  }
+
+  @Test
+  void theCombinationsThatAreNotReportedAreAGap() {
+    assertThat(amongNamesakes(9, true).conclusions.get(0).gaps())
+        .singleElement()
+        .matches(gap -> gap.lost() && gap.reason().equals(UNREPORTED));
+  }
+
+  @Test
+  void thereIsNoGapIfNoCombinationMatches() {
+    assertThat(amongNamesakes(9, false).conclusions.get(0).gaps()).isEmpty();
   }
 
   @Test
@@ -116,18 +133,18 @@ class OpenLimitsTest {
       value = "past 64 combinations, the choice among namesakes is no part of an instance",
       withExceptions = AssertionError.class)
   void eachFurtherCombinationOfNamesakesIsReportedToo() {
-    assertThat(detectionsAmongNamesakes(9)).isEqualTo(81);
+    assertThat(amongNamesakes(9, true).detections).hasSize(81);
   }
 
-  private static int detectionsAmongNamesakes(int ofEachName) {
+  private static ScriptedRun amongNamesakes(int ofEachName, boolean bothUp) {
     var run = new ScriptedRun(16 << 20, "up@a AND up@b");
     ScriptedProbe[] all = new ScriptedProbe[2 * ofEachName];
     for (int i = 0; i < all.length; i++) {
       all[i] = run.open(i % 2 == 0 ? "a" : "b");
-      all[i].probe().flag("up").set(true);
+      all[i].probe().flag("up").set(bothUp || i % 2 == 0);
     }
     run.conclude(all);
-    return run.detections.size();
+    return run;
   }
 
   private static List<String> countedCut(boolean secondIsLate) {

@@ -93,13 +93,21 @@ class ManyNamesakesTest {
       Set<Map<String, String>> expected = new HashSet<>();
       answers.forEach(all -> all.matches().forEach(match -> expected.addAll(match.bindings())));
       assertThat(judged(found, watch, answers, recording)).isEqualTo(expected);
-      assertThat(host.conclusion(watch.name()).gaps()).noneMatch(Gap::lost);
+      assertThat(host.conclusion(watch.name()).gaps().stream().filter(Gap::lost))
+          .hasSize(expected.isEmpty() ? 0 : 1)
+          .allMatch(ManyNamesakesTest::isOfUnreportedCombinations);
       Set<Map<String, String>> despiteTrimming = judged(foundTrimmed, watch, answers, recording);
-      if (trimming.conclusions(watch.name()).stream().allMatch(end -> end.gaps().isEmpty())) {
+      if (trimming.conclusions(watch.name()).stream()
+          .flatMap(end -> end.gaps().stream())
+          .allMatch(ManyNamesakesTest::isOfUnreportedCombinations)) {
         assertThat(despiteTrimming).isEqualTo(expected);
       }
       (expected.isEmpty() ? neverHeld : detected).increment();
     }
+  }
+
+  private static boolean isOfUnreportedCombinations(Gap gap) {
+    return gap.reason().endsWith("to report each combination");
   }
 
   private static Set<Map<String, String>> judged(

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Hashes;
+import io.cutwatch.watch.AtLeast;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -48,7 +49,7 @@ final class Instance {
   /** The same instance, with the processes of its quotas chosen. */
   Instance(Instance open, List<Literal> literals) {
     this.literals = literals;
-    quotas = List.of();
+    quotas = open.quotas;
     idHigh = open.idHigh;
     idLow = open.idLow;
   }
@@ -96,6 +97,11 @@ final class Instance {
 
   List<Literal> literals() {
     return literals;
+  }
+
+  /** Whether it stands for many combinations of namesakes, each of which is due a detection. */
+  boolean mergesNamesakes() {
+    return !quotas.isEmpty() && quotas.stream().noneMatch(q -> q.processes() instanceof AtLeast);
   }
 
   List<Quota> quotas() {

@@ -27,6 +27,15 @@ final class WatchContext {
   private static final Gap OVERSIZED =
       new Gap(Gap.WHOLE_RUN, "a match was too large to store", true, null, null, null);
 
+  static final Gap UNREPORTED_NAMESAKES =
+      new Gap(
+          Gap.WHOLE_RUN,
+          "too many separate processes share names to report each combination",
+          true,
+          null,
+          null,
+          null);
+
   private final Shard shard;
   private final RunIndex run;
   private final Assignment assignment;
@@ -38,6 +47,7 @@ final class WatchContext {
   private boolean room;
   private boolean skipped;
   private boolean hadOversized;
+  private boolean mergedNamesakes;
   private List<Gap> lost = List.of();
   private long lostVersion = -1;
 
@@ -78,6 +88,9 @@ final class WatchContext {
     List<Gap> gaps = new ArrayList<>(deaths.gaps());
     if (hadOversized) {
       gaps.add(OVERSIZED);
+    }
+    if (mergedNamesakes) {
+      gaps.add(UNREPORTED_NAMESAKES);
     }
     return gaps;
   }
@@ -132,6 +145,7 @@ final class WatchContext {
 
   void markDetected(Instance instance) {
     shard.effort().countMatch();
+    mergedNamesakes |= instance.mergesNamesakes();
     detected.add(instance.idHigh(), instance.idLow());
   }
 
@@ -235,13 +249,14 @@ final class WatchContext {
   }
 
   void save(Saver out) {
-    detected.save(out.put(skipped).put(hadOversized));
+    detected.save(out.put(skipped).put(hadOversized).put(mergedNamesakes));
     deaths.save(out);
   }
 
   void load(Loader in) {
     skipped = in.nextBoolean();
     hadOversized = in.nextBoolean();
+    mergedNamesakes = in.nextBoolean();
     detected.load(in);
     deaths.load(in);
   }
