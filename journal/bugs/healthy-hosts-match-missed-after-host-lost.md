@@ -41,7 +41,12 @@ Only wall clocks tell them apart, and a detection must not rest on those. A new 
 
 **Test.** `OpenLimitsTest.aProcessThatStartsAfterAHostWasLostMatchesAtOnce`, expected to fail.
 
-## With a retention: mended for a gap under `vector` stamps
+## With a retention: mended for the last eight losses of a process
 
-[A prelude now says](trimmed-gap-hides-damage.md) what a gap held, and who heard how much of it. With `direct` stamps, and for a lost host, lost records in trimmed history are still taken to precede every later start.
-Telling which starts follow them takes the chains of receives that were trimmed. That was not built.
+[A prelude now says](trimmed-gap-hides-damage.md) what a gap held, and who heard how much of it. With `direct` stamps, and for a lost host, lost records in trimmed history were still taken to precede every later start.
+
+**Fix.** The receives that a prelude keeps for damage already lead a search to those records. So only the losses whose news some prelude has dropped are taken to precede every start.
+
+**Open.** A prelude keeps eight such receives for each process, or losses that never stop would fill it.
+
+**Tests.** `AfterABaseTest.aTrimmedGapThatNoStartHasHeardOfHidesNoMatch` and `aTrimmedGapThatAStartFollowsMayHideAnEnd`. `norDoManyThatAnotherProcessHasHeardOf` is expected to fail.

@@ -9,11 +9,14 @@ A documented limit. **Mended in part.**
 **Fix.** A base already counts the rises of each flag that it leaves out. In a history with no gap, each of those started an interval of that flag, so `PreludeIntervals` adds them.
 
 The first fix took only the flag's first number, though each life of a process declares it again. Two testers, both models, one of the search and one of the cluster, found that:
-after a restart, interval 201 was numbered 52. `Base.omittedRises` now sums over all the numbers of a name.
+after a restart, interval 201 was numbered 52. `Base.omittedChanges` now sums over all the numbers of a name.
 
-**Cost.** None.
+A lone term with `NOT` is counted in the same way, by the flag's falls. Any other number that may be too low is marked `interval_is_bound`, and a report says "at least".
 
-**Left open.** A part that is one negated flag is numbered too low as well, and no fix was tried. For a part with several terms or a key, the number depends on the order or the keys of the trimmed changes. Two histories that differ only in those leave the same base,
+**Cost.** A detection with such a mark is stored in a new version of its format.
+
+**Left open.** For a part with several terms or a key, the number depends on the order or the keys of the trimmed changes. Two histories that differ only in those leave the same base,
 so the number stays a lower bound, under the watch's gap. Old clock entries, and the explanation of an old detection, likewise need the receives that were trimmed.
 
-**Tests.** `AfterABaseTest.aLateWatchCountsTheIntervalsOfEveryLife` and `TrimmedProofsTest.aLateWatchCountsTheTrimmedIntervals`. The other tests of the latter class are expected to fail.
+**Tests.** `AfterABaseTest.aLateWatchCountsTheIntervalsOfEveryLife` and `aLateWatchCountsTheIntervalsOfANegatedFlag`. `LateWatchesTest` holds each unmarked number to the oracle's, and each marked one below it.
+Three tests of `TrimmedProofsTest` are expected to fail.

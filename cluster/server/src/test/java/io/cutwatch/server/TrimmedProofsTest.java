@@ -79,6 +79,14 @@ class TrimmedProofsTest {
   @Test
   void aLateWatchCountsTheTrimmedIntervals() {
     assertThat(ofLateWatch.interval()).isEqualTo(rounds + 1);
+    assertThat(ofLateWatch.intervalIsBound()).isFalse();
+  }
+
+  @Test
+  void aNumberThatCannotBeCountedIsMarkedAsALowerBound() {
+    assertThat(ofLateWatchOfTwoTerms.intervalIsBound()).isTrue();
+    assertThat(ofLateWatchOfTwoTerms.interval()).isBetween(1L, rounds + 1);
+    assertThat(afterTrim.intervalIsBound()).isFalse();
   }
 
   @Test

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class DetectionCodec {
   private static final int PLAIN = 1;
 
-  /** The same fields, for a detection that is {@link Detection#allAlive}. */
-  private static final int ALL_ALIVE = 2;
+  /** Added to the version for a detection that is {@link Detection#allAlive}. */
+  private static final int ALL_ALIVE = 1;
+
+  /** Added if some {@link CutEntry#intervalIsBound}. Each entry then has that field. */
+  private static final int BOUND_NUMBERS = 2;
 
   private static final int NEW_NAME = 0;
 
@@ -31,11 +34,13 @@ public final class DetectionCodec {
   public static byte[] encode(Detection detection) {
     var out = new Encoder();
     var names = new WrittenNames();
-    out.number(Boolean.TRUE.equals(detection.allAlive()) ? ALL_ALIVE : PLAIN);
+    boolean bounds = detection.cut().stream().anyMatch(CutEntry::intervalIsBound);
+    boolean allAlive = Boolean.TRUE.equals(detection.allAlive());
+    out.number(PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0));
     out.text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
     out.number(detection.cut().size());
-    detection.cut().forEach(entry -> writeEntry(out, names, entry));
+    detection.cut().forEach(entry -> writeEntry(out, names, entry, bounds));
     Map<String, Long> join = detection.join();
     out.flag(join != null);
     if (join != null) {
@@ -58,8 +63,8 @@ public final class DetectionCodec {
 
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
-    long version = in.number();
-    if (version != PLAIN && version != ALL_ALIVE) {
+    long added = in.number() - PLAIN;
+    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS) {
       throw new UncheckedIOException(
           new IOException("not a version of a detection's format that this program knows"));
     }
@@ -71,7 +76,7 @@ public final class DetectionCodec {
     }
     List<CutEntry> cut = new ArrayList<>();
     for (int left = count(in); left > 0; left--) {
-      cut.add(readEntry(in, names));
+      cut.add(readEntry(in, names, (added & BOUND_NUMBERS) != 0));
     }
     @Nullable Map<String, Long> join = in.flag() ? readClock(in, names) : null;
     @Nullable Boolean overlapped = in.flag() ? in.flag() : null;
@@ -87,12 +92,23 @@ public final class DetectionCodec {
               optionalNumber(in)));
     }
     return new Detection(
-        watch, instance, bindings, cut, join, overlapped, version == ALL_ALIVE ? true : null, gaps);
+        watch,
+        instance,
+        bindings,
+        cut,
+        join,
+        overlapped,
+        (added & ALL_ALIVE) != 0 ? true : null,
+        gaps);
   }
 
-  private static void writeEntry(Encoder out, WrittenNames names, CutEntry entry) {
+  private static void writeEntry(Encoder out, WrittenNames names, CutEntry entry, boolean bounds) {
     names.write(out, entry.process());
-    out.text(entry.history()).number(entry.interval()).number(entry.from()).number(entry.until());
+    out.text(entry.history()).number(entry.interval());
+    if (bounds) {
+      out.flag(entry.intervalIsBound());
+    }
+    out.number(entry.from()).number(entry.until());
     writeClock(out, names, entry.clock());
     out.flag(entry.clockIsBound()).flag(entry.open()).flag(entry.exited());
     writeOptional(out, entry.startMicros());
@@ -101,11 +117,12 @@ public final class DetectionCodec {
     out.number(entry.unstamped());
   }
 
-  private static CutEntry readEntry(Decoder in, Axes names) {
+  private static CutEntry readEntry(Decoder in, Axes names, boolean bounds) {
     return new CutEntry(
         names.name(readName(in, names)),
         text(in),
         in.number(),
+        bounds && in.flag(),
         in.number(),
         in.number(),
         readClock(in, names),

@@ -68,7 +68,7 @@ final class DetectionLayout {
     for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
       table.add(
           entry.process(),
-          Long.toString(entry.interval()),
+          (entry.intervalIsBound() ? "at least " : "") + entry.interval(),
           start(entry),
           end(entry),
           cut.size() > 1 ? proof(detection, entry) : "",

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * One process's interval in a detection. Positions count the events of a history, from 1.
  *
  * @param process the name; {@code name#history} when two processes of the cut share a name
+ * @param intervalIsBound the number is a lower bound, because history was trimmed before the watch
+ *     was added
  * @param from the position of the starting event, or 0 if the part held from the start
  * @param until the first position at which the part is not known to hold
  * @param clock the vector clock at the start, without zeros; empty when the cut has only a join
@@ -23,6 +25,7 @@ public record CutEntry(
     String process,
     String history,
     long interval,
+    boolean intervalIsBound,
     long from,
     long until,
     Map<String, Long> clock,
@@ -32,4 +35,37 @@ public record CutEntry(
     @Nullable Long startMicros,
     @Nullable Long endMicros,
     @Nullable String note,
-    long unstamped) {}
+    long unstamped) {
+
+  /** With an exact number. */
+  public CutEntry(
+      String process,
+      String history,
+      long interval,
+      long from,
+      long until,
+      Map<String, Long> clock,
+      boolean clockIsBound,
+      boolean open,
+      boolean exited,
+      @Nullable Long startMicros,
+      @Nullable Long endMicros,
+      @Nullable String note,
+      long unstamped) {
+    this(
+        process,
+        history,
+        interval,
+        false,
+        from,
+        until,
+        clock,
+        clockIsBound,
+        open,
+        exited,
+        startMicros,
+        endMicros,
+        note,
+        unstamped);
+  }
+}

@@ -140,6 +140,7 @@ final class WallTimes {
         entry.process(),
         entry.history(),
         entry.interval(),
+        entry.intervalIsBound(),
         entry.from(),
         end.until(),
         entry.clock(),

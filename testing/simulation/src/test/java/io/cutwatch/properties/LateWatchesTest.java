@@ -145,6 +145,7 @@ class LateWatchesTest {
       reported.add(List.of(detection.watch(), earliest.instance()));
       found.increment();
       if (detection.afterGaps().isEmpty()) {
+        assertThat(detection.cut()).noneMatch(CutEntry::intervalIsBound);
         answer.confirm(detection.bindings(), detection.cut().stream().map(Judge::claim).toList());
         return;
       }
@@ -159,7 +160,7 @@ class LateWatchesTest {
                 .orElseThrow();
         assertThat(entry.interval())
             .as("a number of %s", detection)
-            .isBetween(1L, (long) truth.number());
+            .isBetween(entry.intervalIsBound() ? 1L : truth.number(), (long) truth.number());
         bounds.add(entry.interval() < truth.number() ? 1 : 0);
       }
     }

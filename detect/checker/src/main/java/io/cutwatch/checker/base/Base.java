@@ -33,6 +33,7 @@ public final class Base {
   private final Contents contents;
   private final List<Cutoff> cutoffs;
   private final long latestWall;
+  private final long untraceablyHiddenThrough;
   private @Nullable Map<Condition, List<Contents.WatchEntry>> byCondition;
   private @Nullable Set<FlagKind> omittedAnywhere;
 
@@ -48,6 +49,8 @@ public final class Base {
     this.contents = contents;
     cutoffs = contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
     latestWall = cutoffs.stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
+    long untraced = contents.untraced().values().stream().mapToLong(t -> t + 1).max().orElse(0);
+    untraceablyHiddenThrough = Math.min(untraced, contents.hiddenThrough());
   }
 
   /**
@@ -120,6 +123,11 @@ public final class Base {
   /** Lost records in the cut may have heard anything older than this time. 0 if none was lost. */
   public long hiddenThrough() {
     return contents.hiddenThrough();
+  }
+
+  /** As {@link #hiddenThrough}, but only of the records to which no prelude may lead a search. */
+  public long untraceablyHiddenThrough() {
+    return untraceablyHiddenThrough;
   }
 
   /** Whether the cut heard of lost records, and its preludes may not say which. */
@@ -254,11 +262,11 @@ public final class Base {
   }
 
   /** Of a flag with no key. Each life of a process declares it again, among {@code names}. */
-  long omittedRises(long history, List<String> names, String flag) {
+  long omittedChanges(long history, List<String> names, String flag, boolean raised) {
     long[] omitted = omittedChanges(history);
     return IntStream.range(0, names.size())
         .filter(number -> names.get(number).equals(flag))
-        .mapToLong(number -> countAt(omitted, indexOfChanges(number, false, true)))
+        .mapToLong(number -> countAt(omitted, indexOfChanges(number, false, raised)))
         .sum();
   }
 

@@ -4,6 +4,7 @@ import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
+import static io.cutwatch.probe.internal.HistoryFormat.GAP_AT_END;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
@@ -172,6 +173,10 @@ final class ConsistentCut implements Cut {
 
     boolean inHole;
     long holeStart;
+
+    /** False for a hole that stands for no receive. */
+    boolean holeHides;
+
     boolean ended;
 
     Edge(long history, long length, int bufferBytes, long limit, long preludeBytes) {
@@ -260,6 +265,9 @@ final class ConsistentCut implements Cut {
     }
 
     private void endHole(HistoryDecoder skip) {
+      if (!holeHides) {
+        return;
+      }
       // Dropped receives of direct stamps may lead to the damage of others.
       long suspectFrom = Math.max(holeStart + 1, skip.direct() ? 0 : skip.argument());
       suspectHoles.put(skip.time(), suspectFrom);
@@ -282,6 +290,7 @@ final class ConsistentCut implements Cut {
       } else if (type == GAP) {
         inHole = true;
         holeStart = replay.record.time();
+        holeHides = replay.record.argument() != GAP_AT_END;
       } else if (type == SKIP && inHole) {
         inHole = false;
         endHole(replay.record);

@@ -46,6 +46,7 @@ public final class DetectionAdjuster {
         entry.process(),
         entry.history(),
         number,
+        mayBeNumberedTooLow(entry, part),
         from,
         entry.until(),
         clock,
@@ -73,6 +74,14 @@ public final class DetectionAdjuster {
       }
     }
     return raised;
+  }
+
+  private boolean mayBeNumberedTooLow(CutEntry entry, Set<GroundTerm> part) {
+    return coverage.blindMicros() != null
+        && cutoffOf(entry).position() > 0
+        && (part.isEmpty()
+            || !PreludeIntervals.isExact(
+                base, HistoryIds.parse(entry.history()), PartShape.of(part)));
   }
 
   /** Preludes that were made before the watch was added need not have a keyed flag's last fall. */

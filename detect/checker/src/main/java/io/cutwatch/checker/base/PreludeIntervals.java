@@ -14,6 +14,13 @@ import java.util.stream.Collectors;
 final class PreludeIntervals {
   private PreludeIntervals() {}
 
+  /** With no gap in the history, each change that made a lone term hold started an interval. */
+  static boolean isExact(Base base, long history, PartShape shape) {
+    return shape.slots().size() == 1
+        && !shape.slots().get(0).flag().keyed()
+        && base.firstHolds(history) != null;
+  }
+
   static void count(
       Base base, long history, Collection<PartShape> shapes, IntervalCounter.Totals totals) {
     if (shapes.isEmpty()) {
@@ -23,6 +30,7 @@ final class PreludeIntervals {
     Set<FlagKind> omitted = base.omittedFlags(history);
     Set<PartShape> doubtful =
         shapes.stream()
+            .filter(shape -> !isExact(base, history, shape))
             .filter(
                 shape ->
                     shape.slots().stream().anyMatch(s -> s.negated() && omitted.contains(s.flag())))
@@ -35,13 +43,12 @@ final class PreludeIntervals {
       counter.take(type, replay);
       follower.take(type, replay);
     }
-    // With no gap in the history, each rise that was left out started an interval of its flag.
-    if (base.firstHolds(history) != null) {
-      for (PartShape shape : shapes) {
-        FlagKind flag = shape.slots().get(0).flag();
-        if (shape.isOneFlagUp() && !flag.keyed() && omitted.contains(flag)) {
-          totals.add(shape, List.of(), base.omittedRises(history, replay.flags, flag.name()));
-        }
+    for (PartShape shape : shapes) {
+      PartShape.Slot only = shape.slots().get(0);
+      if (isExact(base, history, shape) && omitted.contains(only.flag())) {
+        long started =
+            base.omittedChanges(history, replay.flags, only.flag().name(), !only.negated());
+        totals.add(shape, List.of(), started);
       }
     }
     // What holds at the end is true. Without a flag to raise, it may be the interval at the start.

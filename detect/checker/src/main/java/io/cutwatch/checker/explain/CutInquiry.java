@@ -173,6 +173,7 @@ public final class CutInquiry extends Inquiry {
         entry.process(),
         entry.history(),
         entry.interval(),
+        entry.intervalIsBound(),
         entry.from(),
         until,
         clock,

@@ -45,6 +45,7 @@ final class Notes {
         entry.process(),
         entry.history(),
         entry.interval(),
+        entry.intervalIsBound(),
         entry.from(),
         entry.until(),
         entry.clock(),

@@ -120,12 +120,13 @@ final class Origin {
   }
 
   /**
-   * Whether lost records in the cut could carry a part's end to one of the starts, now that no
-   * search can come across them.
+   * Whether lost records in the cut could carry a part's end to one of the starts, though no search
+   * can come across them.
    */
   boolean mayHide(Intervals part, List<? extends Intervals> parts) {
     long end = part.end();
-    return end < base.hiddenThrough() && parts.stream().anyMatch(other -> other.start() > end);
+    return end < base.untraceablyHiddenThrough()
+        && parts.stream().anyMatch(other -> other.start() > end);
   }
 
   /** Whether the base kept all that the process may still need. */
@@ -218,6 +219,7 @@ final class Origin {
     List<Gap> gaps = new ArrayList<>(found.afterGaps());
     // What was trimmed before the watch was added may hold no match, and still lowers the numbers.
     missed()
+        .filter(gap -> !gap.equals(WatchContext.UNREPORTED_NAMESAKES))
         .filter(gap -> gap.concerns(arming.spec()) || gap.process().equals(Gap.WHOLE_RUN))
         .limit(WatchContext.MAX_GAPS_NAMED)
         .forEach(gaps::add);

@@ -13,6 +13,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.lang.management.ManagementFactory;
@@ -20,7 +21,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a checker makes of the plain flags in a base's cut. */
 class AfterABaseTest implements Findings {
@@ -37,10 +42,7 @@ class AfterABaseTest implements Findings {
     a.probe().flag("never");
     checker.addWatch(new WatchSpec("w", "never@a", null));
     for (int life = 0; life < 3; life++) {
-      for (int time = 0; time < 100; time++) {
-        a.probe().flag("again" + life).set(true);
-        a.probe().flag("again" + life).set(false);
-      }
+      blink(a, "again" + life, 100);
       a.restart();
     }
     Base base = makeBase();
@@ -53,6 +55,98 @@ class AfterABaseTest implements Findings {
     catchUp();
 
     assertThat(detections).flatMap(Detection::cut).map(CutEntry::interval).containsExactly(301L);
+  }
+
+  @Test
+  void aLateWatchCountsTheIntervalsOfANegatedFlag() {
+    ScriptedProbe a = open("a");
+    a.probe().flag("never");
+    checker.addWatch(new WatchSpec("w", "never@a", null));
+    for (int life = 0; life < 3; life++) {
+      blink(a, "busy", 100);
+      a.restart();
+    }
+    blink(a, "busy", 100);
+    checker = checkerAt(makeBase());
+
+    checker.addWatch(new WatchSpec("late", "NOT busy@a", null));
+    catchUp();
+
+    assertThat(detections).flatMap(Detection::cut).map(CutEntry::interval).containsExactly(404L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void trimmedChangesAfterACloseHideNoMatch(int lives) {
+    assertThat(matchesAfterTrimmed(lives, true, AfterABaseTest::changeAfterTheClose)).isOne();
+  }
+
+  @Test
+  void aTrimmedGapThatNoStartHasHeardOfHidesNoMatch() {
+    assertThat(matchesAfterTrimmed(1, false, AfterABaseTest::dropRecords)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a prelude keeps the news of only eight gaps of a process",
+      withExceptions = AssertionError.class)
+  void norDoManyThatAnotherProcessHasHeardOf() {
+    assertThat(matchesAfterTrimmed(12, false, AfterABaseTest::dropRecords)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void aTrimmedGapThatAStartFollowsMayHideAnEnd(int gaps) {
+    assertThat(matchesAfterTrimmed(gaps, true, AfterABaseTest::dropRecords)).isZero();
+  }
+
+  /** After each of p's faults a relay hears from it. Then b overlaps an old interval of a. */
+  private int matchesAfterTrimmed(int faults, boolean tellsB, Consumer<ScriptedProbe> fault) {
+    checker.addWatch(new WatchSpec("w", "up@a AND up@b", null));
+    ScriptedProbe a = open("a");
+    ScriptedProbe b = open("b");
+    ScriptedProbe p = open("p");
+    ScriptedProbe relay = open("relay");
+    a.probe().flag("up").set(true);
+    for (int i = 0; i < faults; i++) {
+      blink(p, "busy", 20);
+      fault.accept(p);
+      relay.probe().accept(p.probe().stamp());
+    }
+    if (tellsB) {
+      b.probe().accept(relay.probe().stamp());
+    }
+    blink(b, "busy", 20);
+    Base base = makeBase();
+    assertThat(base.cutoff(p.id()).position()).isGreaterThan(40L * faults);
+
+    checker = checkerAt(base);
+    checker.addWatch(new WatchSpec("w", "up@a AND up@b", null));
+    a.probe().flag("up").set(false);
+    b.probe().flag("up").set(true);
+    catchUp();
+    return detections.size();
+  }
+
+  private static void dropRecords(ScriptedProbe process) {
+    process.beginGap();
+    blink(process, "busy", 1);
+    process.endGap();
+    blink(process, "busy", 1);
+  }
+
+  private static void changeAfterTheClose(ScriptedProbe process) {
+    Flag busy = process.probe().flag("busy");
+    process.probe().close();
+    busy.set(true);
+    process.seal();
+    process.restart();
+  }
+
+  private static void blink(ScriptedProbe process, String flag, int times) {
+    for (int change = 0; change < 2 * times; change++) {
+      process.probe().flag(flag).set(change % 2 == 0);
+    }
   }
 
   @Test
