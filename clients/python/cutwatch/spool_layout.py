@@ -71,6 +71,15 @@ def create(path: Path, history: int, process: str, direct: bool, forked: bool) -
         field = struct.pack("<I", len(text.encode())) + text.encode()
         content[at : at + len(field)] = field
     write_durably(path, bytes(content))
+    _mark_unshipped(path)
+
+
+def _mark_unshipped(path: Path) -> None:
+    """Lets a shipper that asks for it tell that a history which it never saw has been deleted."""
+    marks = path.parent.parent / "unshipped"
+    if os.access(marks, os.W_OK):
+        (marks / path.parent.stem).mkdir(0o700, exist_ok=True)
+        (marks / path.parent.stem / path.stem).touch(0o600)
 
 
 def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:

@@ -42,6 +42,15 @@ class ProbeTest(unittest.TestCase):
     def histories(self) -> list[Path]:
         return list(self.root.glob("*.run/*.spool"))
 
+    def test_it_marks_a_new_history_where_a_shipper_has_asked(self) -> None:
+        self.open("a")
+        (earlier,) = self.histories()
+        (self.root / "unshipped").mkdir()
+        self.open("b")
+        (later,) = set(self.histories()) - {earlier}
+        marks = [mark.relative_to(self.root).parts for mark in self.root.glob("unshipped/*/*")]
+        self.assertEqual(marks, [("unshipped", later.parent.stem, later.stem)])
+
     def test_with_no_run_it_does_nothing(self) -> None:
         with open_probe("a", run="", spool=self.root) as probe:
             probe.flag("x").set(True)

@@ -2,11 +2,13 @@ package io.cutwatch.shipper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.probe.spool.SpoolScan;
+import io.cutwatch.probe.spool.UnshippedMarks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -26,6 +28,7 @@ final class LocalSpools implements Spools {
 
   private final SpoolRoot root;
   private final Spool spool;
+  private final UnshippedMarks marks;
   private final String listedFile;
   private final DirectoryWatch watch;
   private List<String> runNames = List.of();
@@ -35,6 +38,7 @@ final class LocalSpools implements Spools {
     listedFile = "listed-" + UUID.nameUUIDFromBytes(host.getBytes(UTF_8));
     this.root = root;
     spool = new Spool(root.path);
+    marks = new UnshippedMarks(root.path);
     watch = new DirectoryWatch(root.path);
   }
 
@@ -61,6 +65,23 @@ final class LocalSpools implements Spools {
   @Override
   public void remember(RunId run) throws IOException {
     EmptyFiles.createWithDirectory(Claims.memento(root.path, run));
+  }
+
+  @Override
+  public boolean hasUnshipped(String run) throws IOException {
+    return marks.hasAny(run);
+  }
+
+  @Override
+  public boolean hasStrayMarks(List<String> runs) throws IOException {
+    return !marks.strays(runs).isEmpty();
+  }
+
+  @Override
+  public void dropStrayMarks(List<String> runs) throws IOException {
+    for (Path stray : marks.strays(runs)) {
+      Directories.deleteTree(stray);
+    }
   }
 
   @Override
@@ -144,6 +165,18 @@ final class LocalSpools implements Spools {
     }
 
     @Override
+    public boolean lacksAHistory() throws IOException {
+      return !marks.deleted(run).isEmpty();
+    }
+
+    @Override
+    public void forgetDeletedHistories() throws IOException {
+      for (SpoolEntry deleted : marks.deleted(run)) {
+        marks.remove(deleted);
+      }
+    }
+
+    @Override
     public List<Long> histories(boolean fresh) throws IOException {
       if (fresh || watch.isDue(ids.size())) {
         List<SpoolEntry> found = run.histories();
@@ -218,6 +251,7 @@ final class LocalSpools implements Spools {
     private final LocalRun run;
     private final SpoolEntry entry;
     private final SpoolReader reader;
+    private boolean mayHaveMark = true;
 
     LocalHistory(LocalRun run, SpoolEntry entry) throws IOException {
       this.run = run;
@@ -247,6 +281,10 @@ final class LocalSpools implements Spools {
 
     @Override
     public void release(long offset) throws IOException {
+      if (mayHaveMark) {
+        marks.remove(entry);
+        mayHaveMark = false;
+      }
       reader.release(offset);
     }
 
@@ -305,6 +343,7 @@ final class LocalSpools implements Spools {
     @Override
     public void delete() throws IOException {
       staleMappings += DELETED_MAPPING_WEIGHT;
+      marks.remove(entry);
       reader.delete();
     }
   }

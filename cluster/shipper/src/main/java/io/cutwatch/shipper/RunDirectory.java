@@ -16,6 +16,7 @@ final class RunDirectory {
   private final Spools root;
   private final Dispatcher dispatcher;
   private @Nullable Doubt doubt;
+  private boolean lacksAHistory;
 
   RunDirectory(Spools.RunId id, Spools.Run spools, Spools root, Dispatcher dispatcher) {
     this.id = id;
@@ -65,8 +66,14 @@ final class RunDirectory {
     return cause == null && doubt == null;
   }
 
+  /** As {@link #isSound}, with a look for each unshipped history. Ask it just before vouching. */
+  boolean isWhole() throws IOException {
+    lacksAHistory = lacksAHistory || spools.lacksAHistory();
+    return isSound(false);
+  }
+
   private Doubt.@Nullable Cause causeForDoubt() throws IOException {
-    if (spools.owner(id) != Owner.THIS_RUN) {
+    if (lacksAHistory || spools.owner(id) != Owner.THIS_RUN) {
       return Doubt.Cause.REMOVED;
     }
     if (!spools.has(Mark.FINISHED)) {
@@ -80,6 +87,8 @@ final class RunDirectory {
   private void clearSigns() throws IOException {
     spools.claimFor(id);
     root.remember(id);
+    spools.forgetDeletedHistories();
+    lacksAHistory = false;
     spools.remove(Mark.TURNED_AWAY);
     spools.remove(Mark.LISTED);
     if (known().state() == RunState.RUNNING) {

@@ -93,9 +93,7 @@ final class RunIntake {
     names.addAll(runs.keySet());
     for (ClusterView.Run run : view.runs()) {
       if (dispatcher.registration.mayListFor(run)
-          || (depth.includes(Depth.FRESH)
-              && run.state() == RunState.RUNNING
-              && spools.remembers(idOf(run, view)))) {
+          || (depth.includes(Depth.FRESH) && hasBeenHere(run, view))) {
         names.add(run.name());
       }
     }
@@ -111,6 +109,38 @@ final class RunIntake {
       } catch (IOException e) {
         failed(e);
       }
+    }
+    if (onlyRun == null && depth.includes(Depth.REVIEW)) {
+      dropStrayMarks(view, depth == Depth.CONFIRMED);
+    }
+  }
+
+  /** Whether a running run has had spools here, though their directory may be gone. */
+  private boolean hasBeenHere(ClusterView.Run run, ClusterView view) {
+    try {
+      return run.state() == RunState.RUNNING
+          && (spools.remembers(idOf(run, view)) || spools.hasUnshipped(run.name()));
+    } catch (IOException e) {
+      failed(e);
+      return false;
+    }
+  }
+
+  /** What was deleted before a run of its name had started is no loss of that run. */
+  private void dropStrayMarks(ClusterView view, boolean confirmed) {
+    List<String> present =
+        view.runs().stream()
+            .filter(run -> run.state() != RunState.DELETED)
+            .map(ClusterView.Run::name)
+            .toList();
+    try {
+      if (confirmed) {
+        spools.dropStrayMarks(present);
+      } else if (spools.hasStrayMarks(present)) {
+        dispatcher.views.confirm();
+      }
+    } catch (IOException e) {
+      dispatcher.noteTrouble(e);
     }
   }
 

@@ -227,7 +227,7 @@ final class RunShipping {
     spools.put(Spools.Mark.FINISHED);
     marked = true;
     checkAll();
-    if (behind || !directory.isSound(false) || !dispatcher.registration.isRootIntact()) {
+    if (behind || !directory.isWhole() || !dispatcher.registration.isRootIntact()) {
       return null;
     }
     checkArchive();
@@ -301,7 +301,7 @@ final class RunShipping {
   boolean prepareToRetire() throws IOException {
     checkAll();
     if (behind
-        || !(listed || (!directory.isFinished() && directory.isSound(false)))
+        || !(listed || (!directory.isFinished() && directory.isWhole()))
         || !shipments.values().stream().allMatch(Shipment::isDelivered)) {
       return false;
     }

@@ -7,6 +7,7 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.os.DirectoryLock;
 import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.UnshippedMarks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -185,12 +186,21 @@ final class SpoolRoot {
                   () -> new BadInputException("the spool " + path + " already has a shipper"));
       if (lasting) {
         new Spool(path).announceLastingShipper();
+        askForMarks();
       } else {
         new Spool(path).announceShipper();
       }
       return taken;
     } catch (IOException e) {
       throw unusable(e);
+    }
+  }
+
+  private void askForMarks() {
+    try {
+      new UnshippedMarks(path).ask();
+    } catch (IOException e) {
+      LOG.warn("Cannot ask the probes of {} to mark their histories: {}", path, e.toString());
     }
   }
 

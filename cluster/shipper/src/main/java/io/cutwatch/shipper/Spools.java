@@ -38,6 +38,18 @@ public interface Spools {
   /** Makes {@link #remembers} true, for good. */
   void remember(RunId run) throws IOException;
 
+  /** Whether a probe of a run of this name has begun a history of which nothing is confirmed. */
+  default boolean hasUnshipped(String run) throws IOException {
+    return false;
+  }
+
+  /** Whether there are signs of deleted histories that belong to none of these runs. */
+  default boolean hasStrayMarks(List<String> runs) throws IOException {
+    return false;
+  }
+
+  default void dropStrayMarks(List<String> runs) throws IOException {}
+
   /** Tells a run from its namesakes on other clusters, and on this one before a restore. */
   record RunId(String name, String cluster, long startedMicros) {}
 
@@ -75,6 +87,14 @@ public interface Spools {
     void put(Mark mark) throws IOException;
 
     void remove(Mark mark) throws IOException;
+
+    /** Whether a history was deleted before any of it was confirmed. It looks at each such. */
+    default boolean lacksAHistory() throws IOException {
+      return false;
+    }
+
+    /** Makes {@link #lacksAHistory} false. */
+    default void forgetDeletedHistories() throws IOException {}
 
     /** The ids of its histories, with {@code fresh} as in {@link #runNames}. */
     List<Long> histories(boolean fresh) throws IOException;

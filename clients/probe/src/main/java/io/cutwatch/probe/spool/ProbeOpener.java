@@ -162,7 +162,9 @@ final class ProbeOpener {
     Probe probe = null;
     try {
       if (!exists) {
-        probe = start(entry, SpoolFile.create(entry, process, kind), lock);
+        SpoolFile file = SpoolFile.create(entry, process, kind);
+        UnshippedMarks.leave(entry);
+        probe = start(entry, file, lock);
       } else if (run.turnsProbeAway()) {
         probe = tooLate();
       } else {

@@ -30,7 +30,7 @@ public final class Spool {
 
   static final String SHIPPER_IDENTITY_FILE = "shipper.owner";
 
-  private static final String RUN_SUFFIX = ".run";
+  static final String RUN_SUFFIX = ".run";
   private static final String NAME_FILE = "name";
   private static final int MAX_TRIES = 20;
 

@@ -1,0 +1,80 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.PATIENCE;
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolRun;
+import io.cutwatch.shipper.Shipper;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A history is written and deleted while its host's shipper is away, which so never sees it. */
+class DeletedUnseenTest extends HostFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsAGapThoughTheProcessRestarts(boolean wholeDirectory) throws Exception {
+    leadUnseen();
+    if (wholeDirectory) {
+      directory().delete();
+    } else {
+      for (SpoolEntry history : directory().histories()) {
+        Files.delete(history.file());
+      }
+    }
+    liveHarmlessly(RUN, "spool");
+    ship("h", "spool");
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
+  void itIsAGapThoughTheHostRetires() throws Exception {
+    leadUnseen();
+    directory().delete();
+    assertThat(ship("h", "spool").retire(PATIENCE)).isTrue();
+    ship("other", "other");
+    liveHarmlessly(RUN, "other");
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
+  void itIsNothingToARunOfThatNameThatStartsLater() throws Exception {
+    ship("h", "spool").close();
+    live(RUN, "spool", "b", true);
+    directory().delete();
+    ship("h", "spool");
+    eventually("its mark is dropped", this::hasNoMarks);
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).gaps()).isEmpty();
+    cluster.client.deleteRun(RUN);
+    eventually("the run leaves no marks", this::hasNoMarks);
+  }
+
+  private void leadUnseen() throws InterruptedException {
+    Shipper shipper = ship("h", "spool");
+    shipper.close();
+    start(RUN);
+    live(RUN, "spool", "b", true);
+  }
+
+  private SpoolRun directory() throws IOException {
+    return new Spool(root.resolve("spool")).run(RUN);
+  }
+
+  private boolean hasNoMarks() {
+    String[] runs = root.resolve("spool/unshipped").toFile().list();
+    return runs != null && runs.length == 0;
+  }
+}

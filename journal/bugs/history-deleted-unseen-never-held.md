@@ -1,0 +1,16 @@
+# A history that was deleted before its shipper saw it gave `never-held`
+
+Found by the tester of `twins`, a model.
+
+**How it showed.** A host's shipper was killed or paused. A process led there, and someone deleted the run's directory, or just its `.spool` files. The shipper came back and vouched for the host, and the run ended `never-held`.
+
+**Cause.** The only sign of a deletion was a note that the shipper writes once it has seen the run's directory.
+
+**Fix.** A probe marks each new history outside that directory (`UnshippedMarks`), and the shipper removes the mark once a byte is confirmed. From then on the stores know the history.
+Before it lists or retires, a shipper looks for a mark with no file, and gives the run a lost gap. Marks of a run that a majority says does not exist are dropped once its directory is gone, so a later run of that name is clean.
+
+**Cost.** An empty file for each history until it is first confirmed. Unshipped spools that are deleted while the shipper is away are a gap of a run of that name that starts before it returns.
+
+**Not covered.** Probes of 0.3.0 leave no mark. Nor does a restart, so it goes unnoticed if a history that was already listed as ended is continued, and its file alone is deleted, while the shipper is away.
+
+**Tests.** `DeletedUnseenTest`, and `test_it_marks_a_new_history_where_a_shipper_has_asked` for Python.
