@@ -7,13 +7,16 @@ the lost entries: it listed a run that the cluster had lost, and not the one tha
 
 **Cause.** `Request.Fetch` named only an index.
 
-**Fix.** It also carries the checksum of the last entry applied, which the voter compares with its own. Terms would not do, since voters that are all restored may use one again.
+**Fix.** It also carries the checksum of the last entry applied, which the voter compares with its own.
 A leader that is behind the observer commits a barrier, and if it is still behind, entries were lost. A node that has not begun to serve then starts its replica afresh.
 One that has halts its ledger and exits, since its checkers remember what they have reported. A running voter that finds its commits contradicted used to keep its checkers, and now exits too.
 
-**What is left.** Nothing can be compared if the voter has that entry only in a snapshot, or if the observer has applied none since its own. It then needs to have been out of touch while the new log was
-purged. It takes the voter's snapshot, so its ledger is right, but its checkers are not restarted. No fix was tried. `RestoreWithObserverTest.anObserverThatReturnsAfterTheNewLogWasPurgedHalts` shows it, and is expected to fail.
+**A second case.** Nothing could be compared if the voter had that entry only in a snapshot, or if the observer had applied none since its own. It took the voter's snapshot, and kept its checkers.
+Each replica and snapshot now knows where each [era](late-observer-stops-restored-voters.md) of its log begins. A fetch names the era of the last entry applied, and a replica takes no snapshot
+that has another era at that index. The checksum stays, for voters that are set back with their memory.
+
+The fetch is now the only judge. A voter that found its files contradicted used to clear the replica too, or halt it, though by then it could be a sound one that the node had begun to use.
 
 **Cost.** A checksum of each entry on each node, and of one entry for each fetch.
 
-**Tests.** `RestoreWithObserverTest.aRunningObserverDoesNotMixTheTwoHistories` and `RestoredVotersTest`.
+**Tests.** `RestoreWithObserverTest.aRunningObserverDoesNotMixTheTwoHistories` and `anObserverThatReturnsAfterTheNewLogWasPurgedHalts`, `ErasTest`, `RestoredVotersTest`.

@@ -13,6 +13,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,11 +42,11 @@ class TwoLostDisksTest {
     var split = new WatchSpec("split", "up@a AND up@b", null);
     cluster.client.startRun(RUN, RunStart.watching(List.of(split)));
     eventually(
-        "all are members and vote",
-        () ->
-            cluster.client.status().nodes().size() == 3
-                && IntStream.range(0, 3)
-                    .allMatch(node -> cluster.ledger(node).status().memberId() != null));
+        "all are members and vote", () -> cluster.client.status().nodes().size() == 3 && allVote());
+  }
+
+  private boolean allVote() {
+    return IntStream.range(0, 3).allMatch(node -> cluster.ledger(node).status().memberId() != null);
   }
 
   @AfterEach
@@ -63,11 +64,13 @@ class TwoLostDisksTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "a node answers nothing without a majority, which never forms again",
-        withExceptions = AssertionError.class)
-    void theDetectionsOnTheThirdDiskCanStillBeRead() {
-      assertThatCode(() -> assertThat(readDetections()).isOne()).doesNotThrowAnyException();
+    void theDetectionsOnTheThirdDiskCanBeReadOnceItIsVouchedFor() throws IOException {
+      eventually("it has no leader", () -> cluster.ledger(SURVIVOR).status().leader() == null);
+
+      Files.createFile(cluster.directory(SURVIVOR).resolve("ledger/voter/is-current"));
+
+      eventually("all vote again", this::allVote);
+      assertThat(readDetections()).isOne();
     }
 
     private int readDetections() {

@@ -39,7 +39,6 @@ final class Candidacy {
       RaftLedgerConfig config,
       VoterDisk disk,
       Replica replica,
-      Divergence divergence,
       KnownPeers knownPeers,
       Rpc rpc,
       Observer observer,
@@ -51,7 +50,7 @@ final class Candidacy {
     this.rpc = rpc;
     this.observer = observer;
     this.notice = new Notice(config.self(), knownPeers, stop);
-    this.readmission = new Readmission(config, disk, replica, divergence, knownPeers, rpc, notice);
+    this.readmission = new Readmission(config, disk, replica, knownPeers, rpc, notice);
   }
 
   /** Nothing until the disk has been read: an early "I have none" would mislead the others. */
@@ -169,7 +168,7 @@ final class Candidacy {
   private Optional<Ticket> join() throws IOException, InterruptedException {
     long ledNanos = System.nanoTime();
     for (int pauses = 1; ; pauses++) {
-      notice.postObserving();
+      notice.postObserving(disk.exists() ? readmission.oldLog() : Position.NONE);
       replica.clearIfDamaged();
       UUID group = knownPeers.group();
       Optional<Observer.Source> source = observer.source();

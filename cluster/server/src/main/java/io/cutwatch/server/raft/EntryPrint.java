@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * Tells an entry from another at its index, by its random request id. Its term would not do, since
- * voters that are all restored from backups may use a term again.
+ * Tells an entry from another at its index, by its random request id. Its {@linkplain Eras era}
+ * would not do where the voters were set back with their memory, since they then begin none.
  */
 record EntryPrint(long index, long checksum) {
   static EntryPrint of(long index, ByteBuffer content) {

@@ -37,13 +37,13 @@ final class KnownPeers {
   private final RaftLedgerConfig config;
   private final Rpc rpc;
   private final Path file;
-  private final Map<String, Long> seen = new LinkedHashMap<>();
+  private final Map<String, Sighting> seen = new LinkedHashMap<>();
   private final Object saving = new Object();
   private @Nullable UUID group;
   private Voters voters = Voters.NONE;
   private @Nullable Stored saved;
 
-  private record Stored(@Nullable UUID group, Voters voters, Map<String, Long> seen) {}
+  private record Stored(@Nullable UUID group, Voters voters, Map<String, Sighting> seen) {}
 
   KnownPeers(RaftLedgerConfig config, Rpc rpc) {
     this.config = config;
@@ -82,21 +82,16 @@ final class KnownPeers {
     return true;
   }
 
-  synchronized void witness(String id, long durable) {
+  synchronized void witness(String id, Sighting durable) {
     // Taking it out first keeps the ids in the order in which they were last heard of.
-    Long before = seen.remove(id);
-    seen.put(id, before == null ? durable : Math.max(before, durable));
+    Sighting before = seen.remove(id);
+    seen.put(id, before == null ? durable : Collections.max(List.of(before, durable)));
     if (seen.size() > MAX_REMEMBERED_IDS) {
       seen.remove(seen.keySet().iterator().next());
     }
   }
 
-  /** Forgets these sightings, except where a disk has been seen further on since. */
-  synchronized void forget(Map<String, Long> sightings) {
-    sightings.forEach(seen::remove);
-  }
-
-  synchronized Map<String, Long> seen() {
+  synchronized Map<String, Sighting> seen() {
     return new LinkedHashMap<>(seen);
   }
 

@@ -50,14 +50,18 @@ final class Notice {
   PeerState post(String id, Standing standing, long term, Position last, Voters voters) {
     UUID group = standing == Standing.FOUNDING ? null : knownPeers.group();
     var posted =
-        new PeerState(self, group, id, standing, term, last, -1, voters, knownPeers.seen(), null);
+        new PeerState(
+            self, group, id, standing, term, last, Sighting.NONE, voters, knownPeers.seen(), null);
     state = posted;
     reading = false;
     return posted;
   }
 
-  void postObserving() {
-    post("", Standing.OBSERVING, 0, Position.NONE, knownPeers.voters());
+  /**
+   * {@code oldLog} is the end of a log with which it could vote at a user's word, if it has one.
+   */
+  void postObserving(Position oldLog) {
+    post("", Standing.OBSERVING, 0, oldLog, knownPeers.voters());
   }
 
   void withdraw(String awaited) {

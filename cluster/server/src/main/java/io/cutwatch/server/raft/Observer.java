@@ -114,7 +114,7 @@ final class Observer implements Runnable {
         // In this order, or Ratis might add an entry in between that the voter has yet to commit.
         EntryPrint held = replica.lastEntry();
         long index = replica.applied();
-        var request = new Request.Fetch(index, held);
+        var request = new Request.Fetch(index, replica.eraAt(index), held);
         Request.Fetched fetched = rpc.await(voter, request, Request.Fetched.class, patience);
         if (!knownPeers.learn(fetched.group(), fetched.voters())) {
           break;
@@ -132,8 +132,8 @@ final class Observer implements Runnable {
         if (fetched.snapshot() != null) {
           copy(voter, fetched.snapshot());
         }
-        for (byte[] entry : fetched.entries()) {
-          replica.apply(++index, entry);
+        for (Request.Committed entry : fetched.entries()) {
+          replica.apply(new Position(entry.term(), ++index), entry.content());
         }
         patience = SHORTEST_PATIENCE;
       }

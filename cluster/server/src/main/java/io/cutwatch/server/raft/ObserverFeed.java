@@ -30,17 +30,19 @@ record ObserverFeed(Voter voter, RaftLog log, RatisStateMachine machine, Scrubbe
       Rpc.outcome(voter.append(Barriers.newBarrier().entry()));
       applied = machine.applied();
     }
-    if (applied < after || contradicts(request.held())) {
+    if (applied < after
+        || Eras.differ(machine.eraAt(after), request.era())
+        || contradicts(request.held())) {
       return answer(leader, List.of(), null, /* diverged= */ true);
     }
-    List<byte[]> entries = new ArrayList<>();
+    List<Request.Committed> entries = new ArrayList<>();
     int bytes = 0;
     for (long index = after + 1; index <= applied && bytes < FETCH_BYTES; index++) {
       LogEntryProto entry = read(index);
       if (entry == null) {
         return answer(leader, List.of(), voter.snapshots().listLatest(), /* diverged= */ false);
       }
-      entries.add(RatisStateMachine.content(entry));
+      entries.add(new Request.Committed(entry.getTerm(), RatisStateMachine.content(entry)));
       bytes += entry.getSerializedSize();
     }
     return answer(leader, entries, null, /* diverged= */ false);
@@ -48,7 +50,7 @@ record ObserverFeed(Voter voter, RaftLog log, RatisStateMachine machine, Scrubbe
 
   private Request.Fetched answer(
       Address leader,
-      List<byte[]> entries,
+      List<Request.Committed> entries,
       RaftSnapshots.@Nullable Listing snapshot,
       boolean diverged) {
     return new Request.Fetched(

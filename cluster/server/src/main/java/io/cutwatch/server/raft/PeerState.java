@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param group the cluster that it belongs to, if it knows one
  * @param id empty if it has no identity
- * @param last the end of its log
- * @param durable a committed index that is safely on its disk
+ * @param last the end of its log, which an observer has only if its disk was found to be old
+ * @param durable a committed entry that is safely on its disk
  * @param seen by id, the highest {@code durable} that it has heard from each voter
  * @param acknowledged by id, how much of the log each voter has confirmed to it; null unless it
  *     leads
@@ -23,9 +23,9 @@ record PeerState(
     Standing standing,
     long term,
     Position last,
-    long durable,
+    Sighting durable,
     Voters voters,
-    Map<String, Long> seen,
+    Map<String, Sighting> seen,
     @Nullable Map<String, Long> acknowledged) {
 
   enum Standing {

@@ -227,13 +227,10 @@ public final class RaftLedger implements Ledger {
   }
 
   private void bearWitness() {
-    var voidEvidence =
-        new VoidEvidence(knownPeers, replica, barriers, supervisor::hasJudgedItsDisk);
     try {
       while (true) {
         replica.keepReserve();
         stop.sleep(WITNESS_PAUSE);
-        voidEvidence.look();
         supervisor.bearWitness();
         supervisor.voter().ifPresent(election::rehearse);
       }

@@ -151,7 +151,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private void apply(long term, long index, byte[] entry) throws IOException {
     gate.requireApplied(term, index);
-    replica.apply(index, entry);
+    replica.apply(new Position(term, index), entry);
     bytesSinceSnapshot.addAndGet(entry.length + ENTRY_OVERHEAD_BYTES);
     synchronized (progress) {
       updateLastAppliedTermIndex(term, index);
@@ -161,6 +161,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
   long applied() {
     return getLastAppliedTermIndex().getIndex();
+  }
+
+  long eraAt(long index) {
+    return replica.eraAt(index);
   }
 
   /** Waits a while for an entry beyond this index, and returns the last that is applied. */

@@ -4,6 +4,7 @@ import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.server.raft.PeerState.Standing;
 import io.cutwatch.server.raft.VoteAdmission.Proof;
 import io.cutwatch.server.raft.Voter.Ticket;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,35 +23,27 @@ import org.slf4j.LoggerFactory;
 final class Readmission {
   private static final Logger LOG = LoggerFactory.getLogger(Readmission.class);
 
-  /**
-   * A disk that is vouched for may have forgotten terms. Were one used again, Raft would take
-   * different entries for the same, and nobody could tell that commits were lost.
-   */
-  private static final long TERMS_TO_SKIP = 1_000_000;
-
   private final RaftLedgerConfig config;
   private final VoterDisk disk;
   private final Replica replica;
-  private final Divergence divergence;
   private final KnownPeers knownPeers;
   private final Rpc rpc;
   private final Notice notice;
   private volatile @Nullable Path contradicted;
   private String lostBecause = "";
   private boolean belongsElsewhere;
+  private Position oldLog = Position.NONE;
 
   Readmission(
       RaftLedgerConfig config,
       VoterDisk disk,
       Replica replica,
-      Divergence divergence,
       KnownPeers knownPeers,
       Rpc rpc,
       Notice notice) {
     this.config = config;
     this.disk = disk;
     this.replica = replica;
-    this.divergence = divergence;
     this.knownPeers = knownPeers;
     this.rpc = rpc;
     this.notice = notice;
@@ -68,6 +62,11 @@ final class Readmission {
     return belongsElsewhere;
   }
 
+  /** Where the log that was last read ends, if its only fault is that it is old. */
+  Position oldLog() {
+    return oldLog;
+  }
+
   /** The disk that was last read has been admitted or replaced. */
   void forgetLoss() {
     lostBecause = "";
@@ -76,6 +75,7 @@ final class Readmission {
 
   /** Returns nothing if the identity is lost. */
   Optional<Ticket> comeBack(boolean failing) throws IOException, InterruptedException {
+    oldLog = Position.NONE;
     VoterDisk.Content content;
     try {
       Identity identity = disk.identity();
@@ -111,10 +111,10 @@ final class Readmission {
           && knownPeers.learn(identity.group(), Voters.NONE)) {
         postReturning(disk.inspect(RaftSnapshots::check, knownPeers.voters()));
       } else {
-        notice.postObserving();
+        notice.postObserving(Position.NONE);
       }
     } catch (DamagedFileException | NoSuchFileException e) {
-      notice.postObserving();
+      notice.postObserving(Position.NONE);
     } catch (IOException | RuntimeException e) {
       LOG.debug("The disk cannot be read", e);
     }
@@ -128,53 +128,87 @@ final class Readmission {
 
   private Optional<Ticket> awaitAdmission(VoterDisk.Content content, boolean failing)
       throws IOException, InterruptedException {
-    String id = content.identity().seat().id();
     Position last = content.last();
     long quorumSinceNanos = System.nanoTime();
+    long aloneSinceNanos = System.nanoTime();
+    List<Address> named = List.of();
     while (true) {
       replica.clearIfDamaged();
       PeerState self = postReturning(content);
-      List<PeerState> answers = knownPeers.greet(knownPeers.contacts());
+      List<PeerState> answers =
+          knownPeers.greet(
+              Stream.concat(knownPeers.contacts().stream(), named.stream()).distinct().toList());
       var admission = new VoteAdmission(self, answers);
       knownPeers.learn(content.identity().group(), admission.voters());
       boolean vouched = disk.vouching().isGiven();
-      long seenAt = admission.witnessed();
+      boolean alone = vouched && admission.lacksDisks();
+      named = alone ? admission.named() : List.of();
+      Sighting seen = admission.witnessed();
       Optional<PeerState> leader = confirmedLeader(answers);
-      if (seenAt > last.index() && (!vouched || leader.isPresent())) {
-        return rolledBack(id, seenAt);
+      if (seen.isBeyond(last) && (!vouched || leader.isPresent())) {
+        return rolledBack(content, seen);
       }
       if (leader.isPresent()) {
         Optional<Boolean> agrees = holdsOwnCommits(leader.get(), content);
         if (agrees.isPresent()) {
           return agrees.get() ? comeBackUnder(leader.get(), content, failing) : contradicted();
         }
+        aloneSinceNanos = System.nanoTime();
         notice.pause("the leader");
         continue;
       }
       if (!admission.quorumAnswers()) {
         quorumSinceNanos = System.nanoTime();
       }
-      // A user's word does not outweigh evidence. It lets an old disk vote as a copy does.
-      boolean old = Math.max(seenAt, disk.mark().committed()) > last.index();
-      Proof proof = old ? Proof.COPY : vouched ? Proof.CURRENT : content.proof();
+      Proof proof = proof(content, seen, vouched);
       Optional<String> obstacle =
-          admission.obstacle(proof, Duration.ofNanos(System.nanoTime() - quorumSinceNanos));
-      if (obstacle.isEmpty()) {
-        if (seenAt > admission.best().index()) {
-          LOG.warn(
-              "All voters are back, and none has entries {} to {}. They are given up, since this"
-                  + " disk is vouched for",
-              admission.best().index() + 1,
-              seenAt);
-        }
-        long highest = answers.stream().mapToLong(PeerState::term).max().orElse(0);
-        Position needed = proof == Proof.CURRENT ? last : admission.best();
-        long skipTo = Math.max(highest, content.ballot().term()) + TERMS_TO_SKIP;
-        long lowestTerm = content.termLost() ? highest : 0;
-        return resume(content, lowestTerm, vouched ? skipTo : lowestTerm, needed);
+          alone
+              ? admission.obstacleToGoingAlone()
+              : admission.obstacle(proof, since(quorumSinceNanos));
+      if (!alone || obstacle.isPresent()) {
+        aloneSinceNanos = System.nanoTime();
+      } else if (since(aloneSinceNanos).compareTo(VoteAdmission.GRACE) < 0) {
+        obstacle = Optional.of("the remaining nodes");
       }
-      notice.pause(obstacle.get());
+      if (obstacle.isPresent()) {
+        notice.pause(obstacle.get());
+        continue;
+      }
+      if (seen.isBeyond(admission.best())) {
+        LOG.warn(
+            "All voters answer, and none has the entries up to {}. They are given up, since this"
+                + " disk is vouched for",
+            seen.index());
+      }
+      long highest = answers.stream().mapToLong(PeerState::term).max().orElse(0);
+      long lowestTerm = content.termLost() ? highest : 0;
+      // A disk that may be old may have forgotten terms. Were one used again, Raft would take
+      // different entries for the same, and nobody could tell that commits were lost.
+      long era = Math.max(seen.era(), Eras.of(Math.max(highest, content.ballot().term())));
+      long spentTerm = vouched || proof != Proof.CURRENT ? Eras.termBeyond(era) : lowestTerm;
+      Position needed = proof == Proof.CURRENT ? last : admission.best();
+      Optional<Ticket> ticket = resume(content, lowestTerm, spentTerm, needed);
+      if (alone) {
+        LOG.warn(
+            "Most voters have lost their disks. This one is vouched for, so the ledger goes on from"
+                + " its entry {}. Any later commits are lost",
+            last.index());
+        content.log().appendSoleVoter(content.identity().seat(), spentTerm);
+      }
+      return ticket;
     }
+  }
+
+  private static Duration since(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos);
+  }
+
+  /** A user's word does not outweigh evidence. */
+  private Proof proof(VoterDisk.Content content, Sighting seen, boolean vouched) {
+    if (seen.isBeyond(content.last()) || disk.mark().committed() > content.last().index()) {
+      return vouched ? Proof.RESTORED : Proof.COPY;
+    }
+    return vouched ? Proof.CURRENT : content.proof();
   }
 
   /** A quorum without this node has every commit, so whatever its disk forgot does no harm. */
@@ -187,7 +221,7 @@ final class Readmission {
     }
     long confirmed = acknowledged.getOrDefault(id, -1L);
     if (confirmed > content.last().index()) {
-      return rolledBack(id, confirmed);
+      return rolledBack(content, new Sighting(Eras.of(content.last().term()), confirmed));
     }
     return failing
         ? lost("keeps failing")
@@ -196,7 +230,11 @@ final class Readmission {
 
   /** Whether the leader has all that this disk knows to be committed. Empty if it is silent. */
   private Optional<Boolean> holdsOwnCommits(PeerState leader, VoterDisk.Content content) {
-    long committed = knownPeers.seen().getOrDefault(content.identity().seat().id(), -1L);
+    Sighting own = knownPeers.seen().getOrDefault(content.identity().seat().id(), Sighting.NONE);
+    long committed = Math.min(own.index(), content.last().index());
+    if (Eras.of(content.log().at(committed).term()) != own.era()) {
+      committed = -1; // A restore has given up what was seen.
+    }
     if (content.proof() == Proof.CURRENT) {
       committed = Math.max(committed, disk.mark().committed());
     }
@@ -213,7 +251,6 @@ final class Readmission {
 
   private Optional<Ticket> contradicted() throws IOException {
     contradicted = disk.setAside();
-    divergence.found();
     LOG.error(
         "The cluster has lost entries that this node has committed, as when an old disk was"
             + " vouched for. Its files are kept in {}. It will rejoin as a new member",
@@ -239,8 +276,10 @@ final class Readmission {
     return Optional.of(new Ticket(content.identity(), false, lowestTerm, floor));
   }
 
-  private Optional<Ticket> rolledBack(String id, long seenAt) {
-    knownPeers.witness(id, seenAt); // The witness may be away at the next start.
+  private Optional<Ticket> rolledBack(VoterDisk.Content content, Sighting seen) {
+    oldLog = content.last();
+    // The witness may be away at the next start.
+    knownPeers.witness(content.identity().seat().id(), seen);
     knownPeers.save();
     return lost("is older than it has been seen to be");
   }

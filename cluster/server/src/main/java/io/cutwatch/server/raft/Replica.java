@@ -32,6 +32,7 @@ final class Replica implements AutoCloseable {
   private final Submitter submitter;
   private volatile long applied = -1;
   private volatile @Nullable EntryPrint lastEntry;
+  private volatile Eras eras = Eras.NONE;
 
   Replica(Path scratch, Submitter submitter) {
     this.table = DiskTable.unopened(scratch);
@@ -81,6 +82,10 @@ final class Replica implements AutoCloseable {
     return lastEntry;
   }
 
+  long eraAt(long index) {
+    return index > applied ? Eras.UNKNOWN : eras.at(index);
+  }
+
   /** The table has failed, perhaps in the middle of a command. Only {@link #clear} helps. */
   boolean isDamaged() {
     return table.hasFailed();
@@ -92,13 +97,15 @@ final class Replica implements AutoCloseable {
   }
 
   /** Applies a committed entry; an empty one is Raft's own. */
-  synchronized void apply(long index, byte[] bytes) {
+  synchronized void apply(Position position, byte[] bytes) {
+    long index = position.index();
     if (index <= applied) {
       return;
     }
     if (isDamaged() || index != applied + 1) {
       throw new IllegalStateException("entry " + index + " cannot be applied after " + applied);
     }
+    eras = eras.with(position);
     if (bytes.length == 0) {
       applied = index;
       return;
@@ -119,20 +126,29 @@ final class Replica implements AutoCloseable {
     }
     table.save(directory);
     CheckedFile.write(directory.resolve(CATALOG), state.saveCatalog());
+    eras.write(directory);
     return true;
   }
 
   /** Reads all of a saved state. Throws if it is damaged. */
   static void verify(Path directory) throws IOException {
     CheckedFile.read(directory.resolve(CATALOG));
+    Eras.read(directory);
     DiskTable.verify(directory);
   }
 
-  /** Takes over a saved state, unless this one is as new. Throws if it is damaged. */
+  /**
+   * Takes over a saved state, unless this one is as new. Throws if it is damaged, or does not go on
+   * from this one: the {@link Observer} then finds the {@link Divergence}.
+   */
   synchronized void restore(long index, Path directory) throws IOException {
     if (index <= applied) {
       verify(directory);
       return;
+    }
+    Eras saved = Eras.read(directory);
+    if (Eras.differ(saved.at(applied), eraAt(applied))) {
+      throw new IOException("the snapshot lacks entries that this node has applied");
     }
     byte[] catalog = CheckedFile.read(directory.resolve(CATALOG));
     try {
@@ -140,6 +156,7 @@ final class Replica implements AutoCloseable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    eras = saved;
     applied = index;
     lastEntry = null;
     submitter.resendAll(); // Their entries may be among those that were skipped.
@@ -154,6 +171,7 @@ final class Replica implements AutoCloseable {
   synchronized void clear() {
     state.clear(this::emptyTable);
     applied = -1;
+    eras = Eras.NONE;
     lastEntry = null;
   }
 

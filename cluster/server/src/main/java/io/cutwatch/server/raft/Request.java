@@ -66,14 +66,15 @@ sealed interface Request {
   /**
    * Asks a voter for committed entries. It waits a moment for some, then answers {@link Fetched}.
    *
+   * @param era that of the entry {@code after}
    * @param held an entry that the observer has applied
    */
-  record Fetch(long after, @Nullable EntryPrint held) implements Request {}
+  record Fetch(long after, long era, @Nullable EntryPrint held) implements Request {}
 
   /**
    * The answer to {@link Fetch}.
    *
-   * @param entries consecutive; empty arrays stand for Raft's own
+   * @param entries consecutive
    * @param snapshot given instead, if the log no longer reaches back that far
    * @param diverged the cluster has lost entries that the observer has applied
    */
@@ -81,9 +82,12 @@ sealed interface Request {
       UUID group,
       Voters voters,
       Address leader,
-      List<byte[]> entries,
+      List<Committed> entries,
       RaftSnapshots.@Nullable Listing snapshot,
       boolean diverged) {}
+
+  /** An entry of the log. Raft's own have no content. */
+  record Committed(long term, byte[] content) {}
 
   /** Answered with the next bytes of a snapshot's file. */
   record ReadSnapshot(Position snapshot, String file, long offset) implements Request {}

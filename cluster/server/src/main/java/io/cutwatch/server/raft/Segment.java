@@ -176,8 +176,25 @@ record Segment(
     Directories.replace(file, Arrays.copyOf(read.bytes(), length));
   }
 
+  /** Writes a closed segment with just this entry. */
+  static void create(Path directory, LogEntryProto entry) throws IOException {
+    var out = new ByteArrayOutputStream();
+    entry.writeDelimitedTo(out);
+    byte[] framed = out.toByteArray();
+    var sum = new CRC32C();
+    sum.update(framed);
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER.length + framed.length + Integer.BYTES);
+    bytes.put(HEADER).put(framed).putInt((int) sum.getValue());
+    Directories.replace(
+        directory.resolve(closedName(entry.getIndex(), entry.getIndex())), bytes.array());
+  }
+
+  private static String closedName(long start, long end) {
+    return "log_" + start + "-" + end;
+  }
+
   /** Gives it the name of a closed segment with just these entries. */
   void close() throws IOException {
-    Files.move(file, file.resolveSibling("log_" + start + "-" + end));
+    Files.move(file, file.resolveSibling(closedName(start, end)));
   }
 }

@@ -144,6 +144,18 @@ final class StoredLog {
     Directories.sync(directory);
   }
 
+  /** Follows {@link #mend}. Adds an entry of this term, by which this seat is the only voter. */
+  void appendSoleVoter(Seat seat, long term) throws IOException {
+    for (Path file : Segment.list(directory)) {
+      if (Segment.isOpen(file)) {
+        Segment.read(file).close();
+      }
+    }
+    Directories.sync(directory);
+    var next = new Position(term, last().index() + 1);
+    Segment.create(directory, new Voters(List.of(seat), List.of()).toEntry(next));
+  }
+
   /** An error of the disk hides whatever follows the {@link #last} entry. */
   boolean hasUnreadableEnd() {
     return unreadable;

@@ -71,8 +71,7 @@ final class Supervisor implements Runnable {
             this::observerMustRest,
             routeChanged,
             stop);
-    this.candidacy =
-        new Candidacy(config, disk, replica, divergence, knownPeers, rpc, observer, stop);
+    this.candidacy = new Candidacy(config, disk, replica, knownPeers, rpc, observer, stop);
   }
 
   /** A leader feeds the replica, or the disk is being read, which may spare a download. */
@@ -94,11 +93,6 @@ final class Supervisor implements Runnable {
 
   Optional<Office> office() {
     return Optional.ofNullable(office);
-  }
-
-  /** It votes with its disk, or has none with which it could. */
-  boolean hasJudgedItsDisk() {
-    return office != null || candidacy.state().filter(said -> !said.hasUsableDisk()).isPresent();
   }
 
   Office requireOffice() throws IOException {
@@ -163,7 +157,7 @@ final class Supervisor implements Runnable {
     }
   }
 
-  /** Returns if the node has no seat after all. */
+  /** Returns if the node has no seat after all, or a user vouches for it while it has no leader. */
   private void serve(Ticket ticket) throws IOException, InterruptedException {
     var events =
         new RatisStateMachine.Events() {
@@ -185,7 +179,12 @@ final class Supervisor implements Runnable {
       CompletableFuture<Boolean> seating = CompletableFuture.completedFuture(true);
       while (!replica.isDamaged()) {
         voter.maintain();
-        disk.vouching().spend();
+        if (disk.vouching().isGiven()) {
+          if (voter.leader().isEmpty()) {
+            return;
+          }
+          disk.vouching().spend();
+        }
         if (voter.equals(dispensable)) {
           throw new IOException("its snapshot is damaged");
         }
@@ -220,7 +219,7 @@ final class Supervisor implements Runnable {
     if (held != null) {
       Voter voter = held.voter();
       knownPeers.learn(voter.identity().group(), voter.voters());
-      knownPeers.witness(voter.identity().seat().id(), voter.durable());
+      knownPeers.witness(voter.identity().seat().id(), voter.sighting());
       List<PeerState> others = knownPeers.greet(voter.voters().addresses());
       knownPeers.save();
       if (voter.isBeyondMending()) {

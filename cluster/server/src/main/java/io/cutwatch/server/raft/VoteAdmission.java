@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * all voters answer, no commit is lost as long as one of its copies is intact, even if nobody can
  * tell which disk is an old one. If one does not answer, it may hold the only copy, so a voter must
  * prove that it has forgotten nothing.
+ *
+ * <p>If all answer, but too few have their disks, no quorum will ever form. The best log then goes
+ * on alone at a user's word, and the others join it as new members.
  */
 final class VoteAdmission {
   /** How long a quorum waits for the remaining voters. */
@@ -37,34 +40,41 @@ final class VoteAdmission {
     /** Nothing shows that it was set back, and nothing that it was not. */
     NONE,
     /** The files are not all as the voter wrote them. */
-    COPY
+    COPY,
+    /** It is known to be old, and a user wants it to vote all the same, as in a restore. */
+    RESTORED
   }
 
   private final PeerState self;
   private final List<PeerState> answers;
   private final Voters voters;
-  private final Position best;
+  private final PeerState bestDisk;
   private final List<PeerState> usable;
 
   VoteAdmission(PeerState self, List<PeerState> answers) {
     this.self = self;
     this.answers = answers;
-    List<PeerState> withDisks =
-        Stream.concat(Stream.of(self), answers.stream())
-            .filter(PeerState::hasUsableDisk)
-            .sorted(BEST_FIRST)
-            .toList();
-    this.best = withDisks.get(0).last();
-    this.voters = withDisks.get(0).voters();
+    List<PeerState> withDisks = all().filter(PeerState::hasUsableDisk).sorted(BEST_FIRST).toList();
+    this.bestDisk = withDisks.get(0);
+    this.voters = bestDisk.voters();
     this.usable = withDisks.stream().filter(peer -> voters.find(peer.id()).isPresent()).toList();
   }
 
   /** The furthest that anyone, this node included, has seen its disk get. */
-  long witnessed() {
-    return Stream.concat(Stream.of(self), answers.stream())
-        .mapToLong(peer -> peer.seen().getOrDefault(self.id(), -1L))
-        .max()
+  Sighting witnessed() {
+    return all()
+        .map(peer -> peer.seen().getOrDefault(self.id(), Sighting.NONE))
+        .max(Comparator.naturalOrder())
         .orElseThrow();
+  }
+
+  private Stream<PeerState> all() {
+    return Stream.concat(Stream.of(self), answers.stream());
+  }
+
+  /** Wherever any of those who answer last knew of a voter. */
+  List<Address> named() {
+    return all().flatMap(peer -> peer.voters().addresses().stream()).distinct().toList();
   }
 
   Voters voters() {
@@ -73,7 +83,7 @@ final class VoteAdmission {
 
   /** The end of the most up-to-date log of all who answer. */
   Position best() {
-    return best;
+    return bestDisk.last();
   }
 
   boolean quorumAnswers() {
@@ -92,11 +102,10 @@ final class VoteAdmission {
     if (proof == Proof.COPY && usable.size() < voters.all().size()) {
       return Optional.of("all of the voters " + voters.addresses() + ", as its files are a copy");
     }
-    Set<Address> heard = answers.stream().map(PeerState::address).collect(Collectors.toSet());
-    List<Address> missing =
-        voters.addresses().stream()
-            .filter(voter -> !voter.equals(self.address()) && !heard.contains(voter))
-            .toList();
+    if (proof == Proof.RESTORED && oldDisk().isPresent()) {
+      return oldDisk();
+    }
+    List<Address> missing = silent(voters.addresses());
     if (!missing.isEmpty() && proof != Proof.CURRENT) {
       return Optional.of(
           "the voters "
@@ -107,7 +116,8 @@ final class VoteAdmission {
     if (!missing.isEmpty() && waited.compareTo(GRACE) < 0) {
       return Optional.of("the remaining voters");
     }
-    boolean harmless = proof == Proof.CURRENT || (proof == Proof.NONE && self.last().equals(best));
+    boolean harmless =
+        proof == Proof.CURRENT || (proof == Proof.NONE && self.last().equals(best()));
     if (harmless && waited.compareTo(PATIENCE) >= 0) {
       return Optional.empty();
     }
@@ -125,9 +135,42 @@ final class VoteAdmission {
         : Optional.of(next.address() + " to vote first (if it cannot, see docs/ledger.md)");
   }
 
+  /** The disks that answer can form no quorum, with this one or without. */
+  boolean lacksDisks() {
+    return !voters.isQuorum(ids(usable.stream()));
+  }
+
+  /** What a disk that is vouched for must wait for, before it goes on as the only voter. */
+  Optional<String> obstacleToGoingAlone() {
+    List<Address> missing = silent(named());
+    if (!missing.isEmpty()) {
+      return Optional.of("the nodes " + missing + " to answer, with or without their disks");
+    }
+    Set<String> voting = ids(all().filter(peer -> peer.standing() == Standing.VOTING));
+    if (all().anyMatch(peer -> peer.voters().isQuorum(voting))) {
+      return Optional.of("the other voters to elect a leader");
+    }
+    return bestDisk.equals(self)
+        ? oldDisk()
+        : Optional.of(bestDisk.address() + ", which has the best log, to be vouched for");
+  }
+
+  /** It may be the best of the backups, and the user may be about to vouch for it. */
+  private Optional<String> oldDisk() {
+    return answers.stream()
+        .filter(peer -> !peer.hasUsableDisk() && !peer.last().equals(Position.NONE))
+        .findFirst()
+        .map(peer -> "the old disk of " + peer.address() + " to be vouched for, or emptied");
+  }
+
+  private List<Address> silent(List<Address> nodes) {
+    Set<Address> heard = all().map(PeerState::address).collect(Collectors.toSet());
+    return nodes.stream().filter(node -> !heard.contains(node)).toList();
+  }
+
   private boolean bestLogVotes() {
     return usable.stream()
-        .anyMatch(peer -> peer.standing() == Standing.VOTING && peer.last().equals(best));
+        .anyMatch(peer -> peer.standing() == Standing.VOTING && peer.last().equals(best()));
   }
 
   private static Set<String> ids(Stream<PeerState> peers) {

@@ -261,11 +261,15 @@ final class Voter implements AutoCloseable {
     return machine.applied();
   }
 
+  Sighting sighting() {
+    return Sighting.of(Position.of(machine.getLastAppliedTermIndex()));
+  }
+
   long flushed() {
     return division.getRaftLog().getFlushIndex();
   }
 
-  PeerState describe(Map<String, Long> seen) {
+  PeerState describe(Map<String, Sighting> seen) {
     Position applied = Position.of(machine.getLastAppliedTermIndex());
     return new PeerState(
         identity.seat().address(),
@@ -274,7 +278,7 @@ final class Voter implements AutoCloseable {
         Standing.VOTING,
         division.getInfo().getCurrentTerm(),
         Collections.max(List.of(lastLogged(), applied)),
-        durable(),
+        Sighting.of(applied),
         voters(),
         seen,
         leads()
@@ -335,12 +339,15 @@ final class Voter implements AutoCloseable {
   }
 
   /**
-   * False if the log shows that this entry is not part of it. One in the snapshot cannot be told.
+   * False if the log shows that this entry is not part of it. One in the snapshot can be told only
+   * by its era.
    */
   boolean mayHold(Position entry) {
     Position snapshot = snapshots.latestPosition();
     if (entry.index() <= snapshot.index()) {
-      return entry.index() < snapshot.index() || entry.equals(snapshot);
+      return entry.index() < snapshot.index()
+          ? !Eras.differ(machine.eraAt(entry.index()), Eras.of(entry.term()))
+          : entry.equals(snapshot);
     }
     TermIndex held = division.getRaftLog().getTermIndex(entry.index());
     return held == null

@@ -49,7 +49,7 @@ class DeletedRunTest extends ClusterFixture {
     try (var submitter = new Submitter((id, entry) -> new CompletableFuture<>(), () -> {});
         var replica = new Replica(root.resolve("scratch"), submitter)) {
       for (int index = 0; index < 2; index++) {
-        replica.apply(index, new byte[0]);
+        replica.apply(new Position(1, index), new byte[0]);
         snapshots.take(new Position(1, index), replica, null);
       }
     }

@@ -289,7 +289,7 @@ class LostDiskTest extends ClusterFixture {
   }
 
   private void awaitWitness(int witness, String id, long index) {
-    cluster.until(() -> ask(witness).seen().getOrDefault(id, -1L) >= index);
+    cluster.until(() -> ask(witness).seen().getOrDefault(id, Sighting.NONE).index() >= index);
   }
 
   private PeerState ask(int node) {

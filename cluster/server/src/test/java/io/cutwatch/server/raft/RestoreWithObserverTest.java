@@ -6,7 +6,6 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three voters go back to their backups. A fourth node has seen what came after those. */
 class RestoreWithObserverTest extends ClusterFixture {
@@ -60,9 +58,6 @@ class RestoreWithObserverTest extends ClusterFixture {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "an entry that the voters have only in a snapshot cannot be compared",
-      withExceptions = AssertionError.class)
   void anObserverThatReturnsAfterTheNewLogWasPurgedHalts() throws IOException {
     RaftLedger observer = cluster.startCutOffWhile(OBSERVER, cutOff::get);
     cluster.assertComplete(OBSERVER);
@@ -82,27 +77,41 @@ class RestoreWithObserverTest extends ClusterFixture {
 
   @Test
   void whatAnObserverHasSeenHoldsUpNeitherTheRestoreNorTheNextRestart() throws IOException {
-    cluster.start(OBSERVER, false);
-    cluster.assertComplete(OBSERVER);
-    cluster.stop(OBSERVER);
-    long applied = cluster.node(0).status().applied();
-    KnownPeers evidence = savedEvidence(OBSERVER);
-    IntStream.range(0, 3).forEach(node -> evidence.witness(cluster.seated(node), applied));
-    evidence.save();
+    long applied = stopObserverThatHasSeenAll();
     cluster.start(OBSERVER, false);
 
     restoreVoters(List.of(OBSERVER));
 
     IntStream.range(0, 4).forEach(cluster::assertComplete);
     IntStream.range(0, 3).forEach(cluster::seated);
-    cluster.until(
-        () ->
-            IntStream.range(0, 4)
-                .allMatch(node -> !savedEvidence(node).seen().containsValue(applied)));
     assertThat(cluster.node(0).status().applied()).isLessThan(applied);
     cluster.stop(0, 1, 2);
     IntStream.range(0, 3).forEach(node -> start(node, List.of(OBSERVER)));
     IntStream.range(0, 4).forEach(cluster::assertComplete);
+  }
+
+  @Test
+  void anObserverThatFirstStartsWhileTheRestoredVotersRestartHoldsUpNobody() throws IOException {
+    stopObserverThatHasSeenAll();
+    restoreVoters(List.of());
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    cluster.stop(0, 1, 2);
+
+    cluster.start(OBSERVER, false);
+    cluster.until(() -> cluster.node(OBSERVER).status().waitingFor().contains("elected by"));
+    IntStream.range(0, 3).forEach(node -> start(node, List.of(OBSERVER)));
+
+    IntStream.range(0, 4).forEach(cluster::assertComplete);
+  }
+
+  /** Returns the index at which it has seen the voters. */
+  private long stopObserverThatHasSeenAll() {
+    cluster.start(OBSERVER, false);
+    cluster.assertComplete(OBSERVER);
+    cluster.stop(OBSERVER);
+    long applied = cluster.node(0).status().applied();
+    IntStream.range(0, 3).forEach(node -> cluster.witness(OBSERVER, cluster.seated(node), applied));
+    return applied;
   }
 
   private boolean mayHaveLogged(int node, long index) {
@@ -115,20 +124,11 @@ class RestoreWithObserverTest extends ClusterFixture {
     }
   }
 
-  private KnownPeers savedEvidence(int node) {
-    try (var unused = new Rpc(null, address -> address)) {
-      return new KnownPeers(
-          new RaftLedgerConfig(
-              cluster.address(node), cluster.directory(node), false, List.of(), null),
-          unused);
-    }
-  }
-
   private void restoreVoters(List<Integer> peers) throws IOException {
     cluster.stop(0, 1, 2);
     for (int node = 0; node < 3; node++) {
       TestCluster.copy(root.resolve("backup-" + node), cluster.directory(node));
-      Files.createFile(cluster.directory(node).resolve("voter/is-current"));
+      cluster.vouchFor(node);
       start(node, peers);
     }
   }

@@ -79,7 +79,7 @@ class RollbackTest extends ClusterFixture {
   @Test
   void aUsersWordDoesNotOutweighTheMark() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
-    vouchFor(1);
+    cluster.vouchFor(1);
     cluster.start(1, false);
     cluster.start(2, false);
     cluster.assertStalled(1, 2);
@@ -89,15 +89,17 @@ class RollbackTest extends ClusterFixture {
   void aVoterWhoseCommitsWereGivenUpByAUsersWordSaysSoAndKeepsThem() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
     cluster.reboot(1);
-    vouchFor(1);
+    cluster.vouchFor(1);
     cluster.start(1, false);
     cluster.start(2, false);
     cluster.done(cluster.node(1).barrier());
     Path segment = cluster.files(0, "log_inprogress.*").get(0);
     byte[] committed = Files.readAllBytes(segment);
 
-    cluster.start(0, false);
+    // It has no snapshot, so it has shown nothing that was lost, and need not halt.
+    cluster.start(0, false).haltIfSetBack();
     cluster.until(() -> cluster.node(0).status().waitingFor().contains("the cluster has lost"));
+    cluster.done(cluster.node(0).barrier());
     Path voter = cluster.directory(0).resolve("voter");
     assertThat(setAside(0).resolve(voter.relativize(segment))).hasBinaryContent(committed);
   }
@@ -137,7 +139,7 @@ class RollbackTest extends ClusterFixture {
     foundAndReboot();
     for (int node : List.of(0, 1)) {
       cluster.start(node, false);
-      vouchFor(node);
+      cluster.vouchFor(node);
     }
     cluster.assertComplete(0);
   }
@@ -158,7 +160,7 @@ class RollbackTest extends ClusterFixture {
     cluster.stop(0, 1, 2);
     for (int node = 0; node < 3; node++) {
       TestCluster.copy(root.resolve("backup-" + node), cluster.directory(node));
-      vouchFor(node);
+      cluster.vouchFor(node);
       cluster.start(node, false);
     }
     IntStream.range(0, 3).forEach(cluster::assertComplete);
@@ -168,16 +170,16 @@ class RollbackTest extends ClusterFixture {
   void aWordForAVoterThatVotesAlreadyIsNotKeptForLater() throws IOException {
     cluster.found(1);
     cluster.seated(0);
-    vouchFor(0);
+    cluster.vouchFor(0);
     cluster.until(() -> Files.notExists(cluster.directory(0).resolve("voter/is-current")));
   }
 
   @Test
   void aWordThatComesWithABackupDoesNotVouchForIt() throws IOException {
     foundAndReboot();
-    vouchFor(1);
+    cluster.vouchFor(1);
     TestCluster.copy(cluster.directory(1), root.resolve("backup"));
-    vouchFor(0);
+    cluster.vouchFor(0);
     cluster.start(0, false);
     TestCluster.copy(root.resolve("backup"), cluster.directory(1));
     Path word = cluster.directory(1).resolve("voter/is-current");
@@ -185,7 +187,7 @@ class RollbackTest extends ClusterFixture {
     cluster.start(1, false);
     cluster.until(() -> cluster.node(1).status().waitingFor().contains("its files are a copy"));
     cluster.assertStalled(0, 1);
-    vouchFor(1);
+    cluster.vouchFor(1);
     cluster.assertComplete(1);
   }
 
@@ -196,8 +198,8 @@ class RollbackTest extends ClusterFixture {
     assumeTrue(
         new CopyDetector(cluster.directory(1).resolve("voter")).origin() != null,
         "this JVM or file system has no birth times");
-    vouchFor(0);
-    vouchFor(1);
+    cluster.vouchFor(0);
+    cluster.vouchFor(1);
     CopyDetectorTest.run(root, "chown -R $(id -u):$(id -g) node-1");
     cluster.start(0, false);
     cluster.start(1, false);
@@ -239,7 +241,7 @@ class RollbackTest extends ClusterFixture {
   void aWrongWordLosesNoCommit() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
     cluster.reboot(1);
-    vouchFor(1);
+    cluster.vouchFor(1);
     assertNothingIsLostIfTheOthersGoOn();
   }
 
@@ -318,15 +320,11 @@ class RollbackTest extends ClusterFixture {
             standing,
             0,
             last,
-            -1,
+            Sighting.NONE,
             voters,
             Map.of(),
             null);
     return new Acceptor(seat.address().ledger(), null, frame -> Codec.encode(state));
-  }
-
-  private void vouchFor(int node) throws IOException {
-    Files.createFile(cluster.directory(node).resolve("voter/is-current"));
   }
 
   private Path setAside(int node) throws IOException {

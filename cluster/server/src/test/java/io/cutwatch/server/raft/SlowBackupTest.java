@@ -3,14 +3,12 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four nodes are backed up one at a time. The observer takes a voter's seat meanwhile. */
 @Tag("slow")
@@ -37,19 +35,17 @@ class SlowBackupTest extends ClusterFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the best log names a voter that no backup holds",
-      withExceptions = AssertionError.class)
   void theBackupsCanBeRestored() throws IOException {
     for (int node = 0; node <= OBSERVER; node++) {
       TestCluster.copy(backup(node), cluster.directory(node));
       if (node != OBSERVER) {
-        Files.createFile(cluster.directory(node).resolve("voter/is-current"));
+        cluster.vouchFor(node);
       }
       cluster.start(node, false);
     }
 
     assertThat(cluster.node(2).barrier()).succeedsWithin(Duration.ofSeconds(30));
+    IntStream.rangeClosed(0, OBSERVER).forEach(cluster::assertComplete);
   }
 
   private Path backup(int node) {

@@ -253,6 +253,24 @@ final class TestCluster implements AutoCloseable {
     Files.deleteIfExists(MemoryMark.file(disk.identity().seat().id()));
   }
 
+  void vouchFor(int node) throws IOException {
+    Files.createFile(directory(node).resolve("voter/is-current"));
+  }
+
+  /**
+   * Has a stopped node remember that it saw a voter at this index, in the latest era that it knows
+   * of.
+   */
+  void witness(int node, String voter, long index) {
+    try (var unused = new Rpc(null, address -> address)) {
+      var config = new RaftLedgerConfig(address(node), directory(node), false, List.of(), null);
+      var evidence = new KnownPeers(config, unused);
+      long era = evidence.seen().values().stream().mapToLong(Sighting::era).max().orElse(0);
+      evidence.witness(voter, new Sighting(era, index));
+      evidence.save();
+    }
+  }
+
   /** The node shows just what {@link #record} has committed, in that order. */
   void assertComplete(int node) {
     done(node(node).barrier());

@@ -117,7 +117,7 @@ class VoteAdmissionTest {
         standing,
         last.term(),
         last,
-        -1,
+        Sighting.NONE,
         voters,
         Map.of(),
         null);

@@ -239,7 +239,8 @@ class VoterTest extends ClusterFixture {
     Appends leader = startFollower();
     append(leader.batch(0, 2, ByteString.EMPTY));
     Path saved = savedState();
-    LongStream.rangeClosed(0, 9).forEach(index -> replica.apply(index, new byte[0]));
+    LongStream.rangeClosed(0, 9)
+        .forEach(index -> replica.apply(new Position(1, index), new byte[0]));
     LostDiskTest.flipByte(saved.resolve(Replica.CATALOG), 3);
     Frame last = allButTheLast(leader.snapshot(saved, 5));
     assertThatThrownBy(() -> voter.answer(last)).hasMessageContaining("damaged");

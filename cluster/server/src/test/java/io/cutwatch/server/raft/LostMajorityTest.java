@@ -1,0 +1,169 @@
+package io.cutwatch.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.os.Directories;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The disks that are left are no majority of the voters that the best of them names. */
+class LostMajorityTest extends ClusterFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void theDisksThatAreLeftGoOnAtAUsersWordAndNoSooner(int nodes) throws IOException {
+    found(nodes);
+    int[] lost = IntStream.range(nodes / 2, nodes).toArray();
+    cluster.stop(lost);
+    for (int node : lost) {
+      startEmpty(node);
+    }
+    awaitNoLeader(0);
+    cluster.assertStalled(lost);
+
+    for (int node = 0; node < nodes / 2; node++) {
+      awaitNoLeader(node);
+      cluster.vouchFor(node);
+    }
+
+    assertWhole(nodes);
+    cluster.stop(0);
+    cluster.record(1, 10);
+    cluster.start(0, false);
+    cluster.assertComplete(0);
+  }
+
+  @Test
+  void aDiskThatIsVouchedForWaitsForAVoterThatIsOnlyAway() throws IOException {
+    commitWithoutNode0();
+    startEmpty(1);
+    cluster.vouchFor(0);
+    cluster.start(0, false);
+    awaitWaiting(0, "[" + cluster.address(2) + "] to answer");
+    cluster.assertStalled(0, 1);
+
+    cluster.start(2, false);
+
+    assertWhole(3);
+  }
+
+  /** Each voter has a new identity after its backup, as it has if it was down for long. */
+  @Test
+  void ofBackupsThatShareNoMajorityTheLatestGoesOn() throws IOException {
+    found(3);
+    for (int node : new int[] {0, 1}) {
+      backUp(node);
+      startEmpty(node);
+      cluster.record(node, 10);
+      assertWhole(3);
+    }
+    backUp(2);
+    cluster.stop(0, 1);
+    for (int node = 0; node < 3; node++) {
+      TestCluster.copy(backup(node), cluster.directory(node));
+    }
+    cluster.start(2, false);
+    awaitWaiting(2, "a majority");
+    for (int node : new int[] {0, 1}) {
+      cluster.vouchFor(node);
+      cluster.start(node, false);
+    }
+    awaitWaiting(1, cluster.address(2) + ", which has the best log");
+    cluster.assertStalled(0, 1, 2);
+
+    cluster.vouchFor(2);
+
+    assertWhole(3);
+  }
+
+  @Test
+  void aBetterBackupThatIsKnownToBeOldIsNotPassedOver() throws IOException {
+    found(3);
+    String better = cluster.seated(1);
+    backUp(0);
+    cluster.record(1, 10);
+    backUp(1);
+    cluster.stop(2);
+    cluster.witness(1, better, 1_000);
+    startEmpty(2);
+    cluster.start(1, false);
+    awaitWaiting(1, "a leader, elected by");
+    cluster.vouchFor(0);
+    cluster.start(0, false);
+    awaitWaiting(0, "the old disk of " + cluster.address(1));
+    cluster.assertStalled(0, 1, 2);
+
+    cluster.vouchFor(1);
+
+    assertWhole(3);
+  }
+
+  @Nested
+  class WithCommitsOnTheLostDisksOnly {
+    @BeforeEach
+    void goOn() throws IOException {
+      commitWithoutNode0();
+      startEmpty(1);
+      startEmpty(2);
+      cluster.vouchFor(0);
+      cluster.start(0, false);
+      cluster.done(cluster.node(0).barrier());
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "a commit is confirmed at two copies",
+        withExceptions = AssertionError.class)
+    void theyCanStillBeRead() {
+      cluster.assertComplete(0);
+    }
+  }
+
+  private void found(int nodes) {
+    cluster.found(nodes);
+    cluster.record(0, 10);
+    assertWhole(nodes);
+  }
+
+  private void commitWithoutNode0() {
+    found(3);
+    cluster.stop(0);
+    cluster.record(1, 10);
+    cluster.stop(1, 2);
+  }
+
+  private void assertWhole(int nodes) {
+    IntStream.range(0, nodes).forEach(cluster::seated);
+    IntStream.range(0, nodes).forEach(cluster::assertComplete);
+    assertThat(cluster.node(0).status().voters()).hasSize(nodes);
+  }
+
+  private void awaitNoLeader(int node) {
+    cluster.until(() -> cluster.node(node).status().leader() == null);
+  }
+
+  private void awaitWaiting(int node, String awaited) {
+    cluster.until(() -> cluster.node(node).status().waitingFor().contains(awaited));
+  }
+
+  private void backUp(int node) throws IOException {
+    cluster.stop(node);
+    TestCluster.copy(cluster.directory(node), backup(node));
+  }
+
+  private Path backup(int node) {
+    return root.resolve("backup-" + node);
+  }
+
+  private void startEmpty(int node) throws IOException {
+    cluster.reboot(node);
+    Directories.deleteTree(cluster.directory(node));
+    cluster.start(node, false);
+  }
+}
