@@ -69,7 +69,7 @@ class TwoLostDisksTest {
 
       Files.createFile(cluster.directory(SURVIVOR).resolve("ledger/voter/is-current"));
 
-      eventually("all vote again", this::allVote);
+      eventually("all vote again", TwoLostDisksTest.this::allVote);
       assertThat(readDetections()).isOne();
     }
 
