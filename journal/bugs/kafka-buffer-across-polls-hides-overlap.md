@@ -8,6 +8,6 @@ Found by the tester of `adapters`, a model. [The fix for skipped records](kafka-
 
 **Fix.** None of these accepts. The process keeps each unread record's stamp, and only a weak reference to the record. Beyond 10,000, those that the application has discarded are accepted and dropped.
 
-**Cost.** Three small objects for each record. A record that is known only by its topic, and is followed by the reading of an older one, is taken for part of a copy and is not accepted. That was so within a batch, and is now so across [one consumer's polls](kafka-older-record-cancels-a-newer-one.md).
+**Cost.** Three small objects for each record. It also [cancelled the stamps of some unread records](kafka-older-record-cancels-a-newer-one.md).
 
 **Test.** `UnreadRecordsTest`, and `KafkaStampsTest.aBufferThatOutlivesItsPollsAndItsConsumerIsAcceptedAsItIsRead`.

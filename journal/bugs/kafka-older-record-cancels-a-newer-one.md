@@ -6,10 +6,10 @@ Found by the tester of the clients' newest fixes, a model. [The fix for buffers]
 
 **Cause.** Reading a record marked all that the thread had taken since as a copy, from whichever consumer.
 
-**Fix.** A copy is what one thread takes from one consumer.
+**Fix.** A copy is what one thread takes from one consumer and does not tell apart. A later record stays in hand if the program knows something of its origin that it does not know of the one it reads: by `topic()`, `partition()`, `records(topic)` or `records(partition)`. So does a batch's first record that has not left its batch.
 
-**Cost.** One buffer that two consumers fill is accepted early, as it was before the fix for buffers.
+**Cost.** These are accepted early, as in 0.3.0, which can hide an overlap: one buffer that two consumers fill, buffers that are sorted by topic or partition, and a buffer of whole batches. Each makes the same calls as a correct program that acts on a record unread, and a false alarm is the worse fault.
 
-**What stays open.** A program takes two records, reads the first and raises a flag. The calls are the same whether the second was its reason or only waits in a buffer, so one of the two programs gets a wrong answer. With one consumer the second is taken to wait, which can be a false alarm; to accept it would hide overlaps in every buffer. With two it is taken for the reason, which can hide an overlap. To tell by topic would only move the fault to programs that sort their records by topic.
+**What stays open.** A program takes two records that it does not tell apart, reads the first and raises a flag. It may be working through a buffer, or acting on having two. The calls are the same, so one of the two programs gets a wrong answer. The second record is taken to wait. To undo that would hide overlaps in every copied batch, which is far more common.
 
-**Test.** `UnreadRecordsTest.readingABufferDoesNotPutBackAnotherConsumersRecord`. `anUnreadRecordIsAcceptedThoughAnOlderOneOfItsConsumerIsRead` and `aBufferThatTwoConsumersFillDoesNotHideAnOverlap` are expected to fail.
+**Test.** `UnreadRecordsTest.readingABufferDoesNotPutBackAnotherConsumersRecord`, `anUnreadRecordIsAcceptedThoughAnOlderOneOfItsConsumerIsRead` and `aRecordThatWasToldApartIsNoPartOfACopy`. Expected to fail: `recordsThatAreOnlyCountedAreAcceptedThoughTheFirstIsRead`, `buffersThatAreSortedByTopicDoNotHideAnOverlap` and `aBufferThatTwoConsumersFillDoesNotHideAnOverlap`.

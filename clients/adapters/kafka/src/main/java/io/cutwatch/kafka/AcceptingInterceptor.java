@@ -1,12 +1,9 @@
 package io.cutwatch.kafka;
 
 import io.cutwatch.probe.Probe;
-import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.RandomAccess;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -20,11 +17,6 @@ import org.apache.kafka.common.TopicPartition;
  * Public only for Kafka: use {@link KafkaStamps}.
  */
 public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, V> {
-  /** Batches have these since Kafka 4.0, and Kafka Streams commits nothing if they are dropped. */
-  private static final boolean HAS_NEXT_OFFSETS =
-      Arrays.stream(ConsumerRecords.class.getMethods())
-          .anyMatch(method -> method.getName().equals("nextOffsets"));
-
   @SuppressWarnings("NullAway.Init")
   private Probe probe;
 
@@ -47,7 +39,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
 
   @Override
   public ConsumerRecords<K, V> onConsume(ConsumerRecords<K, V> batch) {
-    Map<TopicPartition, List<ConsumerRecord<K, V>>> partitions = new LinkedHashMap<>();
+    Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions = new LinkedHashMap<>();
     boolean isEmpty = true;
     for (TopicPartition partition : batch.partitions()) {
       List<AcceptingRecord<K, V>> records =
@@ -57,23 +49,15 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
       // That the batch is not empty is already news of its first record.
       if (isEmpty && !records.isEmpty()) {
         isEmpty = false;
-        records.get(0).takeInHand();
+        records.get(0).heardOf();
       }
-      partitions.put(partition, new TakingList<>(records));
+      partitions.put(partition, records);
     }
-    return withOffsetsOf(batch, partitions);
+    return AcceptingBatch.of(batch, partitions);
   }
 
   private RecordStamp stampOf(ConsumerRecord<K, V> record) {
     return new RecordStamp(probe, record.headers(), waitsForCommits);
-  }
-
-  @SuppressWarnings({"deprecation", "removal"})
-  private ConsumerRecords<K, V> withOffsetsOf(
-      ConsumerRecords<K, V> batch, Map<TopicPartition, List<ConsumerRecord<K, V>>> partitions) {
-    return HAS_NEXT_OFFSETS
-        ? new ConsumerRecords<>(partitions, batch.nextOffsets())
-        : new ConsumerRecords<>(partitions);
   }
 
   @Override
@@ -81,24 +65,4 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
 
   @Override
   public void close() {}
-
-  /** Every way to read an {@code AbstractList} goes through {@link #get}. */
-  private static final class TakingList<K, V> extends AbstractList<ConsumerRecord<K, V>>
-      implements RandomAccess {
-    private final List<AcceptingRecord<K, V>> records;
-
-    TakingList(List<AcceptingRecord<K, V>> records) {
-      this.records = records;
-    }
-
-    @Override
-    public ConsumerRecord<K, V> get(int index) {
-      return records.get(index).leavingBatch();
-    }
-
-    @Override
-    public int size() {
-      return records.size();
-    }
-  }
 }

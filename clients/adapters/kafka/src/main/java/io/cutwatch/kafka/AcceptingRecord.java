@@ -31,44 +31,55 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
     this.consumer = consumer;
   }
 
-  /** Call this when the application knows of the record, and so may act on it unread. */
-  void takeInHand() {
-    synchronized (unread) {
-      taken = unread.take(this, stamp, consumer, taken);
-    }
+  /** Call this if the batch alone is news of the record, so that it may be acted on unread. */
+  void heardOf() {
+    taken = unread.hearOf(this, stamp, consumer);
   }
 
-  AcceptingRecord<K, V> leavingBatch() {
+  /**
+   * @param asked the part of the batch that the application asked for
+   */
+  AcceptingRecord<K, V> leavingBatch(Origin asked) {
     if (!leftBatch) {
-      takeInHand();
-      leftBatch = true;
+      synchronized (unread) {
+        if (!leftBatch) {
+          taken = unread.take(this, stamp, consumer, taken);
+          leftBatch = true;
+        }
+      }
+    }
+    if (!asked.equals(Origin.UNKNOWN)) {
+      learn(asked);
     }
     return this;
   }
 
-  /** A look at where a copy's record came from takes it in hand again. */
-  private ConsumerRecord<K, V> glanced() {
-    UnreadRecords.Taken last = taken;
-    if (!wasRead && last != null && last.wasOnlyCopied()) {
-      takeInHand();
+  private void learn(Origin more) {
+    if (!wasRead) {
+      unread.learn(taken(), more);
     }
-    return record;
+  }
+
+  private UnreadRecords.Taken taken() {
+    return Objects.requireNonNull(taken, "the record has not left its batch");
   }
 
   @Override
   public String topic() {
-    return glanced().topic();
+    learn(new Origin(record.topic(), null));
+    return record.topic();
   }
 
   @Override
   public int partition() {
-    return glanced().partition();
+    learn(new Origin(null, record.partition()));
+    return record.partition();
   }
 
   private ConsumerRecord<K, V> read() {
     if (!wasRead) {
       stamp.accept();
-      unread.read(Objects.requireNonNull(taken, "the record has not left its batch"));
+      unread.read(taken());
       wasRead = true;
     }
     return record;

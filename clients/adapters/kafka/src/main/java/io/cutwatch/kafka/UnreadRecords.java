@@ -5,8 +5,8 @@ import java.lang.ref.WeakReference;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The records that a process has taken out of their batches, and may not have read. To be handed a
  * record can itself be the news, so they are accepted before the process next changes a flag or
  * stamps. But a thread that takes several from one consumer and then goes back to read one was only
- * copying them: each is then accepted as it is read. Thread-safe.
+ * copying them: each is then accepted as it is read. That leaves out any that the application has
+ * told apart from that one, since where it came from can be all that it means. Thread-safe.
  */
 final class UnreadRecords {
   private static final int BETWEEN_SWEEPS = 10_000;
+  private static final long NO_THREAD = -1;
 
   /** A copy can outlive its consumer, so each probe has one of these, and keeps it alive. */
   private static final Map<Probe, WeakReference<UnreadRecords>> OF_PROBE = new WeakHashMap<>();
@@ -26,29 +28,30 @@ final class UnreadRecords {
   static final class Taken {
     private final WeakReference<Object> record;
     private final RecordStamp stamp;
-    private final long thread;
-    private final long consumer;
-    private final long turn;
-    private volatile boolean copied;
+    private Place place;
+    private boolean copied;
 
-    private Taken(Object record, RecordStamp stamp, long thread, long consumer, long turn) {
+    private Taken(Object record, RecordStamp stamp, Place place) {
       this.record = new WeakReference<>(record);
       this.stamp = stamp;
-      this.thread = thread;
-      this.consumer = consumer;
-      this.turn = turn;
-    }
-
-    boolean wasOnlyCopied() {
-      return copied;
+      this.place = place;
     }
   }
 
-  private final NavigableSet<Taken> inHand =
-      new TreeSet<>(
-          Comparator.<Taken>comparingLong(taken -> taken.thread)
-              .thenComparingLong(taken -> taken.consumer)
-              .thenComparingLong(taken -> taken.turn));
+  /** Records that may be one copy lie side by side, in the order of their taking. */
+  private record Place(long thread, long consumer, Origin known, long turn) {
+    static final Comparator<Place> ORDER =
+        Comparator.comparingLong(Place::thread)
+            .thenComparingLong(Place::consumer)
+            .thenComparing(Place::known, Origin.ORDER)
+            .thenComparingLong(Place::turn);
+
+    Place with(Origin otherKnown, long otherTurn) {
+      return new Place(thread, consumer, otherKnown, otherTurn);
+    }
+  }
+
+  private final NavigableMap<Place, Taken> inHand = new TreeMap<>(Place.ORDER);
   private long consumers;
   private long turns;
   private int sweepAt = BETWEEN_SWEEPS;
@@ -74,32 +77,61 @@ final class UnreadRecords {
     return consumers++;
   }
 
+  /** For a record that is still in its batch, and so in no thread's copy. */
+  synchronized Taken hearOf(Object record, RecordStamp stamp, long consumer) {
+    return hold(new Taken(record, stamp, new Place(NO_THREAD, consumer, Origin.UNKNOWN, turns++)));
+  }
+
   /**
-   * @param earlier the same record's last taking, which this one replaces
+   * @param heardOf the same record while it was in its batch, which this replaces
    */
   synchronized Taken take(
-      Object record, RecordStamp stamp, long consumer, @Nullable Taken earlier) {
-    if (earlier != null) {
-      inHand.remove(earlier);
+      Object record, RecordStamp stamp, long consumer, @Nullable Taken heardOf) {
+    if (heardOf != null) {
+      inHand.remove(heardOf.place);
     }
+    return hold(new Taken(record, stamp, nextPlace(consumer, Origin.UNKNOWN)));
+  }
+
+  /** A look at where a copy's record came from takes it in hand again. */
+  synchronized void learn(Taken taken, Origin more) {
+    Place place = taken.place;
+    Origin known = place.known().and(more);
+    if (taken.copied) {
+      taken.copied = false;
+      taken.place = nextPlace(place.consumer(), known);
+      hold(taken);
+    } else {
+      taken.place = place.with(known, place.turn());
+      if (inHand.remove(place) != null) {
+        inHand.put(taken.place, taken);
+      }
+    }
+  }
+
+  private Place nextPlace(long consumer, Origin known) {
+    return new Place(Thread.currentThread().getId(), consumer, known, turns++);
+  }
+
+  private Taken hold(Taken taken) {
     if (inHand.size() >= sweepAt) {
       acceptDiscarded();
     }
-    Taken taken = new Taken(record, stamp, Thread.currentThread().getId(), consumer, turns++);
-    inHand.add(taken);
+    inHand.put(taken.place, taken);
     any = true;
     return taken;
   }
 
   /** Call this once the record has been accepted for its first reading. */
   synchronized void read(Taken taken) {
-    inHand.remove(taken);
-    if (taken.thread == Thread.currentThread().getId()) {
-      for (Taken later = inHand.higher(taken);
-          later != null && later.thread == taken.thread && later.consumer == taken.consumer;
-          later = inHand.higher(taken)) {
-        later.copied = true;
-        inHand.remove(later);
+    Place place = taken.place;
+    inHand.remove(place);
+    if (place.thread() == Thread.currentThread().getId() && !inHand.isEmpty()) {
+      for (Origin alike : place.known().andVaguer()) {
+        Map<Place, Taken> later =
+            inHand.subMap(place.with(alike, place.turn()), place.with(alike, Long.MAX_VALUE));
+        later.values().forEach(each -> each.copied = true);
+        later.clear();
       }
     }
     any = !inHand.isEmpty();
@@ -107,7 +139,7 @@ final class UnreadRecords {
 
   /** Nobody can read these any more, and a process that only skips records must not fill up. */
   private void acceptDiscarded() {
-    for (Iterator<Taken> all = inHand.iterator(); all.hasNext(); ) {
+    for (Iterator<Taken> all = inHand.values().iterator(); all.hasNext(); ) {
       Taken taken = all.next();
       if (taken.record.refersTo(null)) {
         taken.stamp.accept();
@@ -120,7 +152,7 @@ final class UnreadRecords {
   private void acceptAll() {
     if (any) {
       synchronized (this) {
-        inHand.forEach(taken -> taken.stamp.accept());
+        inHand.values().forEach(taken -> taken.stamp.accept());
         inHand.clear();
         sweepAt = BETWEEN_SWEEPS;
         any = false;

@@ -10,6 +10,7 @@ import io.cutwatch.probe.Probe;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -133,9 +134,6 @@ class UnreadRecordsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the calls are those of a program that sorts its records into buffers",
-      withExceptions = AssertionError.class)
   void anUnreadRecordIsAcceptedThoughAnOlderOneOfItsConsumerIsRead() throws Exception {
     assertOutcome(
         handover -> {
@@ -147,6 +145,96 @@ class UnreadRecordsTest {
           handover.take();
         },
         Verdict.NEVER_HELD,
+        0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"topic", "partition", "by topic", "by partition", "not empty"})
+  void aRecordThatWasToldApartIsNoPartOfACopy(String how) throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          var order = poll(consumer, handover).iterator().next();
+          assertThat(order.topic()).isEqualTo("t");
+          assertThat(order.partition()).isZero();
+          handover.release();
+          var grant = new ConsumerRecord<>("grants", 1, 0, "key", "value");
+          grant.headers().add(Probe.STAMP_HEADER, requireNonNull(handover.giver()).stamp());
+          var grants = consumer.onConsume(batchOf(grant));
+          switch (how) {
+            case "topic" -> grants.forEach(each -> assertThat(each.topic()).isEqualTo("grants"));
+            case "partition" -> grants.forEach(each -> assertThat(each.partition()).isOne());
+            case "by topic" -> grants.records("grants").forEach(each -> {});
+            case "by partition" ->
+                grants.records(new TopicPartition("grants", 1)).forEach(each -> {});
+            default -> assertThat(grants.isEmpty()).isFalse();
+          }
+          read(order);
+          handover.take();
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLookAtWhereEachRecordCameFromDoesNotSplitABuffer(boolean asItIsFilled) throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+          poll(consumer, handover).forEach(buffer::add);
+          handover.release();
+          poll(consumer, handover).forEach(buffer::add);
+          for (var record : buffer.subList(0, asItIsFilled ? 2 : 1)) {
+            assertThat(record.topic() + record.partition()).isEqualTo("t0");
+          }
+          read(buffer.get(0));
+          handover.take();
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the calls are those of a program that works through a buffer",
+      withExceptions = AssertionError.class)
+  void recordsThatAreOnlyCountedAreAcceptedThoughTheFirstIsRead() throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          List<ConsumerRecord<String, String>> votes = new ArrayList<>();
+          poll(consumer, handover).forEach(votes::add);
+          handover.release();
+          poll(consumer, handover).forEach(votes::add);
+          read(votes.get(0));
+          if (votes.size() == 2) {
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the calls are those of a program that acts on the other topic's record unread",
+      withExceptions = AssertionError.class)
+  void buffersThatAreSortedByTopicDoNotHideAnOverlap() throws Exception {
+    assertOutcome(
+        handover -> {
+          var consumer = consumer(handover);
+          Map<String, ConsumerRecord<String, String>> byTopic = new HashMap<>();
+          poll(consumer, handover).forEach(record -> byTopic.put(record.topic(), record));
+          handover.release();
+          var other = new ConsumerRecord<>("other", 0, 0, "key", "value");
+          other.headers().add(Probe.STAMP_HEADER, requireNonNull(handover.giver()).stamp());
+          consumer.onConsume(batchOf(other)).forEach(record -> byTopic.put(record.topic(), record));
+          read(requireNonNull(byTopic.get("t")));
+          handover.take();
+        },
+        Verdict.DETECTED,
         0);
   }
 
@@ -216,7 +304,8 @@ class UnreadRecordsTest {
 
   @SuppressWarnings({"deprecation", "removal"}) // The one constructor that every version has.
   private static <V> ConsumerRecords<String, V> batchOf(ConsumerRecord<String, V> record) {
-    return new ConsumerRecords<>(Map.of(new TopicPartition("t", 0), List.of(record)));
+    return new ConsumerRecords<>(
+        Map.of(new TopicPartition(record.topic(), record.partition()), List.of(record)));
   }
 
   private static WeakReference<byte[]> skipOne(AcceptingInterceptor<String, byte[]> interceptor) {
