@@ -8,8 +8,8 @@ Found in a review of the known issues, by a model.
 
 **Fix.** It leaves a gap.
 
-**Still open.** The verdict is then `incomplete`, where it could be known. And a half-close whose notice fails is only counted: a graceful shutdown of either end refuses that notice, so a gap would make such clean runs incomplete. A stamp inside the stream would need the application to ask for one more request.
+**Still open.** The verdict is then `incomplete`, where it could be known. A half-close [has its own page](grpc-graceful-shutdown-makes-upload-a-gap.md).
 
 **Cost.** A run in which a stream starts towards a server that is paused for over 2 s, or whose notices are refused, or which gRPC hedges, cannot end `never-held`.
 
-**Test.** `RetryTest.aReplayThatOutgrowsItsHeaderLeavesAGap` and `GrpcVerdictsTest.aStreamWhoseNoticeIsNeverAnsweredGoesOnAndLeavesAGap`. `aLongReplayKeepsItsLastStamp` and `aHalfCloseAfterAGracefulShutdownIsStamped` are expected to fail.
+**Test.** `RetryTest.aReplayThatOutgrowsItsHeaderLeavesAGap` and `GrpcVerdictsTest.aStreamWhoseNoticeIsNeverAnsweredGoesOnAndLeavesAGap`. `aLongReplayKeepsItsLastStamp` is expected to fail.

@@ -67,6 +67,7 @@
               <includes>
                 <include>GrpcVerdictsTest</include>
                 <include>BlockingIteratorTest</include>
+                <include>DrainingServerTest</include>
                 <include>LargeMessageTest</include>
                 <include>RetryTest</include>
                 <include>SoleResponseTest</include>

@@ -1,6 +1,7 @@
 package io.cutwatch.grpc;
 
 import io.grpc.Attributes;
+import io.grpc.CallOptions;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -30,7 +31,7 @@ final class Attempts extends ClientStreamTracer.Factory {
   @Override
   public ClientStreamTracer newClientStreamTracer(
       ClientStreamTracer.StreamInfo info, Metadata headers) {
-    Attempt attempt = new Attempt(new Room(info.getCallOptions().getMaxOutboundMessageSize()));
+    Attempt attempt = new Attempt(info.getCallOptions());
     open.add(attempt);
     onBegin.accept(attempt, headers);
     return attempt;
@@ -51,10 +52,16 @@ final class Attempts extends ClientStreamTracer.Factory {
   final class Attempt extends ClientStreamTracer {
     private final long id = ThreadLocalRandom.current().nextLong();
     private final Room room;
+    private final boolean hasRetryPolicy;
     private volatile boolean connected;
 
-    private Attempt(Room room) {
-      this.room = room;
+    private Attempt(CallOptions options) {
+      this.room = new Room(options.getMaxOutboundMessageSize());
+      this.hasRetryPolicy = RetryPolicies.anyIn(options);
+    }
+
+    boolean hasRetryPolicy() {
+      return hasRetryPolicy;
     }
 
     Room room() {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one {@link Notice} to the server that holds its call. It never blocks. */
 final class NoticeSender extends ClientCall.Listener<Notice> {
@@ -29,23 +30,25 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private final Metadata headers;
   private final Notice notice;
   private final BooleanSupplier callIsOpen;
-  private final Consumer<Boolean> whenDone;
+  private final Consumer<@Nullable Notice> whenDone;
   private int tries;
-  private boolean echoed;
+  private @Nullable Notice answer;
 
   /** The call's own options and headers take a notice through the same checks and routing. */
   record Route(Channel channel, String service, CallOptions options, Metadata headers) {}
 
   private NoticeSender(
-      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<Boolean> whenDone) {
+      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<@Nullable Notice> whenDone) {
     this.channel = route.channel();
     this.method = Notice.methodOf(route.service());
     // A blocking stub's executor runs only while the application waits, so use the channel's.
     // The call's limits on size are for its own messages.
+    // If no connection is ready, the one that holds the call is draining, and takes no notice.
     this.options =
         route
             .options()
             .withExecutor(null)
+            .withoutWaitForReady()
             .withMaxInboundMessageSize(MOST_BYTES)
             .withMaxOutboundMessageSize(MOST_BYTES)
             .withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS);
@@ -55,9 +58,9 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
     this.whenDone = whenDone;
   }
 
-  /** Tells {@code whenDone}, once, whether the notice was delivered. */
+  /** Gives {@code whenDone}, once, the answer, or null if the notice was not delivered. */
   static void send(
-      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<Boolean> whenDone) {
+      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<@Nullable Notice> whenDone) {
     new NoticeSender(route, notice, callIsOpen, whenDone).attempt();
   }
 
@@ -75,14 +78,14 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   }
 
   @Override
-  public void onMessage(Notice echo) {
-    echoed = echo.call() == notice.call();
+  public void onMessage(Notice received) {
+    answer = received.call() == notice.call() ? received : null;
   }
 
   @Override
   public void onClose(Status status, Metadata trailers) {
     if (status.getCode() != Status.Code.NOT_FOUND || !callIsOpen.getAsBoolean()) {
-      whenDone.accept(status.isOk() && echoed);
+      whenDone.accept(status.isOk() ? answer : null);
     } else if (tries < TRIES_WITHOUT_PAUSE) {
       // It reached another server, or overtook its call.
       attempt();

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call with one request stays here until its half-close, so that one stamp in the headers
  * covers all of it. A stream of requests waits for the server of each attempt to agree to
- * envelopes. Its half-close, and any cancellation, follow a {@link Notice}.
+ * envelopes. A step with no room for one has its stamp just ahead of it in the stream, where that is
+ * safe. Otherwise it follows a {@link Notice}, as any cancellation does.
  *
  * <p>Notices would triple the cost of a short stream, so a stream too waits, but only for a moment.
  * If it is half-closed by then and all its stamps are equal, it leaves as one request does.
@@ -56,6 +57,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private Metadata headers = new Metadata();
   private final List<Integer> requestsBeforeStart = new ArrayList<>();
   private @Nullable Attempt agreed;
+  private StampsAhead stampsAhead = StampsAhead.NONE;
   private volatile boolean started;
   private volatile boolean halfClosedOnWire;
   private volatile boolean cancelled;
@@ -179,6 +181,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
       return;
     }
     Outgoing.Contents contents = Outgoing.Contents.of(method.getRequestMarshaller(), message);
+    if (contents.mayNotFitWith(stamp) && stampsAhead != StampsAhead.NONE && isLast(to)) {
+      wire.sendMessage(Outgoing.stampAhead(stamp));
+      wire.sendMessage(contents.bare());
+      return;
+    }
     long size = contents.sizeWith(stamp);
     if (!contents.mayNotFitWith(stamp) || !to.room().isUnknownFor(size)) {
       sendWithStamp(to, number, contents, stamp);
@@ -188,12 +195,21 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     sendNotice(
         to,
         new Notice(Notice.Kind.SEND_ENVELOPES, to.id(), 0, new byte[(int) size]),
-        arrived ->
+        answer ->
             resume(
                 () -> {
-                  to.room().learn(size, arrived);
+                  to.room().learn(size, answer != null);
                   sendWithStamp(to, number, contents, stamp);
                 }));
+  }
+
+  /**
+   * A message that is only a stamp must not be replayed, since the next server may have no adapter.
+   * A call has no attributes until gRPC has settled on one attempt.
+   */
+  private boolean isLast(Attempt attempt) {
+    return (!attempt.hasRetryPolicy() || !Attributes.EMPTY.equals(wire.getAttributes()))
+        && attempt.isSole();
   }
 
   private void sendWithStamp(Attempt to, long number, Outgoing.Contents contents, byte[] stamp) {
@@ -245,10 +261,13 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
           wire.halfClose();
         };
     Attempt to = agreed;
-    if (to != null && to.isOpen()) {
-      announce(to, new Notice(Notice.Kind.HALF_CLOSE, to.id(), 0, stamp), halfClose);
-    } else {
+    if (to == null || !to.isOpen()) {
       halfClose.run();
+    } else if (stampsAhead == StampsAhead.OF_EVERY_STEP && isLast(to)) {
+      wire.sendMessage(Outgoing.stampAhead(stamp));
+      halfClose.run();
+    } else {
+      announce(to, new Notice(Notice.Kind.HALF_CLOSE, to.id(), 0, stamp), halfClose);
     }
   }
 
@@ -267,11 +286,12 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     sendNotice(
         to,
         new Notice(Notice.Kind.SEND_ENVELOPES, to.id(), 0, new byte[0]),
-        delivered ->
+        answer ->
             resume(
                 () -> {
-                  if (delivered) {
+                  if (answer != null) {
                     agreed = to;
+                    stampsAhead = StampsAhead.in(answer);
                   }
                 }));
   }
@@ -364,7 +384,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     return new NoticeSender.Route(channel, service, options, headers);
   }
 
-  private void sendNotice(Attempt to, Notice notice, Consumer<Boolean> whenDone) {
+  private void sendNotice(Attempt to, Notice notice, Consumer<@Nullable Notice> whenDone) {
     NoticeSender.send(route(), notice, to::isOpen, whenDone);
   }
 

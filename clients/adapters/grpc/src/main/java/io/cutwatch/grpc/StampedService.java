@@ -54,15 +54,19 @@ final class StampedService {
     reply.request(1);
     return new ServerCall.Listener<>() {
       @Override
+      @SuppressWarnings("FutureReturnValueIgnored")
       public void onMessage(Notice notice) {
         StampedServerCall<?, ?> call = openCalls.get(notice.call());
         if (call == null) {
           reply.close(Status.NOT_FOUND, new Metadata());
           return;
         }
-        call.take(notice);
+        call.take(notice).thenAccept(this::answer);
+      }
+
+      private void answer(Notice answer) {
         reply.sendHeaders(new Metadata());
-        reply.sendMessage(notice);
+        reply.sendMessage(answer);
         reply.close(Status.OK, new Metadata());
       }
     };

@@ -199,8 +199,8 @@ class GrpcVerdictsTest {
             talk(link.newCall(), BIDI_STREAMING, on("two", handover::release), event -> {});
           }
         };
-    // Both requests are gaps, and the half-close is counted.
-    Handover.assertGapAtTaker(program, "2 stamps could not be read", 1);
+    // Both requests, and the half-close.
+    Handover.assertGapAtTaker(program, "3 stamps could not be read", 0);
   }
 
   @Test
@@ -246,32 +246,13 @@ class GrpcVerdictsTest {
   }
 
   @Test
-  void aHalfCloseAfterAGracefulShutdownIsCountedAndLeavesNoGap() throws Exception {
-    assertOutcome(handover -> halfCloseAfterShutdown(handover, "two"), Verdict.NEVER_HELD, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a channel that is shutting down takes no notice",
-      withExceptions = AssertionError.class)
   void aHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
-    assertThat(Handover.verdictOf(handover -> halfCloseAfterShutdown(handover, "half-close")))
-        .isEqualTo(Verdict.NEVER_HELD);
+    assertOrderedByStamps(handover -> halfCloseAfterShutdown(handover, "half-close"));
   }
 
   @Test
-  void aRoundRequestAfterAGracefulShutdownRaisesNoFalseAlarm() throws Exception {
-    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
-        .isNotEqualTo(Verdict.DETECTED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an envelope may not fit, and a channel that is shutting down takes no notice",
-      withExceptions = AssertionError.class)
   void aRoundRequestAfterAGracefulShutdownIsStamped() throws Exception {
-    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
-        .isEqualTo(Verdict.NEVER_HELD);
+    assertOrderedByStamps(GrpcVerdictsTest::roundRequestAfterShutdown);
   }
 
   private static void roundRequestAfterShutdown(Handover handover) throws Exception {
@@ -280,14 +261,15 @@ class GrpcVerdictsTest {
     ServerCallHandler<String, String> server =
         closingServer(on("one", heardFirst::countDown).andThen(on(round, handover::take)));
     try (Loopback link = new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
-      ClientCall<String, String> call = Script.start(link.newCall(), event -> {});
+      CountDownLatch closed = new CountDownLatch(1);
+      ClientCall<String, String> call = Script.start(link.newCall(), on("ABORTED", closed::countDown));
       call.sendMessage("one");
       Handover.await(heardFirst);
       link.channel().shutdown();
       handover.release();
       call.sendMessage(round);
       call.halfClose();
-      handover.awaitTaken();
+      Handover.await(closed);
     }
   }
 

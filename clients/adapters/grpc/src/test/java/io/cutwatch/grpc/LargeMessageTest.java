@@ -1,5 +1,6 @@
 package io.cutwatch.grpc;
 
+import static io.cutwatch.grpc.Script.at;
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,7 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,13 +84,5 @@ class LargeMessageTest {
         },
         verdict,
         0);
-  }
-
-  private static Consumer<String> at(String prefix, Runnable action) {
-    return message -> {
-      if (message.startsWith(prefix)) {
-        action.run();
-      }
-    };
   }
 }

@@ -38,8 +38,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(60)
 class RetryTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(CLIENT_STREAMING);
+  private static final String ROUND_FILLER = "x".repeat(1024);
 
-  private static final Map<String, ?> RETRIES =
+  static final Map<String, ?> RETRIES =
       Map.of(
           "methodConfig",
           List.of(
@@ -59,10 +60,11 @@ class RetryTest {
                       "retryableStatusCodes",
                       List.of("UNAVAILABLE")))));
 
-  @Test
-  void aServerWithoutTheAdapterGetsNoEnvelope() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"one, 0", "half-close, 0", "half-close, 3"})
+  void aServerWithoutTheAdapterGetsNoEnvelope(String failsAt, int fillers) throws Exception {
     try (TestRun run = TestRun.start(List.of())) {
-      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {}, "one", 0);
+      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {}, failsAt, fillers);
     }
   }
 
@@ -200,7 +202,7 @@ class RetryTest {
       }
       for (int i = 0; i < fillers; i++) {
         client.flag("busy").set(i % 2 == 0); // So that each has a stamp of its own.
-        call.sendMessage("filler");
+        call.sendMessage(i == 0 ? ROUND_FILLER : "filler");
       }
       beforeStep.accept("two");
       call.sendMessage("two");
@@ -209,7 +211,7 @@ class RetryTest {
       while (steps.size() < 4 + fillers) {
         steps.add(heard.take());
       }
-      steps.removeIf("filler"::equals);
+      steps.removeAll(List.of(ROUND_FILLER, "filler"));
       assertThat(steps).containsExactly("headers", "one", "two", "half-close");
       call.cancel("done", null);
       assertThat(heard.take()).isEqualTo("cancel");

@@ -62,6 +62,15 @@ final class Script {
     return call;
   }
 
+  /** Acts on each event that starts with the prefix. */
+  static Consumer<String> at(String prefix, Runnable action) {
+    return heard -> {
+      if (heard.startsWith(prefix)) {
+        action.run();
+      }
+    };
+  }
+
   static Consumer<String> on(String event, Runnable action) {
     return heard -> {
       if (heard.equals(event)) {
