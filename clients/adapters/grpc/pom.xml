@@ -67,6 +67,8 @@
               <includes>
                 <include>GrpcVerdictsTest</include>
                 <include>BlockingIteratorTest</include>
+                <include>CallersViewTest</include>
+                <include>CredentialsTest</include>
                 <include>DrainingServerTest</include>
                 <include>LargeMessageTest</include>
                 <include>RetryTest</include>

@@ -1,5 +1,6 @@
 package io.cutwatch.grpc;
 
+import io.cutwatch.grpc.Attempts.Attempt;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -7,9 +8,11 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,57 +27,79 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private static final long PAUSE_STEP_MILLIS = 5;
   static final int MOST_BYTES = 4 << 20;
 
-  private final Channel channel;
+  private static final Set<Status.Code> REFUSALS =
+      Set.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED);
+
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          work -> {
+            Thread thread = new Thread(work, "cutwatch-grpc");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final Route route;
   private final MethodDescriptor<Notice, Notice> method;
   private final CallOptions options;
-  private final Metadata headers;
   private final Notice notice;
-  private final BooleanSupplier callIsOpen;
+  private final Attempt to;
   private final Consumer<@Nullable Notice> whenDone;
+
+  /**
+   * Credentials may depend on the caller's thread, so they are asked again only after a refusal.
+   */
+  private @Nullable Metadata authorised;
+
   private int tries;
   private @Nullable Notice answer;
 
-  /** The call's own options and headers take a notice through the same checks and routing. */
-  record Route(Channel channel, String service, CallOptions options, Metadata headers) {}
+  /** What the call has, which takes a notice through the same checks and routing. */
+  record Route(
+      Channel channel, String service, CallOptions options, Metadata headers, Context context) {}
 
   private NoticeSender(
-      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<@Nullable Notice> whenDone) {
-    this.channel = route.channel();
+      Route route, Notice notice, Attempt to, Consumer<@Nullable Notice> whenDone) {
+    this.route = route;
     this.method = Notice.methodOf(route.service());
-    // A blocking stub's executor runs only while the application waits, so use the channel's.
-    // The call's limits on size are for its own messages.
+    // A blocking stub's executor runs only while its caller waits, who may be filling the
+    // channel's.
     // If no connection is ready, the one that holds the call is draining, and takes no notice.
+    // The call's limits on size are for its own messages.
     this.options =
         route
             .options()
-            .withExecutor(null)
+            .withExecutor(route.options().getExecutor() == null ? null : THREADS)
             .withoutWaitForReady()
             .withMaxInboundMessageSize(MOST_BYTES)
             .withMaxOutboundMessageSize(MOST_BYTES)
             .withDeadlineAfter(PATIENCE_SECONDS, TimeUnit.SECONDS);
-    this.headers = route.headers();
     this.notice = notice;
-    this.callIsOpen = callIsOpen;
+    this.to = to;
     this.whenDone = whenDone;
+    this.authorised = to.authorisedHeaders();
   }
 
   /** Gives {@code whenDone}, once, the answer, or null if the notice was not delivered. */
-  static void send(
-      Route route, Notice notice, BooleanSupplier callIsOpen, Consumer<@Nullable Notice> whenDone) {
-    new NoticeSender(route, notice, callIsOpen, whenDone).attempt();
+  static void send(Route route, Notice notice, Attempt to, Consumer<@Nullable Notice> whenDone) {
+    new NoticeSender(route, notice, to, whenDone).attempt();
   }
 
   private void attempt() {
     tries++;
+    CallOptions itsOptions = authorised == null ? options : options.withCallCredentials(null);
+    Metadata headers = Headers.copy(authorised == null ? route.headers() : authorised);
     // The application's context may be the very thing that was cancelled.
-    Context.ROOT.run(
-        () -> {
-          ClientCall<Notice, Notice> call = channel.newCall(method, options);
-          call.start(this, Headers.copy(headers));
-          call.request(1);
-          call.sendMessage(notice);
-          call.halfClose();
-        });
+    route
+        .context()
+        .fork()
+        .run(
+            () -> {
+              ClientCall<Notice, Notice> call = route.channel().newCall(method, itsOptions);
+              call.start(this, headers);
+              call.request(1);
+              call.sendMessage(notice);
+              call.halfClose();
+            });
   }
 
   @Override
@@ -84,7 +109,10 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
 
   @Override
   public void onClose(Status status, Metadata trailers) {
-    if (status.getCode() != Status.Code.NOT_FOUND || !callIsOpen.getAsBoolean()) {
+    if (authorised != null && REFUSALS.contains(status.getCode())) {
+      authorised = null;
+      attempt();
+    } else if (status.getCode() != Status.Code.NOT_FOUND || !to.isOpen()) {
       whenDone.accept(status.isOk() ? answer : null);
     } else if (tries < TRIES_WITHOUT_PAUSE) {
       // It reached another server, or overtook its call.

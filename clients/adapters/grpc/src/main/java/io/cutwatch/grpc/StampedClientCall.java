@@ -7,6 +7,7 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
+import io.grpc.Contexts;
 import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call with one request stays here until its half-close, so that one stamp in the headers
  * covers all of it. A stream of requests waits for the server of each attempt to agree to
- * envelopes. A step with no room for one has its stamp just ahead of it in the stream, where that is
- * safe. Otherwise it follows a {@link Notice}, as any cancellation does.
+ * envelopes. A step with no room for one has its stamp just ahead of it in the stream, where that
+ * is safe. Otherwise it follows a {@link Notice}, as any cancellation does.
  *
  * <p>Notices would triple the cost of a short stream, so a stream too waits, but only for a moment.
  * If it is half-closed by then and all its stamps are equal, it leaves as one request does.
+ *
+ * <p>Only bytes wait. Credentials, the marshaller and the checks for misuse run in the caller's own
+ * step, as they do in gRPC.
  */
 final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Probe probe;
@@ -60,7 +65,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private StampsAhead stampsAhead = StampsAhead.NONE;
   private volatile boolean started;
   private volatile boolean halfClosedOnWire;
-  private volatile boolean cancelled;
+  private volatile boolean cancelCalled;
+  private boolean halfCloseCalled;
+
+  /** What the listener is to hear, once this end has cancelled the call. */
+  private final AtomicReference<@Nullable Status> cancellation = new AtomicReference<>();
 
   StampedClientCall(
       Probe probe,
@@ -104,7 +113,8 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     responses = new StampedResponses<>(probe, listener, context, isUnary());
     if (streams) {
       streamStartStamp = probe.stamp();
-      afterAMoment.execute(() -> outbox.now(this::startOnWire));
+      Executor when = options.getCredentials() == null ? afterAMoment : Runnable::run;
+      when.execute(() -> outbox.now(this::startOnWire));
     }
     context.addListener(onContextCancelled, Runnable::run);
   }
@@ -163,24 +173,37 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public void sendMessage(Q message) {
+    checkStillSending();
     responses().writeSent();
-    if (streams) {
-      byte[] stamp = probe.stamp();
-      startUnlessCovered(stamp);
-      outbox.add(() -> sendInTurn(message, stamp));
-    } else {
+    if (!streams) {
       outbox.add(() -> wire.sendMessage(message));
+      return;
+    }
+    Outgoing.Contents contents;
+    try {
+      contents = Outgoing.Contents.of(method.getRequestMarshaller(), message);
+    } catch (RuntimeException e) {
+      cancelWith(Status.CANCELLED.withDescription("Failed to stream message").withCause(e));
+      return;
+    }
+    byte[] stamp = probe.stamp();
+    startUnlessCovered(stamp);
+    outbox.add(() -> sendInTurn(contents, stamp));
+  }
+
+  private void checkStillSending() {
+    if (cancelCalled || halfCloseCalled) {
+      throw new IllegalStateException("call was " + (cancelCalled ? "cancelled" : "half-closed"));
     }
   }
 
-  private void sendInTurn(Q message, byte[] stamp) {
+  private void sendInTurn(Outgoing.Contents contents, byte[] stamp) {
     long number = sent.add(stamp);
     Attempt to = agreed;
     if (to == null || !to.isSole()) {
-      wire.sendMessage(message);
+      wire.sendMessage(contents.bare());
       return;
     }
-    Outgoing.Contents contents = Outgoing.Contents.of(method.getRequestMarshaller(), message);
     if (contents.mayNotFitWith(stamp) && stampsAhead != StampsAhead.NONE && isLast(to)) {
       wire.sendMessage(Outgoing.stampAhead(stamp));
       wire.sendMessage(contents.bare());
@@ -225,6 +248,8 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   @Override
   public void halfClose() {
+    checkStillSending();
+    halfCloseCalled = true;
     if (!streams) {
       leaveWhole();
       return;
@@ -313,15 +338,21 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
         responses().ready();
       }
     } catch (RuntimeException e) {
-      cancel("Failed to call onReady.", e);
+      cancelWith(Status.CANCELLED.withDescription("Failed to call onReady.").withCause(e));
     }
   }
 
   @Override
   public void cancel(@Nullable String message, @Nullable Throwable cause) {
-    cancelled = true;
+    cancelCalled = true;
+    String description = Objects.requireNonNullElse(message, "Call cancelled without message");
+    cancelWith(Status.CANCELLED.withDescription(description).withCause(cause));
+  }
+
+  private void cancelWith(Status status) {
+    cancellation.compareAndSet(null, status);
     byte[] stamp = probe.stamp();
-    Runnable cancelOnWire = () -> wire.cancel(message, cause);
+    Runnable cancelOnWire = () -> wire.cancel("Cancelled", status.getCause());
     outbox.abandon(
         () -> {
           if (streamStartStamp != null) {
@@ -360,18 +391,19 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private void closed(Status status, Metadata trailers) {
     outbox.abandon(() -> {});
     context.removeListener(onContextCancelled);
-    if (cancelled && status.getCode() != Status.Code.CANCELLED) {
-      // The server finished while the notice was out, but its last messages were dropped.
-      responses().close(Status.CANCELLED, new Metadata(), true);
+    Status cancelled = cancellation.get();
+    if (cancelled == null) {
+      responses().close(status, trailers, false);
     } else {
-      responses().close(status, trailers, cancelled);
+      // If the server finished while the notice was out, its last messages were dropped.
+      responses().close(cancelled, new Metadata(), true);
     }
   }
 
   private void contextCancelled() {
     Deadline deadline = context.getDeadline();
     if (deadline == null || !deadline.isExpired()) {
-      cancel("io.grpc.Context was cancelled", context.cancellationCause());
+      cancelWith(Objects.requireNonNull(Contexts.statusFromCancelled(context)));
     }
   }
 
@@ -381,11 +413,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   private NoticeSender.Route route() {
     String service = Objects.requireNonNullElse(method.getServiceName(), "");
-    return new NoticeSender.Route(channel, service, options, headers);
+    return new NoticeSender.Route(channel, service, options, headers, context);
   }
 
   private void sendNotice(Attempt to, Notice notice, Consumer<@Nullable Notice> whenDone) {
-    NoticeSender.send(route(), notice, to::isOpen, whenDone);
+    NoticeSender.send(route(), notice, to, whenDone);
   }
 
   @Override
@@ -410,7 +442,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
     @Override
     public void onMessage(Object received) {
-      if (!cancelled && !responses().message(received)) {
+      if (cancellation.get() == null && !responses().message(received)) {
         request(1);
       }
     }

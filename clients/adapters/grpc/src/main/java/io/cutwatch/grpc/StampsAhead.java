@@ -2,8 +2,8 @@ package io.cutwatch.grpc;
 
 /**
  * Which steps of a stream of requests may have their stamps in a message of their own, just ahead
- * of them. Unlike a notice, that needs no new call, which a graceful shutdown would refuse. A server
- * says this as it agrees to envelopes.
+ * of them. Unlike a notice, that needs no new call, which a graceful shutdown would refuse. A
+ * server says this as it agrees to envelopes.
  */
 enum StampsAhead {
   /** Servers of 0.3.0 and before, which only echo the question. */

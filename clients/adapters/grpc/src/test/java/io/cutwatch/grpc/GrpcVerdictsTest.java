@@ -262,7 +262,8 @@ class GrpcVerdictsTest {
         closingServer(on("one", heardFirst::countDown).andThen(on(round, handover::take)));
     try (Loopback link = new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
       CountDownLatch closed = new CountDownLatch(1);
-      ClientCall<String, String> call = Script.start(link.newCall(), on("ABORTED", closed::countDown));
+      ClientCall<String, String> call =
+          Script.start(link.newCall(), on("ABORTED", closed::countDown));
       call.sendMessage("one");
       Handover.await(heardFirst);
       link.channel().shutdown();

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -97,6 +98,10 @@ final class Loopback implements AutoCloseable {
         .setType(type)
         .setFullMethodName("test.Tokens/Talk")
         .build();
+  }
+
+  SocketAddress address() {
+    return servers.get(0).getListenSockets().get(0);
   }
 
   ManagedChannel channel() {

@@ -64,7 +64,8 @@ class RetryTest {
   @CsvSource({"one, 0", "half-close, 0", "half-close, 3"})
   void aServerWithoutTheAdapterGetsNoEnvelope(String failsAt, int fillers) throws Exception {
     try (TestRun run = TestRun.start(List.of())) {
-      upload(run.probe("client"), run.probe("first"), null, step -> {}, event -> {}, failsAt, fillers);
+      upload(
+          run.probe("client"), run.probe("first"), null, step -> {}, event -> {}, failsAt, fillers);
     }
   }
 

@@ -31,8 +31,15 @@ class RoundSizesTest {
   private static final int REQUESTS = 20;
 
   @ParameterizedTest
-  @CsvSource({"4096, 4096, true, 0", "1024, 4096, true, 20", "4096, 1024, true, 20", "1024, 4096, false, 0", "4096, 1024, false, 0"})
-  void anUploadOfKilobytes(int serversLimit, int clientsLimit, boolean retries, int announced) throws Exception {
+  @CsvSource({
+    "4096, 4096, true, 0",
+    "1024, 4096, true, 20",
+    "4096, 1024, true, 20",
+    "1024, 4096, false, 0",
+    "4096, 1024, false, 0"
+  })
+  void anUploadOfKilobytes(int serversLimit, int clientsLimit, boolean retries, int announced)
+      throws Exception {
     AtomicInteger notices = new AtomicInteger();
     ServerStreamTracer.Factory counter =
         new ServerStreamTracer.Factory() {
@@ -70,7 +77,7 @@ class RoundSizesTest {
       ManagedChannel channel =
           NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
               .usePlaintext()
-.defaultServiceConfig(retries ? RetryTest.RETRIES : null)
+              .defaultServiceConfig(retries ? RetryTest.RETRIES : null)
               .intercept(GrpcStamps.client(run.probe("client")))
               .build();
       try {

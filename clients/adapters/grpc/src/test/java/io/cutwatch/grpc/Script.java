@@ -38,8 +38,7 @@ final class Script {
   }
 
   /** Starts a call that hears "headers", each message, and the name of the closing status. */
-  static ClientCall<String, String> start(
-      ClientCall<String, String> call, Consumer<String> onEvent) {
+  static <Q> ClientCall<Q, String> start(ClientCall<Q, String> call, Consumer<String> onEvent) {
     call.start(
         new ClientCall.Listener<>() {
           @Override

@@ -1,0 +1,106 @@
+package io.cutwatch.grpc;
+
+import static io.cutwatch.harness.Handover.assertOutcome;
+import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Verdict;
+import io.grpc.CallCredentials;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The server checks a token on every call, and so on every notice. */
+@Timeout(120)
+class CredentialsTest {
+  private static final Metadata.Key<String> TOKEN =
+      Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER);
+
+  private volatile String valid = "alice";
+
+  private final ServerInterceptor guard =
+      new ServerInterceptor() {
+        @Override
+        public <Q, R> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+          if (valid.equals(headers.get(TOKEN))) {
+            return next.startCall(call, headers);
+          }
+          call.close(Status.UNAUTHENTICATED, new Metadata());
+          return new ServerCall.Listener<>() {};
+        }
+      };
+
+  @Test
+  void aTokenMayBelongToTheCallersThread() throws Exception {
+    Thread caller = Thread.currentThread();
+    assertHandsOver(() -> caller.equals(Thread.currentThread()) ? valid : "nobody", () -> {});
+  }
+
+  @Test
+  void aTokenInTheCallersContextMayExpireDuringTheCall() throws Exception {
+    Context.Key<Supplier<String>> user = Context.key("user");
+    Context withUser = Context.current().withValue(user, () -> valid);
+    Context previous = withUser.attach();
+    try {
+      assertHandsOver(
+          () -> user.get() == null ? "nobody" : user.get().get(), () -> valid = "renewed " + valid);
+    } finally {
+      withUser.detach(previous);
+    }
+  }
+
+  /** The request needs the stream's first notice, and the cancellation one of its own. */
+  private void assertHandsOver(Supplier<String> token, Runnable meanwhile) throws Exception {
+    assertOutcome(
+        handover -> {
+          BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+          var server =
+              Script.server(
+                  (event, call) -> {
+                    Script.on("one", () -> heard.add(event)).accept(event);
+                    Script.on("cancel", handover::take).accept(event);
+                  });
+          try (Loopback link =
+              new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server, 1, guard)) {
+            // Until a call has been through, gRPC itself may start one on another thread.
+            CallOptions warmUp = CallOptions.DEFAULT.withWaitForReady();
+            Script.start(link.newCall(warmUp), heard::add).halfClose();
+            assertThat(heard.take()).isEqualTo("UNAUTHENTICATED");
+            CallOptions options = CallOptions.DEFAULT.withCallCredentials(credentials(token));
+            ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
+            Thread.sleep(20);
+            call.sendMessage("one");
+            assertThat(heard.take()).isEqualTo("one");
+            meanwhile.run();
+            handover.release();
+            call.cancel("enough", null);
+            handover.awaitTaken();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  private static CallCredentials credentials(Supplier<String> token) {
+    return new CallCredentials() {
+      @Override
+      public void applyRequestMetadata(RequestInfo info, Executor executor, MetadataApplier to) {
+        Metadata headers = new Metadata();
+        headers.put(TOKEN, token.get());
+        to.apply(headers);
+      }
+    };
+  }
+}
