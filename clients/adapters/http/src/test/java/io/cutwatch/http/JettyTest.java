@@ -1,6 +1,15 @@
 package io.cutwatch.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.junit.TestRun;
+import jakarta.servlet.AsyncContext;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JettyTest extends ServletVerdicts {
   JettyTest() {
@@ -28,6 +37,28 @@ class JettyTest extends ServletVerdicts {
           response.sendError(409);
           release.run();
         });
+  }
+
+  /** That is how a broadcaster of events learns that a subscriber has gone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterWhoseResponseHasEndedOnlyReportsAnError(boolean stamped) throws Exception {
+    CompletableFuture<PrintWriter> subscriber = new CompletableFuture<>();
+    Container.Servlet feed =
+        (request, response) -> {
+          AsyncContext async = request.startAsync();
+          response.flushBuffer();
+          subscriber.complete(response.getWriter());
+          async.complete();
+        };
+    try (TestRun run = TestRun.start(List.of())) {
+      try (Site site = Container.JETTY.start(stamped ? run.probe("server") : null, feed)) {
+        assertThat(site.get(Site.client(null)).statusCode()).isEqualTo(200);
+      }
+      PrintWriter writer = subscriber.get();
+      writer.println("tick");
+      assertThat(writer.checkError()).isTrue();
+    }
   }
 
   @Test

@@ -77,8 +77,12 @@ final class StampHeader {
 
   /** For a call that may send the headers. It costs little once they have left. */
   void renewUnlessCommitted() {
-    if (!target().isCommitted()) {
-      renew();
+    try {
+      if (!target().isCommitted()) {
+        renew();
+      }
+    } catch (RuntimeException recycled) {
+      // The container has taken the response back, and answers the application's call itself.
     }
   }
 
