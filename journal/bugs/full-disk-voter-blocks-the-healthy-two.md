@@ -12,4 +12,4 @@ Found by the tester of `ledger`, a model. It came with the fix of [rollbacks in 
 
 **Cost.** Such a start takes 10 s longer.
 
-**Test.** `VoteAdmissionTest.aVoterThatCannotStartIsPassedOverOnceTheBestLogVotes`.
+**Test.** `VoteAdmissionTest.aVoterThatCannotStartIsPassedOverOnceTheBestLogVotes`. For what is not changed, `StuckBestLogTest.theOthersGoOnByThemselves` is expected to fail.

@@ -10,7 +10,8 @@ even after `abandon`. So `status` was never clean again, and the node never coun
 **Fix.** `MissingCopies` adds the histories that are shorter here than their hosts listed them, and takes off the lost ones of which no other store has more. When every copy has a hole, and all nodes have answered, `status` names the history and the command.
 
 **Not changed.** Runs with a retention are not compared with their lists. After a restore, what a live process shipped since the backup is a late gap of that process until it is abandoned: no node can tell that those bytes will never return.
-Matches after the hole stay unfound, since records are coded as differences. `NamesakeRunsTest`'s `aMatchAfterItIsFound` is expected to fail.
+Matches after the hole stay unfound, since records are coded as differences. No reader can mend that: the hole may give a flag or a peer its number, and holes that give it to different ones
+are followed by the same bytes. The probe would have to state all of that again when its shipper asks, which neither probe can do; that was not tried. `NamesakeRunsTest`'s `aMatchAfterItIsFound` is expected to fail.
 
 **Cost.** `status` looks at every listed history.
 

@@ -170,41 +170,34 @@ class NamesakeRunsTest extends HostFixture {
     loseARunButNotItsStore();
     restore();
 
-    ship("other", "other");
     start(RUN);
+
+    assertOnlyTheNamesakesHistoriesCount();
+  }
+
+  /** The node with the newer store first starts once the name has been used again. */
+  @Test
+  void theLostRunsHistoriesStayOut() throws Exception {
+    loseARunButNotItsStore();
+    Files.move(root.resolve("backup/store"), root.resolve("newer"));
+    restore();
+    start(RUN);
+    cluster.stop(0);
+    Directories.deleteTree(cluster.directory(0).resolve("store"));
+    copy(root.resolve("newer"), cluster.directory(0).resolve("store"));
+    cluster.start(0, NodeConfig.Start.RESTART);
+
+    assertOnlyTheNamesakesHistoriesCount();
+  }
+
+  private void assertOnlyTheNamesakesHistoriesCount() throws InterruptedException {
+    ship("other", "other");
     liveHarmlessly(RUN, "other");
     finish(RUN);
     assertThat(cluster.finalReport(RUN).watches().get(0).verdict()).isEqualTo(NEVER_HELD);
     cluster.stop(0);
     cluster.start(0, NodeConfig.Start.RESTART);
     assertThat(cluster.client.histories(RUN)).hasSize(2);
-  }
-
-  @Nested
-  class WithANodeThatReturnsOnceTheNameIsUsedAgain {
-    @BeforeEach
-    void repeatTheRun() throws IOException, InterruptedException {
-      loseARunButNotItsStore();
-      Files.move(root.resolve("backup/store"), root.resolve("newer"));
-      restore();
-      start(RUN);
-      cluster.stop(0);
-      Directories.deleteTree(cluster.directory(0).resolve("store"));
-      copy(root.resolve("newer"), cluster.directory(0).resolve("store"));
-      cluster.start(0, NodeConfig.Start.RESTART);
-      ship("other", "other");
-      liveHarmlessly(RUN, "other");
-      finish(RUN);
-      cluster.finalReport(RUN);
-    }
-
-    @Test
-    @ExpectedToFail(
-        value = "a store knows a run only by its name",
-        withExceptions = AssertionError.class)
-    void theLostRunsHistoriesStayOut() {
-      assertThat(cluster.client.histories(RUN)).hasSize(2);
-    }
   }
 
   /**

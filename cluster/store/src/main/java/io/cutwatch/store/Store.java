@@ -120,14 +120,17 @@ public final class Store {
    * Sets aside the runs that a restored ledger has lost, whose histories would pass for those of a
    * new run of that name. Repeat it, before the first view, until it returns true.
    *
-   * @param known every run that the ledger has or has deleted
+   * @param known every run that the ledger has
+   * @param deleted every run that it has deleted, whose room may be needed for this
    */
-  public boolean setAsideAllBut(Set<String> known) {
+  public boolean setAsideAllBut(Set<String> known, Set<String> deleted) {
     if (view != null) {
       return true; // By now it may have heard of a run before its own ledger has.
     }
     for (String name : catalog.runNames()) {
-      if (!known.contains(name) && catalog.delete(name)) {
+      if (deleted.contains(name)) {
+        deleteRun(name);
+      } else if (!known.contains(name) && catalog.delete(name)) {
         files.setRunAside(name);
         unknownRuns.add(name);
       }
@@ -148,9 +151,8 @@ public final class Store {
     view = next;
     shippers.viewChanged(next);
     for (ClusterView.Run run : next.runs()) {
-      if (run.state() == ClusterView.RunState.DELETED && catalog.delete(run.name())) {
-        files.deleteRun(run.name());
-        repairer.mirror(run.name(), false);
+      if (run.state() == ClusterView.RunState.DELETED) {
+        deleteRun(run.name());
       }
     }
     if (last == null || !last.members().equals(next.members())) {
@@ -164,6 +166,13 @@ public final class Store {
         log.offer(stream, 0);
         stream.recount(catalog.placement().quorum());
       }
+    }
+  }
+
+  private void deleteRun(String name) {
+    if (catalog.delete(name)) {
+      files.deleteRun(name);
+      repairer.mirror(name, false);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 
 /**
  * A real disk that counts its work, and can be made to fail reads, or all after so many changes.
@@ -15,6 +16,7 @@ final class CountingDisk implements Disk, AutoCloseable {
   long syncs;
   long opens;
   long changesLeft = Long.MAX_VALUE;
+  BooleanSupplier full = () -> false;
   BiPredicate<String, Long> unreadable = (file, position) -> false;
 
   private final LocalDisk disk;
@@ -45,6 +47,9 @@ final class CountingDisk implements Disk, AutoCloseable {
 
   @Override
   public void write(String file, long position, byte[] bytes, int length) throws IOException {
+    if (full.getAsBoolean()) {
+      throw new IOException("No space left on device");
+    }
     change();
     writtenBytes += length;
     disk.write(file, position, bytes, length);

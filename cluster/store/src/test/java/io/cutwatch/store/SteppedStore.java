@@ -69,7 +69,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
-  SteppedStore(CountingDisk disk, StoreLimits limits, String... others) throws IOException {
+  private SteppedStore(StoreLimits limits, CountingDisk disk) throws IOException {
     this.disk = disk;
     Link.Dialer dialer =
         (address, handler) -> {
@@ -78,10 +78,18 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
         };
     var world = new Store.Environment(this, disk, dialer, name -> this, this);
     store = new Store("a", world, limits, this, request -> new CompletableFuture<>());
+  }
+
+  SteppedStore(CountingDisk disk, StoreLimits limits, String... others) throws IOException {
+    this(limits, disk);
     List<ClusterView.Member> members = new ArrayList<>(List.of(member("a")));
     Arrays.stream(others).map(SteppedStore::member).forEach(members::add);
     store.viewChanged(new ClusterView("cluster", 1, members, List.of()));
     peers.forEach((name, peer) -> peer.received(new Message.Welcome("cluster", name)));
+  }
+
+  static SteppedStore withNoView(CountingDisk disk, StoreLimits limits) throws IOException {
+    return new SteppedStore(limits, disk);
   }
 
   static ClusterView.Member member(String id) {

@@ -15,6 +15,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class StoredHistories implements Histories, LedgerListener {
 
   private final Ledger ledger;
   private final StoreServer store;
+  private final RunStarts starts;
   private final Supplier<List<ClusterView.Member>> members;
   private @Nullable ClusterView told;
 
@@ -42,6 +44,7 @@ public final class StoredHistories implements Histories, LedgerListener {
     this.ledger = ledger;
     StoreServer started = StoreServer.start(config, growth, this::submit);
     store = started;
+    starts = new RunStarts(config.directory());
     members = () -> membersGivenOwnAddress.apply(started.address());
   }
 
@@ -60,18 +63,20 @@ public final class StoredHistories implements Histories, LedgerListener {
   /** As {@link StoreServer#setAsideAllBut}, for the runs of the ledger. */
   public boolean setAsideUnknownRuns() {
     // A ledger whose table fails starts over from nothing, so one look could miss sound runs.
-    Set<String> known = new HashSet<>();
+    Map<String, Long> known = new HashMap<>();
+    Set<String> deleted = new HashSet<>();
     for (int look = 0; look < 2; look++) {
       Threads.await(ledger.barrier(), Duration.ofSeconds(PATIENCE_SECONDS));
       LedgerView view = ledger.view();
       long version = view.version();
-      view.runs().forEach(run -> known.add(run.name()));
-      known.addAll(view.deletedRuns());
+      view.runs().forEach(run -> known.put(run.name(), run.startedMicros()));
+      deleted.addAll(view.deletedRuns());
       if (view.clusterId() == 0 || view.version() < version) {
         return false;
       }
     }
-    return store.setAsideAllBut(known);
+    known.entrySet().removeIf(run -> !starts.mayBe(run.getKey(), run.getValue()));
+    return store.setAsideAllBut(known.keySet(), deleted) && starts.forgetUnlessAllAmong(known);
   }
 
   /** Lets the store start its work. Call it once the ledger has caught up. */
@@ -95,6 +100,7 @@ public final class StoredHistories implements Histories, LedgerListener {
     // Every view goes to every shipper, and most changes of a run are nothing to them.
     if (!view.saysTheSameAs(told) && source.clusterId() != 0) {
       told = view;
+      starts.note(view.runs());
       store.viewChanged(view);
     }
   }
@@ -169,5 +175,6 @@ public final class StoredHistories implements Histories, LedgerListener {
   public void close() {
     ledger.removeListener(this);
     store.close();
+    starts.close();
   }
 }

@@ -193,7 +193,7 @@ final class Readmission {
             "Most voters have lost their disks. This one is vouched for, so the ledger goes on from"
                 + " its entry {}. Any later commits are lost",
             last.index());
-        content.log().appendSoleVoter(content.identity().seat(), spentTerm);
+        content.log().append(new Voters(List.of(content.identity().seat()), List.of()), spentTerm);
       }
       return ticket;
     }

@@ -144,8 +144,8 @@ final class StoredLog {
     Directories.sync(directory);
   }
 
-  /** Follows {@link #mend}. Adds an entry of this term, by which this seat is the only voter. */
-  void appendSoleVoter(Seat seat, long term) throws IOException {
+  /** Follows {@link #mend}. Adds an entry of this term, which names these voters. */
+  void append(Voters voters, long term) throws IOException {
     for (Path file : Segment.list(directory)) {
       if (Segment.isOpen(file)) {
         Segment.read(file).close();
@@ -153,7 +153,7 @@ final class StoredLog {
     }
     Directories.sync(directory);
     var next = new Position(term, last().index() + 1);
-    Segment.create(directory, new Voters(List.of(seat), List.of()).toEntry(next));
+    Segment.create(directory, voters.toEntry(next));
   }
 
   /** An error of the disk hides whatever follows the {@link #last} entry. */

@@ -1,0 +1,121 @@
+package io.cutwatch.node.histories;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.CheckedFile;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.os.Directories;
+import io.cutwatch.wire.ClusterView;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * When each of a store's runs was started. The store knows a run only by its name, which a restored
+ * ledger gives out again. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A write that fails is tried again.
+final class RunStarts implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(RunStarts.class.getName());
+  private static final long RETRY_SECONDS = 1;
+
+  private final Path directory;
+  private final Path file;
+  private final ScheduledExecutorService writer =
+      Executors.newSingleThreadScheduledExecutor(Daemons.named("run-starts"));
+  private final Object saving = new Object();
+  private volatile Stored noted;
+  private Stored saved;
+
+  private record Stored(Map<String, Long> micros) {
+    static final Stored NONE = new Stored(Map.of());
+  }
+
+  RunStarts(Path store) {
+    directory = store;
+    file = store.resolve("runs-started");
+    saved = read(file);
+    noted = saved;
+    writer.scheduleWithFixedDelay(this::save, RETRY_SECONDS, RETRY_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private static Stored read(Path file) {
+    try {
+      return Files.exists(file) ? Codec.decode(CheckedFile.read(file), Stored.class) : Stored.NONE;
+    } catch (IOException | UncheckedIOException e) {
+      LOG.log(Level.WARNING, "Carrying on without {0}: {1}", file, e.getMessage());
+      return Stored.NONE;
+    }
+  }
+
+  /** False if what the store has under this name is of another run. */
+  boolean mayBe(String run, long startedMicros) {
+    return noted.micros().getOrDefault(run, startedMicros) == startedMicros;
+  }
+
+  /**
+   * Forgets the runs that the store has set aside, or it would do the same to their namesakes after
+   * a crash. It needs no room for that. Returns false if the disk fails.
+   */
+  boolean forgetUnlessAllAmong(Map<String, Long> startedMicros) {
+    synchronized (saving) {
+      try {
+        if (!startedMicros.entrySet().containsAll(saved.micros().entrySet())) {
+          Files.deleteIfExists(file);
+          Directories.sync(directory);
+          saved = Stored.NONE;
+          noted = Stored.NONE;
+        }
+        return true;
+      } catch (IOException e) {
+        LOG.log(Level.DEBUG, "The lost runs are not forgotten yet", e);
+        return false;
+      }
+    }
+  }
+
+  /** Waits for no disk. A run that is left out stays, since a ledger that refills lacks some. */
+  synchronized void note(List<ClusterView.Run> runs) {
+    Map<String, Long> micros = new HashMap<>(noted.micros());
+    for (ClusterView.Run run : runs) {
+      if (run.state() == ClusterView.RunState.DELETED) {
+        micros.remove(run.name());
+      } else {
+        micros.put(run.name(), run.startedMicros());
+      }
+    }
+    if (!micros.equals(noted.micros()) && !writer.isShutdown()) {
+      noted = new Stored(micros);
+      writer.execute(this::save);
+    }
+  }
+
+  private void save() {
+    synchronized (saving) {
+      Stored now = noted;
+      try {
+        if (!now.equals(saved)) {
+          CheckedFile.write(file, Codec.encode(now));
+          saved = now;
+        }
+      } catch (IOException e) {
+        LOG.log(Level.DEBUG, "The starts of the runs are not saved yet", e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      writer.shutdown();
+    }
+    save();
+  }
+}
