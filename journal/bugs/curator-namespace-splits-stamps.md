@@ -6,6 +6,10 @@ Found by the tester of `clients`, a model.
 
 **Cause.** The flag's key is the whole path, but the stamps lie in each client's own namespace.
 
-**Still open.** No fix was tried. One tree outside every namespace would mend it, but a client's ACLs may not reach there, and every handover of such a client would lose its stamp.
+**Fix.** A holder still writes in its own namespace, but reads the stamps of every namespace that the whole path lies in. A node that is absent takes no rights to read. One that is there and cannot be read is a gap.
 
-**Test.** `HandoverTest.aLockThatIsReachedThroughTwoNamespacesHandsOver`, which is expected to fail.
+**Not taken.** One tree outside every namespace. A client's ACLs may not reach there, and every handover of such a client would lose its stamp.
+
+**Cost.** One read for each level of the whole path, where an acquire had one in all.
+
+**Test.** `HandoverTest.aLockThatIsReachedThroughTwoNamespacesHandsOver` and `aClientNeedsNoRightsOutsideItsNamespace`.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.probe.Probe;
 import java.net.URLEncoder;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.CuratorListener;
@@ -46,22 +47,50 @@ final class ReleaseStamps {
   /** Call this as the resource is granted. */
   StampRead startReading(String path) {
     String node = nodeFor(path);
-    return new StampRead(node, client.getZookeeperClient()::getZooKeeper, () -> read(node));
+    return new StampRead(node, client.getZookeeperClient()::getZooKeeper, () -> read(path));
   }
 
-  private List<String> read(String node) throws Exception {
+  private List<String> read(String path) throws Exception {
     while (true) {
       try {
-        try {
-          return client.getChildren().forPath(node);
-        } catch (KeeperException.NoNodeException e) {
-          client.create().creatingParentsIfNeeded().forPath(node, new byte[0]);
-          return List.of();
+        List<String> stamps = new ArrayList<>(readOrCreate(nodeFor(path)));
+        for (String node : nodesOfOtherNamespaces(path)) {
+          stamps.addAll(readIfPresent(node));
         }
+        return stamps;
       } catch (KeeperException.NodeExistsException | KeeperException.ConnectionLossException e) {
-        LOG.log(System.Logger.Level.DEBUG, "reading " + node + " again", e);
+        LOG.log(System.Logger.Level.DEBUG, "reading the stamps of " + path + " again", e);
       }
     }
+  }
+
+  private List<String> readOrCreate(String node) throws Exception {
+    try {
+      return client.getChildren().forPath(node);
+    } catch (KeeperException.NoNodeException e) {
+      client.create().creatingParentsIfNeeded().forPath(node, new byte[0]);
+      return List.of();
+    }
+  }
+
+  /** It takes no rights to learn that a node is absent. */
+  private List<String> readIfPresent(String absoluteNode) throws Exception {
+    try {
+      return client.usingNamespace(null).getChildren().forPath(absoluteNode);
+    } catch (KeeperException.NoNodeException e) {
+      return List.of();
+    }
+  }
+
+  /** A client writes only in its own namespace, which may be any ancestor of the recipe's path. */
+  private List<String> nodesOfOtherNamespaces(String path) {
+    String whole = ZKPaths.makePath(client.getNamespace(), path);
+    List<String> nodes = new ArrayList<>();
+    for (int slash = 0; slash >= 0; slash = whole.indexOf('/', slash + 1)) {
+      nodes.add(ZKPaths.makePath(whole.substring(0, slash), nodeFor(whole.substring(slash))));
+    }
+    nodes.remove(ZKPaths.makePath(client.getNamespace(), nodeFor(path)));
+    return nodes;
   }
 
   void accept(Found found) {

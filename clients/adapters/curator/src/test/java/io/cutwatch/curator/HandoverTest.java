@@ -6,6 +6,7 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -17,6 +18,9 @@ import org.apache.curator.framework.recipes.leader.LeaderSelector;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListenerAdapter;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
 import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,14 +89,27 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each client keeps its stamps in its own namespace",
-      withExceptions = AssertionError.class)
   void aLockThatIsReachedThroughTwoNamespacesHandsOver() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
-      lockOnce(run, "a", server.client(), PATH);
-      lockOnce(run, "b", server.client().usingNamespace(null), "/app" + PATH);
+      lockOnce(run, "a", server.client(), "/team" + PATH);
+      lockOnce(run, "b", server.client().usingNamespace(null), "/app/team" + PATH);
+      lockOnce(run, "c", server.client().usingNamespace("app/team"), PATH);
+      lockOnce(run, "d", server.client(), "/team" + PATH);
       assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  @Test
+  void aClientNeedsNoRightsOutsideItsNamespace() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework root = server.client().usingNamespace(null);
+      root.create().orSetData().forPath("/app");
+      List<ACL> nobody = List.of(new ACL(ZooDefs.Perms.ALL, new Id("digest", "other:secret")));
+      root.create().withACL(new ArrayList<>(nobody)).forPath("/cutwatch");
+      root.setACL().withACL(new ArrayList<>(nobody)).forPath("/");
+      lockOnce(run, "a", server.client(), PATH);
+      lockOnce(run, "b", server.client(), PATH);
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
 
