@@ -20,7 +20,7 @@ from .ownership import Owner
 from .probe import Probe
 from .recorder import Recorder
 from .spool_file import SpoolFile
-from .spool_layout import Predecessor
+from .spool_layout import Birth, Predecessor
 from .stamps import UNREADABLE
 from .unicode13 import nfc
 from .writer_lock import WriterLock
@@ -62,11 +62,8 @@ def open_probe(
     def attempt(run: str) -> Probe:
         opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
         origin = forebears.Origin(this_process(), run, kind, process)
-        inherited = forebears.stamps(origin, opener.has_history)
-        recorder = opener.open()
+        recorder = opener.open(forebears.stamps(origin, opener.has_history))
         probe = Probe(recorder, open_in_child=opener.open_child, on_close=forebears.note_close)
-        for stamp in inherited:
-            probe.accept(stamp)
         forebears.note_open(probe, origin, recorder.trace if recorder else None)
         return probe
 
@@ -93,13 +90,13 @@ class _Opener:
     direct: bool
     limit: int
 
-    def open(self) -> Recorder | None:
+    def open(self, inherited: list[bytes]) -> Recorder | None:
         try:
             self._check_unfinished()
             index = NameIndex(self.directory)
             namesakes = index.namesakes(_hash(self.process))
             found = (spool_layout.continuable(path, self.process, self.direct) for path in namesakes)
-            return self._succeed(sorted(filter(None, found), reverse=True), index)
+            return self._succeed(sorted(filter(None, found), reverse=True), index, inherited)
         except _Finished:
             return None
 
@@ -110,13 +107,13 @@ class _Opener:
         """A forked child is no restart: continuing a dead sibling's history would order the two."""
         try:
             self._check_unfinished()
-            return self._create(NameIndex(self.directory), forked=True)
+            return self._create(NameIndex(self.directory), Birth.CHILD_WITH_PARENTS_PROBE)
         except _Finished:
             return None
 
-    def _succeed(self, earlier: list[Predecessor], index: NameIndex) -> Recorder:
-        """The histories come newest first."""
-        heard: list[bytes] = []
+    def _succeed(self, earlier: list[Predecessor], index: NameIndex, inherited: list[bytes]) -> Recorder:
+        """The histories come last alive first, since the newest may be a second copy that came and went."""
+        heard = list(inherited)
         for predecessor in (each for each in earlier if not each.forked):
             recorder = self._continue(predecessor)
             if isinstance(recorder, Recorder):
@@ -125,10 +122,11 @@ class _Opener:
             if recorder is Owner.UNKNOWN and not self._was_seen_since(predecessor):
                 heard.append(UNREADABLE)  # If it has died, this process follows all that it had heard.
         else:
-            recorder = self._create(index, forked=False)
+            recorder = self._create(index, Birth.CHILD_WITH_OWN_PROBE if inherited else Birth.PROCESS)
             recorder.open()
         for stamp in heard:
             recorder.accept(stamp, None)
+        recorder.note_birth()
         return recorder
 
     def _end_orphans(self, earlier: list[Predecessor], parent: Predecessor) -> list[bytes]:
@@ -158,7 +156,7 @@ class _Opener:
             self._check_unfinished()
             spool_layout.restore(predecessor.path, self.direct)
             file = self._take(predecessor.path, lock)
-            recorder = self._recorder(predecessor.history, file, _wall_micros, predecessor.forked)
+            recorder = self._recorder(predecessor.history, file, _wall_micros, predecessor.birth)
             if file.is_empty():
                 recorder.open()
             else:
@@ -174,9 +172,9 @@ class _Opener:
         with closing(lock), suppress(FileNotFoundError):  # One that is archived has ended.
             file = SpoolFile(dead.path, lock, self.limit)
             if not file.is_empty() and not file.state().ended:
-                self._recorder(dead.history, file, file.last_seen, dead.forked).close(dead_by=_wall_micros())
+                self._recorder(dead.history, file, file.last_seen, dead.birth).close(dead_by=_wall_micros())
 
-    def _create(self, index: NameIndex, forked: bool) -> Recorder:
+    def _create(self, index: NameIndex, birth: Birth) -> Recorder:
         history = _new_id(index)
         index.add(_hash(self.process), history)
         path = index.main_file(_hash(self.process), history)
@@ -184,8 +182,8 @@ class _Opener:
         if isinstance(lock, Owner):
             raise OSError(f"cannot lock a new history in {index.directory}")
         with _closed_on_failure(lock):
-            spool_layout.create(path, history, self.process, self.direct, forked)
-            return self._recorder(history, self._take(path, lock), _wall_micros, forked)
+            spool_layout.create(path, history, self.process, self.direct, birth)
+            return self._recorder(history, self._take(path, lock), _wall_micros, birth)
 
     def _take(self, path: Path, lock: WriterLock) -> SpoolFile:
         # The shipper marks the finish before it looks, so it sees this probe or is seen by it.
@@ -194,7 +192,8 @@ class _Opener:
         file.mark_opened()
         return file
 
-    def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], forked: bool) -> Recorder:
+    def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], birth: int) -> Recorder:
+        forked = birth != Birth.PROCESS
         identity = Identity(self.direct, history, self.process, encoding.storable(os.uname().nodename), forked)
         return Recorder(self.run, identity, file, file.state(), file.entries(), wall_micros)
 

@@ -86,6 +86,7 @@ class Recorder:
             if not writer.state.ended:
                 self._clock.before_event(writer)
             writer.event(Record.RESTART)
+            writer.state.unborn = self._identity.forked
             self._clock.after_event(writer)
 
         self._draft(draft)

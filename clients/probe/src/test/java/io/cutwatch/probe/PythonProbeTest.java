@@ -368,6 +368,41 @@ class PythonProbeTest {
 
   @ParameterizedTest
   @EnumSource
+  void aRestartContinuesItsOwnHistoryAndNotThatOfASecondCopy(Application restart) throws Exception {
+    start("", "");
+    tell("pass");
+    try (Shipment real = new Shipment(root, "a")) {
+      tell("cutwatch.open_probe('a').close()");
+      tell("busy.set(True)");
+      kill();
+      python = restart.start(root);
+
+      assertThat(real.shipAll().count("restart")).isOne();
+      assertThat(real.others().get(0).count("restart")).isZero();
+    }
+  }
+
+  @Test
+  void eachLifeOfAChildsOwnProbeBeginsOnceItHasHeardItsParent() throws Exception {
+    start("", "");
+    String child = inChild("cutwatch.open_probe('b').close()");
+    tell("busy.set(True)");
+    tell(child);
+    tell("busy.set(False)");
+    tell(child);
+    Shipment.probe(root, "b", StampKind.DEFAULT).open().close();
+
+    try (Shipment own = new Shipment(root, "b")) {
+      DecodedHistory history = own.shipAll();
+      assertThat(history.records)
+          .containsSubsequence("resume", "restart", "resume", "restart", "resume");
+      assertThat(history.count("resume")).isEqualTo(3);
+      assertThat(history.heard.values()).containsExactly(2L);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aRestartFollowsADaemonThatOutlivedItsParent(Application restart) throws Exception {
     start("", "");
     tell("pass");

@@ -64,6 +64,28 @@ class ForkedChildTest {
     assertThat(run.detections).isEmpty();
   }
 
+  @ParameterizedTest
+  @FieldSource("CONDITIONS")
+  void aLifeThatAnotherForkBeginsMatchesOnlyWhatCameAfterThatFork(String condition) {
+    for (boolean migratesAgain : new boolean[] {false, true}) {
+      pauseTheParentAndMigrate(condition);
+      migrate(false);
+      ScriptedRun.send(a, parent);
+      ScriptedProbe child = run.fork("b", parent);
+      child.seal();
+      child.restart(); // Only so that a can hear of the first life's end.
+      ScriptedRun.send(child, a);
+      migrate(true);
+      migrate(false);
+      ScriptedRun.send(a, parent);
+      child.restartByFork(parent.probe().stamp());
+      migrate(migratesAgain);
+
+      assertThat(run.conclude(a, parent, child).gaps()).isEmpty();
+      assertThat(run.detections).hasSize(migratesAgain ? 1 : 0);
+    }
+  }
+
   private void pauseTheParentAndMigrate(String condition) {
     run = new ScriptedRun(condition);
     a = run.open("a");

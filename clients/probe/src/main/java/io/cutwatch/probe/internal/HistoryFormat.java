@@ -90,7 +90,7 @@ public final class HistoryFormat {
   /** Wall times come from a trace, so a shipper's sightings do not apply. */
   public static final int OPEN_SCRIPTED = 2;
 
-  /** A forked child's history. It has no interval before its first RESUME or after a RESTART. */
+  /** A forked child's history. After its OPEN or a RESTART, it has no interval until a RESUME. */
   public static final int OPEN_FORKED = 4;
 
   public static final int GAP_NO_SPACE = 0;

@@ -94,6 +94,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host)));
   }
 
+  /** Begins a life of a forked child's history: its flags are false from here on. */
+  public final void noteBirth() {
+    locked(() -> event(RESUME));
+  }
+
   /** Goes on as a restarted process. Returns false if the disk has no room for that. */
   public final boolean restart() {
     locked(

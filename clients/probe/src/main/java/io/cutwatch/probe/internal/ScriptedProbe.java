@@ -48,7 +48,7 @@ public final class ScriptedProbe {
         new ScriptedProbe(run, id, kind, 0)
             .begin(process, "", HistoryFormat.OPEN_SCRIPTED | HistoryFormat.OPEN_FORKED);
     child.probe.accept(parentsStamp);
-    child.probe.locked(() -> child.probe.event(HistoryFormat.RESUME));
+    child.probe.noteBirth();
     return child;
   }
 
@@ -74,6 +74,13 @@ public final class ScriptedProbe {
   /** Restarts the process, whether running, closed or sealed, with its clock and no true flag. */
   public void restart() {
     probe.restart();
+  }
+
+  /** The same for a forked child's own history, as a process with this stamp forks again. */
+  public void restartByFork(byte[] parentsStamp) {
+    probe.restart();
+    probe.accept(parentsStamp);
+    probe.noteBirth();
   }
 
   /** Ends the history as a shipper does that saw its process die at the present wall time. */

@@ -25,8 +25,7 @@ final class ProbeOpener {
   /** The count rises by one for so many histories. A group is its top six bits. */
   private static final int GROUP_HISTORIES = 12;
 
-  private record Predecessor(
-      SpoolEntry entry, long openedMillis, boolean forked, long lastAliveMicros) {}
+  private record Predecessor(SpoolEntry entry, boolean forked, long lastAliveMicros) {}
 
   private final SpoolRun run;
   private final String process;
@@ -45,7 +44,7 @@ final class ProbeOpener {
       return tooLate();
     }
     NameIndex index = NameIndex.of(run);
-    List<Predecessor> earlier = predecessorsNewestFirst(index);
+    List<Predecessor> earlier = predecessorsLastAliveFirst(index);
     boolean inDoubt = false;
     Probe probe = null;
     for (Predecessor predecessor : earlier) {
@@ -123,20 +122,20 @@ final class ProbeOpener {
     return (group << RANDOM_ID_BITS | random) & HistoryFormat.ID_MASK;
   }
 
-  private List<Predecessor> predecessorsNewestFirst(NameIndex index) throws IOException {
+  /** The newest may be a second copy that came and went while the real one ran on. */
+  private List<Predecessor> predecessorsLastAliveFirst(NameIndex index) throws IOException {
     List<Predecessor> found = new ArrayList<>();
     for (SpoolEntry entry : index.namesakes(process)) {
       try {
         SpoolFile file = openWhereverItIs(entry);
         if (file.isFromThisBoot() && file.kind() == kind && file.process().equals(process)) {
-          found.add(
-              new Predecessor(entry, file.openedMillis(), file.isForked(), file.lastAliveMicros()));
+          found.add(new Predecessor(entry, file.isForked(), file.lastAliveMicros()));
         }
       } catch (IOException unusable) {
         Warnings.warn("not continuing an earlier history of " + process + ": " + unusable);
       }
     }
-    found.sort(Comparator.comparingLong(predecessor -> -predecessor.openedMillis()));
+    found.sort(Comparator.comparingLong(predecessor -> -predecessor.lastAliveMicros()));
     return found;
   }
 
@@ -189,7 +188,7 @@ final class ProbeOpener {
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(new WallClock());
     if (file.length() == 0) {
-      probe.open(process, Host.name(), 0);
+      probe.open(process, Host.name(), file.isOwnProbeOfChild() ? HistoryFormat.OPEN_FORKED : 0);
     } else if (probe.restart()) {
       if (file.wasHeardLate()) {
         probe.accept(IdleProbe.TOO_LATE.stamp());
@@ -198,6 +197,9 @@ final class ProbeOpener {
       file.syncHeader(); // Or a power loss could bring back a header that says "ended".
     } else {
       throw new IOException("the disk has no room to continue " + entry.file());
+    }
+    if (file.isOwnProbeOfChild()) {
+      probe.noteBirth();
     }
     sink.watchDiskIfNeeded();
     Housekeeper.adopt(sink);
