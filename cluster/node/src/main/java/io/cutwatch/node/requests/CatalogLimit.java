@@ -5,7 +5,10 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Refuses to let the ledger's catalog outgrow the heap, where every run stays until it is deleted.
@@ -38,11 +41,25 @@ final class CatalogLimit {
     }
   }
 
+  /** A client's repeat of a request that was carried out adds nothing. */
+  void checkAdding(String run, List<WatchSpec> added) {
+    Set<String> names = added.stream().map(WatchSpec::name).collect(Collectors.toSet());
+    long bytes = added.stream().mapToLong(CatalogLimit::armingBytes).sum();
+    for (Run each : ledger.runs()) {
+      for (RunWatch watch : each.watches()) {
+        if (!each.name().equals(run) || !names.contains(watch.name())) {
+          bytes += armingBytes(watch.spec());
+        }
+      }
+    }
+    check(bytes, heapBytes / 8, "watches", "remove a watch, delete a run,");
+  }
+
   void checkRearming() {
     long bytes =
         ledger.runs().stream()
             .flatMap(run -> run.watches().stream())
-            .mapToLong(watch -> watch.earlier().size() * armingBytes(watch))
+            .mapToLong(watch -> watch.earlier().size() * armingBytes(watch.spec()))
             .sum();
     check(bytes, heapBytes / 8, "earlier armings", "remove a re-armed watch, delete a run,");
   }
@@ -75,13 +92,13 @@ final class CatalogLimit {
       bytes += HISTORY_BYTES + bytesOf(history.process());
     }
     for (RunWatch watch : run.watches()) {
-      bytes += (1L + watch.earlier().size()) * armingBytes(watch);
+      bytes += (1L + watch.earlier().size()) * armingBytes(watch.spec());
     }
     return bytes;
   }
 
-  private static long armingBytes(RunWatch watch) {
-    return ARMING_BYTES + bytesOf(watch.name()) + bytesOf(watch.spec().condition());
+  private static long armingBytes(WatchSpec watch) {
+    return ARMING_BYTES + bytesOf(watch.name()) + bytesOf(watch.condition());
   }
 
   private static long bytesOf(String text) {

@@ -55,6 +55,7 @@ final class WatchRequests {
 
   void add(UUID request, String run, List<WatchSpec> watches) {
     List<WatchSpec> added = Inputs.watches(watches);
+    catalog.checkAdding(run, added);
     commitChecked(
         request,
         () -> expansion.check(run, null, added).takenBy(new Command.AddWatches(run, added)));

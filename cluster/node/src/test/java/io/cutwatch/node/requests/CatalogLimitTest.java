@@ -43,6 +43,22 @@ class CatalogLimitTest {
     assertThatThrownBy(limit::checkRearming).hasMessageContaining("earlier armings");
   }
 
+  @Test
+  void theTextOfOneRunsWatchesIsBoundedAndRemovingOneMakesRoom() {
+    var limit = new CatalogLimit(ledger.view(), 1 << 20);
+    String condition = "f[\"" + "k".repeat(900) + "\"]@a";
+    List<WatchSpec> fitting =
+        IntStream.range(0, 30).mapToObj(i -> new WatchSpec("w" + i, condition, null)).toList();
+    List<WatchSpec> further = List.of(new WatchSpec("further", condition, null));
+    commit(new Command.StartRun("r", null, List.of(), fitting, 1));
+
+    limit.checkAdding("r", fitting);
+    assertThatThrownBy(() -> limit.checkAdding("r", further))
+        .hasMessageContaining("remove a watch");
+    commit(new Command.RemoveWatches("r", List.of("w0")));
+    limit.checkAdding("r", further);
+  }
+
   private void commit(Command command) {
     ledger.submit(command).join();
   }
