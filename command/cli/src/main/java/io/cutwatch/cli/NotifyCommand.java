@@ -71,10 +71,7 @@ final class NotifyCommand implements Callable<Integer> {
     if (timeout.isZero()) {
       throw new BadInputException("--timeout must be above 0");
     }
-    Hook hook =
-        webhook == null
-            ? new CommandHook(command, timeout, Program::restoreLocale)
-            : new Webhook(webhook, timeout);
+    Hook hook = webhook == null ? new CommandHook(command, timeout) : new Webhook(webhook, timeout);
     Cursors cursors = Cursors.open(state);
     try (Debugger debugger = cluster.connect()) {
       var notifier = new Notifier(debugger, run, hook, cursors);

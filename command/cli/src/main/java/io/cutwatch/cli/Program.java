@@ -1,7 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.cli.console.Terminal;
-import io.cutwatch.cli.options.ExactArguments;
+import io.cutwatch.cli.options.UserCommand;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
@@ -24,9 +24,8 @@ final class Program implements AutoCloseable {
    * @param keepStdoutClean send its standard output to standard error
    */
   Program(List<String> command, Map<String, String> environment, boolean keepStdoutClean) {
-    ProcessBuilder builder = new ProcessBuilder(ExactArguments.command(command)).inheritIO();
+    ProcessBuilder builder = UserCommand.builder(command);
     builder.environment().putAll(environment);
-    restoreLocale(builder.environment());
     if (keepStdoutClean) {
       builder.redirectOutput(ProcessBuilder.Redirect.PIPE);
     }
@@ -36,14 +35,6 @@ final class Program implements AutoCloseable {
       throw new BadInputException(String.valueOf(e.getMessage()));
     }
     copier = Daemons.start("program-output", this::copyOutputToStderr);
-  }
-
-  /** The launcher script sets LC_ALL for the JVM's own sake. */
-  static void restoreLocale(Map<String, String> environment) {
-    String users = System.getProperty("cutwatch.userLcAll");
-    if (users != null) {
-      environment.compute("LC_ALL", (name, ours) -> users.isEmpty() ? null : users);
-    }
   }
 
   private void copyOutputToStderr() {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The packaged command, through its launcher script. */
 @Timeout(120)
@@ -47,6 +48,38 @@ class LauncherIT {
       Outcome outcome = check.outcome().expect(1);
       assertThat(outcome.json().at("/watches/0/name").asText()).isEqualTo("é");
       assertThat(outcome.err()).isEmpty();
+    }
+  }
+
+  @Test
+  void aProgramKeepsItsVariables() throws Exception {
+    List<String> names =
+        List.of("home", "java", "flags", "server", "jvm", "pid", "JAVA_TOOL_OPTIONS");
+    ProcessBuilder command = Launcher.command("run", "--watches", watches.toString(), "--", "env");
+    names.forEach(name -> command.environment().put(name, "mine"));
+    try (Running running = new Running(command, directory)) {
+      assertThat(running.outcome().expect(3).out().lines())
+          .containsAll(names.stream().map(name -> name + "=mine").toList());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a signal from the program itself passes for the user's",
+      withExceptions = AssertionError.class)
+  void aProgramThatSignalsItsGroupAsItFailsHasFailed() throws Exception {
+    try (Running run = run(List.of("sh", "-c", "trap '' TERM; kill $PPID; sleep 2; exit 7"))) {
+      run.outcome().expect(5);
+    }
+  }
+
+  @Test
+  void aProgramHasNoSignalBlocked() throws Exception {
+    String file = watches.toString();
+    ProcessBuilder command =
+        Launcher.command("run", "--watches", file, "--", "grep", "SigBlk", "/proc/self/status");
+    try (Running running = new Running(command, directory)) {
+      assertThat(running.outcome().expect(3).out()).contains("SigBlk:\t0000000000000000");
     }
   }
 

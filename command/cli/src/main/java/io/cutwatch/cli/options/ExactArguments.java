@@ -19,14 +19,14 @@ import java.util.stream.Stream;
  * Passes a user's command on byte for byte. Java replaces the bytes of an argument that are not
  * text, and cannot give such bytes to a child, so bash is asked to put them back.
  */
-public final class ExactArguments {
+final class ExactArguments {
   private static final char REPLACEMENT = 0xFFFD;
   private static final HexFormat ESCAPES = HexFormat.of().withPrefix("\\x");
 
   private ExactArguments() {}
 
   /** What to start in place of these words, which come in order from this process's arguments. */
-  public static List<String> command(List<String> words) {
+  static List<String> command(List<String> words) {
     if (words.stream().noneMatch(ExactArguments::isAltered)) {
       return words;
     }
@@ -50,7 +50,7 @@ public final class ExactArguments {
     return shell;
   }
 
-  private static boolean isAltered(String word) {
+  static boolean isAltered(String word) {
     return word.indexOf(REPLACEMENT) >= 0;
   }
 
