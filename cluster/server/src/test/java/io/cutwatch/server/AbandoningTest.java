@@ -3,6 +3,7 @@ package io.cutwatch.server;
 import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunStart;
@@ -103,6 +104,19 @@ class AbandoningTest extends HostFixture {
     cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "h"));
 
     assertThat(cluster.client.processes(RUN)).containsExactly("listed", "rebooted", "stored");
+  }
+
+  @Test
+  void theProcessesSeenAreNoRosterOnceAHostWillNeverListItsOwn() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    live(RUN, "spool", "stored", false);
+    awaitHistories(RUN, 1);
+    assertThat(cluster.client.seenRoster(RUN)).containsExactly("stored");
+
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "h"));
+    assertThatThrownBy(() -> cluster.client.seenRoster(RUN))
+        .hasMessageContaining("some may be unknown: host \"h\"");
   }
 
   /** Starts process "a" on a host that then goes away. Returns its history. */

@@ -163,6 +163,11 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public List<String> seenRoster(String run) {
+    return List.of(get(String[].class, target("/api/seen-roster", "run", run)));
+  }
+
+  @Override
   public byte[] readHistory(String run, long history, long offset, int length) {
     return failover.call(
         node -> node.readHistory("/api/history", run, history, offset, length, SILENCE));

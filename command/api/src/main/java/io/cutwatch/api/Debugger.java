@@ -112,6 +112,9 @@ public interface Debugger extends AutoCloseable {
    */
   List<String> processes(String run);
 
+  /** The same, but refused if there is none, or a loss may hide one whose name is unknown. */
+  List<String> seenRoster(String run);
+
   /** Reads confirmed bytes of a history: exactly {@code length}, up to {@link #MAX_READ_BYTES}. */
   byte[] readHistory(String run, long history, long offset, int length);
 

@@ -51,7 +51,7 @@ final class FinishCommand implements Callable<Integer> {
       debugger.finishRun(run, new RunFinish(roster, hosts.names));
       if (rosterSeen) {
         VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, false);
-        debugger.finishRun(run, RunFinish.of(debugger.processes(run)));
+        SeenRoster.of(debugger, run).ifPresent(seen -> debugger.finishRun(run, RunFinish.of(seen)));
       }
       boolean hasRoster =
           debugger.runs().stream()
@@ -59,8 +59,8 @@ final class FinishCommand implements Callable<Integer> {
       Terminal.tell(
           hasRoster
               ? "finished; `cutwatch report` gives the verdicts"
-              : "finished, but never-held and ALL need a roster: finish again with --roster or"
-                  + " --roster-seen");
+              : "finished, but never-held and ALL need a roster: finish again with --roster"
+                  + (rosterSeen ? "" : " or --roster-seen"));
     }
     return ExitStatus.OK;
   }

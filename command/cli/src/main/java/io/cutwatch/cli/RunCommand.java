@@ -154,12 +154,8 @@ final class RunCommand implements Callable<Integer> {
    * so that the others keep their answers. Returns those refusals.
    */
   private List<RunError> giveRoster(Debugger node, String run, List<Watch> watches) {
-    List<String> seen = node.processes(run);
-    if (seen.isEmpty()) {
-      Terminal.tell("no process of the program opened a probe, so nothing was checked");
-      return List.of();
-    }
-    if (stopsEarly(node, run)) {
+    List<String> seen = SeenRoster.of(node, run).orElse(null);
+    if (seen == null || stopsEarly(node, run)) {
       return List.of();
     }
     List<RunError> refused = new ArrayList<>();

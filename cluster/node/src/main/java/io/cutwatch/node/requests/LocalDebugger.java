@@ -328,7 +328,16 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<String> processes(String run) {
-    return KnownProcesses.of(caughtUp().run(run).facts(), peers.histories(run, peers.addresses()));
+    return knownProcesses(run).names();
+  }
+
+  @Override
+  public List<String> seenRoster(String run) {
+    return knownProcesses(run).asRoster();
+  }
+
+  private KnownProcesses knownProcesses(String run) {
+    return new KnownProcesses(caughtUp().run(run).facts(), peers.histories(run, peers.addresses()));
   }
 
   @Override

@@ -114,6 +114,7 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get("/api/processes", query(r -> debugger.processes(run(r))));
+    routes.get("/api/seen-roster", query(r -> debugger.seenRoster(run(r))));
     routes.get(
         "/api/history",
         granted(r -> number(r, "length"), r -> Routes.answerWithHistory(r, debugger::readHistory)));

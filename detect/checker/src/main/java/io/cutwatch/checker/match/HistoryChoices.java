@@ -58,9 +58,7 @@ final class HistoryChoices {
             .distinct()
             .filter(flag -> run.flagNames().find(flag, false) == FlagNames.NONE)
             .toList();
-    // A run of no processes has nobody who could declare one.
-    flagsUndeclared =
-        processCount > 0 || !List.of().equals(run.facts().roster()) ? undeclared : List.of();
+    flagsUndeclared = undeclared;
     List<Term> unmatched = terms.stream().filter(term -> matchesNobody(term, roster)).toList();
     if (run.facts().roster() != null) {
       unmatched.forEach(term -> addGap("the roster has no process for " + term));
