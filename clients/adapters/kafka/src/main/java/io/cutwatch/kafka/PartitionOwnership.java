@@ -110,13 +110,22 @@ public final class PartitionOwnership {
   }
 
   private synchronized Member memberFor(Consumer<?, ?> consumer) {
-    return members.computeIfAbsent(
-        consumer,
-        unused ->
-            new Member(
-                new ReleaseStamps(probe, new StampGroup(group, settings), assignmentPatience()),
-                new HashMap<>(),
-                new HashMap<>()));
+    return members.computeIfAbsent(consumer, this::newMember);
+  }
+
+  private Member newMember(Consumer<?, ?> consumer) {
+    Member member =
+        new Member(
+            new ReleaseStamps(probe, new StampGroup(group, settings), assignmentPatience()),
+            new HashMap<>(),
+            new HashMap<>());
+    // Some clients skip the listener if they are interrupted, or have no time to close.
+    CloseHook.add(consumer, () -> release(member, ownedBy(member), Release.REVOKED, () -> {}));
+    return member;
+  }
+
+  private synchronized List<TopicPartition> ownedBy(Member member) {
+    return List.copyOf(member.owned().keySet());
   }
 
   /** Within the consumer's own limits, and well short of getting it expelled. */

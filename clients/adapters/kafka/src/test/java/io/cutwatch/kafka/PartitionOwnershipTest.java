@@ -143,6 +143,19 @@ class PartitionOwnershipTest {
     }
   }
 
+  /** Clients of 3.9 skip the listener in the consumer protocol, if they have no time to close. */
+  @Test
+  @Tag("kafka-4")
+  void aConsumerThatClosesWithNoCallbackStillHandsOver() {
+    try (TestRun run = start()) {
+      KafkaConsumer<?, ?> consumer = idleConsumer();
+      ownership(run.probe("a")).listener(consumer).onPartitionsAssigned(first);
+      consumer.close();
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
   @Test
   void stampsThatCannotBeReadLeaveAGapAndTheRebalanceGoesOn() {
     try (TestRun run = start()) {
