@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.ScriptedProbe;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -14,19 +15,57 @@ class SlowWatchesTest {
   private static final long MEMORY_BYTES = 16 << 20;
 
   @Test
-  @ExpectedToFail(
-      value = "beside another term, a count backtracks through the other group's intervals",
-      withExceptions = AssertionError.class)
   void aCountOverGroupsThatNeverTalkTakesLinearWork() {
-    assertThat(effortOfTwoGroups(80)).isLessThan(8 * effortOfTwoGroups(20));
+    assertThat(effortOfTwoGroups("up", 80)).isLessThan(8 * effortOfTwoGroups("up", 20));
   }
 
   @Test
   @ExpectedToFail(
-      value = "variables that are not interchangeable are tried in every combination",
+      value = "each rise of another flag goes through all of the other group's intervals",
       withExceptions = AssertionError.class)
+  void soDoesOneBesideAnotherFlag() {
+    assertThat(effortOfTwoGroups("busy", 80)).isLessThan(8 * effortOfTwoGroups("busy", 20));
+  }
+
+  @Test
   void twiceTheVariablesTakeAtMostTwentyTimesTheWork() {
     assertThat(effortOfVariables(8)).isLessThan(20 * effortOfVariables(4));
+  }
+
+  @Test
+  void everyWayToGiveEachVariableAHolderIsStillFound() {
+    int found = 0;
+    var random = new Random(1);
+    for (int trial = 0; trial < 30; trial++) {
+      var run = new ScriptedRun(MEMORY_BYTES, flagsOnVariables(5));
+      ScriptedProbe[] all = open(run, 6);
+      boolean[][] holds = new boolean[5][all.length];
+      for (int flag = 0; flag < holds.length; flag++) {
+        for (int process = 0; process < all.length; process++) {
+          holds[flag][process] = random.nextInt(5) < 2;
+          all[process].probe().flag("f" + flag).set(holds[flag][process]);
+        }
+      }
+      run.conclude(all);
+      assertThat(run.detections).hasSize(assignments(holds, 0, 0));
+      found += run.detections.size();
+    }
+    assertThat(found).isGreaterThan(30);
+  }
+
+  private static int assignments(boolean[][] holds, int flag, int taken) {
+    return flag == holds.length
+        ? 1
+        : IntStream.range(0, holds[flag].length)
+            .filter(process -> holds[flag][process] && (taken >> process & 1) == 0)
+            .map(process -> assignments(holds, flag + 1, taken | 1 << process))
+            .sum();
+  }
+
+  private static String flagsOnVariables(int variables) {
+    return IntStream.range(0, variables)
+        .mapToObj(i -> "f" + i + "@$v" + i)
+        .collect(joining(" AND "));
   }
 
   @Test
@@ -55,12 +94,14 @@ class SlowWatchesTest {
   }
 
   /** In each of two groups, three processes take turns. So three never hold at once. */
-  private static long effortOfTwoGroups(int turns) {
-    var run = new ScriptedRun(MEMORY_BYTES, "AT LEAST 3 up@* AND up@p0");
+  private static long effortOfTwoGroups(String beside, int turns) {
+    var run = new ScriptedRun(MEMORY_BYTES, "AT LEAST 3 up@* AND " + beside + "@p0");
     ScriptedProbe[] all = open(run, 6);
     for (int turn = 0; turn < turns; turn++) {
       for (int holder = 0; holder < all.length; holder++) {
         all[holder].probe().flag("up").set(true);
+        all[holder].probe().flag("busy").set(true);
+        all[holder].probe().flag("busy").set(false);
         all[holder].probe().flag("up").set(false);
         send(all[holder], all[holder / 3 * 3 + (holder + 1) % 3]);
       }
@@ -70,12 +111,7 @@ class SlowWatchesTest {
 
   /** Eight processes hold all flags but the last two, which only the first process raises. */
   private static long effortOfVariables(int variables) {
-    var run =
-        new ScriptedRun(
-            MEMORY_BYTES,
-            IntStream.range(0, variables)
-                .mapToObj(i -> "f" + i + "@$v" + i)
-                .collect(joining(" AND ")));
+    var run = new ScriptedRun(MEMORY_BYTES, flagsOnVariables(variables));
     ScriptedProbe[] all = open(run, 8);
     for (ScriptedProbe probe : all) {
       for (int flag = 0; flag < variables; flag++) {

@@ -63,6 +63,7 @@ final class Join {
   private final Tracks tracks;
   private final Newcomer newcomer;
   private final Binding binding;
+  private final Vacancies vacancies;
   private final Proposals proposals;
 
   private final SettledPairs settledPairs = new SettledPairs();
@@ -91,6 +92,7 @@ final class Join {
     tracks = index.tracks();
     newcomer = index.newcomer();
     binding = new Binding(pattern);
+    vacancies = new Vacancies(context, binding);
   }
 
   /**
@@ -286,7 +288,7 @@ final class Join {
     String name = binding.text(variable);
     if (key == null || name != null || atom.flag() == Atom.EXISTS) {
       push(new ProcessChoice(variable, name == null ? run.opened() : run.named(name)), at);
-    } else {
+    } else if (vacancies.mayBeFilled(order, at)) {
       push(new RivalChoice(atom, key), at + 1);
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -79,7 +80,20 @@ final class JoinPlan {
   /** Wherever a match has this flag up, at least so many processes hold it with that key. */
   int holdersOfOneKey(int flag) {
     List<Atom> own = triggers.stream().filter(atom -> atom.flag() == flag).toList();
-    return own.stream().mapToInt(atom -> holdersAmong(own, atom)).min().orElse(0);
+    return own.stream().mapToInt(atom -> holdersBeside(own, atom)).min().orElse(0);
+  }
+
+  /** A term shares the holders that a count asks of its key. */
+  private int holdersBeside(List<Atom> sameFlag, Atom atom) {
+    IntStream counts =
+        sameFlag.stream()
+            .filter(other -> pattern.isLoose(other) && haveOneKey(atom, other))
+            .mapToInt(pattern::count);
+    return Math.max(holdersAmong(sameFlag, atom), counts.max().orElse(0));
+  }
+
+  private static boolean haveOneKey(Atom one, Atom other) {
+    return one.keyVariable() == other.keyVariable() && one.key().equals(other.key());
   }
 
   private int holdersAmong(List<Atom> sameFlag, Atom atom) {
@@ -160,8 +174,7 @@ final class JoinPlan {
     if (pattern.isLoose(one) || pattern.isLoose(other)) {
       return one.term() == other.term() && pattern.count(one) > 1;
     }
-    return one.keyVariable() == other.keyVariable()
-        && one.key().equals(other.key())
+    return haveOneKey(one, other)
         && one.processVariable() != NO_VARIABLE
         && other.processVariable() != NO_VARIABLE
         && one.processVariable() != other.processVariable();
