@@ -36,6 +36,67 @@ class SameTermsTest {
     assertThat(backwards.get(0).instance()).isEqualTo(forwards.get(0).instance());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"up@z", "AT LEAST 1 up@*"})
+  void bindingsThatSwapANamedTermForAVariablesMakeOneDetection(String other) {
+    assertThat(detections("c[$x]@a AND c[$y]@$p AND $x != $y AND " + other, "a", "z"))
+        .map(Detection::bindings)
+        .containsExactlyInAnyOrder(
+            Map.of("x", "1", "y", "2", "p", "a"),
+            Map.of("x", "1", "y", "2", "p", "z"),
+            Map.of("x", "2", "y", "1", "p", "z"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "c[$x]@a AND ALL c[$y]@* AND ALL c[$z]@*",
+        "c[$x]@a AND c[$y]@$p AND c[$z]@a",
+        "c[$x]@a AND c[1]@$p AND c[2]@$p",
+        "ALL c[$x]@* AND c[$y]@$p AND c[$z]@b AND c[$x]@$q"
+      })
+  void aCountThatAlwaysHoldsChangesNoBinding(String watch) {
+    assertThat(detections(watch + " AND AT LEAST 1 up@*", "a", "b", "z"))
+        .map(Detection::bindings)
+        .containsExactlyInAnyOrderElementsOf(
+            detections(watch + " AND up@z", "a", "b", "z").stream()
+                .map(Detection::bindings)
+                .toList());
+  }
+
+  @Test
+  void withANamesakeTheSwappedBindingsAskForDifferentProcesses() {
+    assertThat(
+            detections(
+                "c[$x]@a AND c[$y]@$p AND $x != $y AND $p IN a* AND AT LEAST 1 up@*",
+                "a",
+                "a",
+                "z"))
+        .map(found -> found.bindings().get("x"))
+        .containsExactlyInAnyOrder("1", "1", "2", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCutHasTwoNamesakesOnlyIfAVariableIsBoundToOne(boolean secondArrivesFirst) {
+    var run = new ScriptedRun("AT LEAST 1 y@* AND x@$s AND ALL x@r*");
+    ScriptedProbe first = run.open("r2");
+    ScriptedProbe second = run.open("r2");
+    ScriptedProbe alone = run.open("r1");
+    ScriptedProbe other = run.open("c");
+    List.of(first, second, alone).forEach(each -> each.probe().flag("x").set(true));
+    other.probe().flag("y").set(true);
+    run.ship(secondArrivesFirst ? second : first);
+    run.settle();
+
+    run.conclude(first, second, alone, other);
+
+    assertThat(run.detections)
+        .filteredOn(found -> found.bindings().get("s").equals("r1"))
+        .map(found -> found.cut().size())
+        .containsExactly(3);
+  }
+
   private static List<Detection> detections(String watch, String... names) {
     var run = new ScriptedRun(watch);
     ScriptedProbe[] all = new ScriptedProbe[names.length];

@@ -43,13 +43,11 @@ final class Demands {
 
   private List<Demand> list(Instance instance) {
     List<Demand> demands = new ArrayList<>();
+    // Without the implied ones, bindings that are reported as one instance find the same match.
     List<Literal> own =
-        instance.literals().stream().filter(each -> !isRedundant(each, instance)).toList();
+        instance.literals().stream().filter(each -> !instance.implies(each, run)).toList();
     for (List<Literal> part : Instance.partsOf(own)) {
-      List<FlagValue> values =
-          part.stream()
-              .map(t -> new FlagValue(t.negated(), t.flag(), t.flagName(), t.key()))
-              .toList();
+      List<FlagValue> values = part.stream().map(FlagValue::of).toList();
       demands.add(new Demand(1, List.of(part.get(0).process()), values));
     }
     demands.sort(Comparator.comparing(each -> each.processes().get(0), LeastBinding.BY_NAME));
@@ -72,12 +70,6 @@ final class Demands {
         (name, values) -> demands.add(new Demand(1, List.copyOf(run.named(name)), values)));
     demands.sort(Comparator.comparingInt(Demand::count));
     return demands;
-  }
-
-  /** Without these, bindings that are reported as one instance also find the same match. */
-  private boolean isRedundant(Literal literal, Instance instance) {
-    return instance.implies(literal, run.roster())
-        && run.named(literal.process().process()).size() == 1;
   }
 
   private List<Timeline> membersOf(Glob glob) {

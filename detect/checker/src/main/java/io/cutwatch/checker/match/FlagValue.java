@@ -6,6 +6,10 @@ import io.cutwatch.checker.index.Timeline;
 
 /** A {@link Literal} without its process. */
 record FlagValue(boolean negated, int flag, String flagName, String key) {
+  static FlagValue of(Literal term) {
+    return new FlagValue(term.negated(), term.flag(), term.flagName(), term.key());
+  }
+
   Literal on(Timeline process) {
     return new Literal(process, negated, flag, flagName, key);
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Hashes;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.watch.AtLeast;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,8 +9,6 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** The set of terms that one binding gives. Its id is a 128-bit hash of that set. */
 final class Instance {
@@ -55,13 +54,15 @@ final class Instance {
   }
 
   /** Bindings whose terms differ only in those that a quota has too are reported as this one. */
-  Instance withoutImplied(@Nullable Set<String> roster) {
-    List<Literal> own = literals.stream().filter(each -> !implies(each, roster)).toList();
+  Instance withoutImplied(RunIndex run) {
+    List<Literal> own = literals.stream().filter(each -> !implies(each, run)).toList();
     return own.size() == literals.size() ? this : new Instance(own, quotas);
   }
 
-  boolean implies(Literal literal, @Nullable Set<String> roster) {
-    return quotas.stream().anyMatch(quota -> quota.implies(literal, roster));
+  /** Never for a process with a namesake, which the quota may choose in its place. */
+  boolean implies(Literal literal, RunIndex run) {
+    return run.named(literal.process().process()).size() == 1
+        && quotas.stream().anyMatch(quota -> quota.implies(literal, run.roster()));
   }
 
   private long hash(long seed) {

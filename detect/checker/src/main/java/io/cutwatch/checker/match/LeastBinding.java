@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Of the bindings that give one instance, picks the first by name, so that all checkers agree. */
 final class LeastBinding {
@@ -19,27 +21,34 @@ final class LeastBinding {
   /** Many interchangeable variables could make the search long; any binding is still right. */
   private static final int MAX_TRIES = 20_000;
 
+  /** The terms that a {@link Literal} or a {@link Quota} counts as. */
+  @FunctionalInterface
+  interface Spelling {
+    Collection<?> of(Object term);
+  }
+
   private final Pattern pattern;
+  private final Spelling spelling;
   private final Set<Object> terms = new HashSet<>();
-  private final Set<Literal> implied;
   private final List<Timeline> processes;
   private final List<String> keys;
   private final Binding binding;
   private int tries;
 
-  private LeastBinding(Pattern pattern, Instance instance, List<Literal> implied) {
+  private LeastBinding(
+      Pattern pattern, Instance instance, Spelling spelling, List<Timeline> others) {
     this.pattern = pattern;
-    this.implied = new HashSet<>(implied);
+    this.spelling = spelling;
     Set<Timeline> sortedProcesses = new TreeSet<>(BY_NAME);
-    implied.forEach(literal -> sortedProcesses.add(literal.process()));
+    sortedProcesses.addAll(others);
     Set<String> sortedKeys = new TreeSet<>();
     for (Literal literal : instance.literals()) {
-      terms.add(literal);
+      terms.addAll(spelling.of(literal));
       sortedProcesses.add(literal.process());
       sortedKeys.add(literal.key());
     }
     for (Quota quota : instance.quotas()) {
-      terms.add(quota);
+      terms.addAll(spelling.of(quota));
       sortedKeys.add(quota.value().key());
     }
     processes = new ArrayList<>(sortedProcesses);
@@ -54,29 +63,44 @@ final class LeastBinding {
   /** {@code implied}: terms that a binding may give as well, since the instance's quotas do. */
   static Map<String, String> of(
       Pattern pattern, Instance instance, List<Literal> implied, Binding known) {
+    Set<Object> dropped = new HashSet<>(implied);
+    Spelling spelling = term -> dropped.contains(term) ? List.of() : List.of(term);
+    List<Timeline> others = implied.stream().map(Literal::process).toList();
+    Binding least = Objects.requireNonNullElse(find(pattern, instance, spelling, others), known);
     Map<String, String> values = new LinkedHashMap<>();
-    LeastBinding search = new LeastBinding(pattern, instance, implied);
-    Binding least = search.extend(0) ? search.binding : known;
     for (String variable : pattern.variables()) {
       values.put(variable, Objects.requireNonNull(least.text(values.size())));
     }
     return values;
   }
 
+  /**
+   * Null if it gave up.
+   *
+   * @param others the processes that a variable may bind, beside those of the instance's literals
+   */
+  static @Nullable Binding find(
+      Pattern pattern, Instance instance, Spelling spelling, List<Timeline> others) {
+    var search = new LeastBinding(pattern, instance, spelling, others);
+    return search.extend(0) ? search.binding : null;
+  }
+
   private boolean extend(int variable) {
+    if (tries++ > MAX_TRIES) {
+      return false;
+    }
     Set<Object> given = new HashSet<>();
     for (Atom atom : pattern.atoms()) {
       if (binding.covers(atom)) {
-        given.add(binding.ground(atom));
+        given.addAll(spelling.of(binding.ground(atom)));
       }
     }
-    given.removeAll(implied);
     for (Atom atom : pattern.looseAtoms()) {
       if (binding.keyOf(atom) != null) {
-        given.add(binding.quota(atom));
+        given.addAll(spelling.of(binding.quota(atom)));
       }
     }
-    if (tries++ > MAX_TRIES || !terms.containsAll(given)) {
+    if (!terms.containsAll(given)) {
       return false;
     }
     if (variable == pattern.variables().size()) {

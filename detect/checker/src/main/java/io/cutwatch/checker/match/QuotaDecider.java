@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -182,13 +181,23 @@ final class QuotaDecider implements Decisions {
 
   /** Notes the instance as detected if another binding that gives the same terms was. */
   private boolean yieldsToTwin(Instance instance) {
-    Instance reported = instance.withoutImplied(watch.run().roster());
+    Instance reported = instance.withoutImplied(watch.run());
     boolean yields =
         reported != instance && (watch.isDetected(reported) || watch.yieldsToRival(reported));
     if (yields) {
       watch.markDetected(instance);
     }
     return yields;
+  }
+
+  /** For one that has a match. An instance with the same terms has it too, and reports it. */
+  private boolean leavesToLeastAlike(Instance instance, Instance reported) {
+    Instance least = NamedTerms.leastAlike(watch.run(), pattern, instance);
+    boolean leaves = !least.withoutImplied(watch.run()).id().equals(reported.id());
+    if (leaves) {
+      watch.markDetected(instance);
+    }
+    return leaves;
   }
 
   /** Reports the sweep's match, if it is time to. Returns false if the effort ran out first. */
@@ -203,6 +212,11 @@ final class QuotaDecider implements Decisions {
       watch.markDetected(instance);
       return true;
     }
+
+    Instance reported = instance.withoutImplied(watch.run());
+    if (proof == null && leavesToLeastAlike(instance, reported)) {
+      return true;
+    }
     Proof begun = proof == null ? watch.startProof(match.parts()) : proof;
     proof = begun;
     if (begun.prepare()) {
@@ -212,12 +226,10 @@ final class QuotaDecider implements Decisions {
     if (done.passedOver()) {
       watch.skippedCandidate();
     }
-    Set<String> roster = watch.run().roster();
-    Instance reported = instance.withoutImplied(roster);
     List<Literal> implied =
         reported == instance
             ? List.of()
-            : literals.stream().filter(each -> instance.implies(each, roster)).toList();
+            : literals.stream().filter(each -> instance.implies(each, watch.run())).toList();
     watch.report(
         new Instance(reported, literals),
         LeastBinding.of(pattern, reported, implied, binding),
