@@ -172,10 +172,16 @@ final class CheckSession {
     return checker.explain(detection, condition, detailed);
   }
 
-  /** A watch that concluded on other nodes alone must be checked here too, for its near miss. */
-  Inquiry explain(String watch) {
+  /**
+   * Null until the session has heard of the ledger's watch of this name. One that concluded on
+   * other nodes alone must be checked here too, for its near miss.
+   */
+  @Nullable Inquiry explain(String watch) {
+    RunWatch asked = context.ledger().view().run(job.run()).watch(watch);
+    if (run == null || run.watches().stream().noneMatch(known -> known.id() == asked.id())) {
+      return null;
+    }
     if (!outbox.isOpen(watch)) {
-      RunWatch asked = context.ledger().view().run(job.run()).watch(watch);
       if (!admission.admits(asked)) {
         throw new UnavailableException("that watch waits for memory");
       }

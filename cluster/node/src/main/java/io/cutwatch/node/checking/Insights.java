@@ -50,8 +50,10 @@ public final class Insights {
   }
 
   public Insight answer(Job job, Question question) {
-    Function<CheckSession, Inquiry> inquiry = inquiryFor(question);
     long deadlineNanos = System.nanoTime() + Question.PATIENCE.toNanos();
+    // The node that was asked has caught up, but may have passed the question to this one.
+    Threads.await(ledger.barrier(), Question.PATIENCE);
+    Function<CheckSession, @Nullable Inquiry> inquiry = inquiryFor(question);
     CompletableFuture<Insight> answer = open(job, deadlineNanos).ask(inquiry);
     try {
       return answer.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -90,7 +92,7 @@ public final class Insights {
     return new UnavailableException("its checker has yet to read that part of the run");
   }
 
-  private Function<CheckSession, Inquiry> inquiryFor(Question question) {
+  private Function<CheckSession, @Nullable Inquiry> inquiryFor(Question question) {
     String watch = question.watch();
     if (watch != null) {
       return session -> session.explain(watch);

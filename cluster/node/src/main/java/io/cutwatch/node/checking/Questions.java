@@ -19,11 +19,11 @@ final class Questions {
   private static final int MAX_WAITING = 16;
 
   private static final class Asked {
-    final Function<CheckSession, Inquiry> begin;
+    final Function<CheckSession, @Nullable Inquiry> begin;
     final CompletableFuture<Insight> answer = new CompletableFuture<>();
     @Nullable Inquiry inquiry;
 
-    Asked(Function<CheckSession, Inquiry> begin) {
+    Asked(Function<CheckSession, @Nullable Inquiry> begin) {
       this.begin = begin;
     }
   }
@@ -31,7 +31,7 @@ final class Questions {
   private final Queue<Asked> waiting = new ConcurrentLinkedQueue<>();
 
   /** Completing or cancelling the result withdraws the question. */
-  CompletableFuture<Insight> ask(Function<CheckSession, Inquiry> begin) {
+  CompletableFuture<Insight> ask(Function<CheckSession, @Nullable Inquiry> begin) {
     if (hasAny() && waiting.size() >= MAX_WAITING) {
       throw new UnavailableException("too many explanations of this run are being worked out");
     }
@@ -60,11 +60,14 @@ final class Questions {
     return false;
   }
 
-  /** False if the question waits for history, and so gives way to the next. */
+  /** False if the question waits for history or for its watch, and so gives way to the next. */
   private boolean step(Asked asked, CheckSession session) {
     try {
       Inquiry inquiry = asked.inquiry == null ? asked.begin.apply(session) : asked.inquiry;
       asked.inquiry = inquiry;
+      if (inquiry == null) {
+        return false;
+      }
       boolean more = inquiry.step();
       Insight answer = inquiry.answer();
       if (answer == null) {

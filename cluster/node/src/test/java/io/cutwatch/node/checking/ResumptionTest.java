@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import static io.cutwatch.node.Patience.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,9 +18,11 @@ import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.snapshots.Manifest;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.node.snapshots.Workspace;
+import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
@@ -263,6 +266,38 @@ class ResumptionTest {
     time.pass(Duration.ofSeconds(1));
     assertThat(Directories.list(JOB.directory(node.directory))).hasSize(2);
     assertClash(7, 3);
+  }
+
+  @Test
+  void aNodeThatLagsCatchesUpBeforeItExplainsAWatch() {
+    var node = new Node("n", Donors.NONE);
+    takeTurns(1);
+    var added = new Command.AddWatches("r", List.of(new WatchSpec("new", CLASH, null)));
+    var lagging =
+        (Ledger)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Ledger.class},
+                (proxy, method, arguments) ->
+                    method.getName().equals("barrier")
+                        ? ledger.submit(added)
+                        : method.invoke(ledger, arguments));
+    var insights = new Insights(lagging, node.checkers, node.snapshots);
+
+    var answer =
+        CompletableFuture.runAsync(() -> eventually("it answers", () -> explains(insights, "new")));
+
+    time.settleUntil(answer::isDone);
+    assertThat(answer).isCompleted();
+  }
+
+  /** A client tries again after a timeout, but not after a refusal. */
+  private static boolean explains(Insights insights, String watch) {
+    try {
+      return insights.answer(JOB, new Question("r", watch, 0, List.of())) != null;
+    } catch (UnavailableException slow) {
+      return false;
+    }
   }
 
   @Test
