@@ -11,7 +11,9 @@ the watches that could use that history, since they may have freed it. For a liv
 
 **Cost.** The watches that start again check all kept history once more, and their detections wait for that.
 
-**Left open.** A checker says which processes have ended only for a run with no gap or damage, so other runs still wait. So does a run in which nothing at all would be left of the cut.
+At first a checker said which processes had ended only for a run with no gap or damage, so other runs still waited. It now always does, and counts a history that was given up as ended.
+
+**Left open.** A run in which nothing at all would be left of the cut still waits.
 
 **Tests.** `TrimmingTest.trimmingGoesOnThoughALateWatchNeedsAnEndedProcessInTheNewestCut`, and `CutGoesBackTest` against the oracle.
 `LateWatchTest.aBaseCanFollowThoughALateWatchNeedsAnIntervalInTheNewestCut` asked for a cut that has all of the newest, which would lose the match. It now requires one that lacks just that interval.

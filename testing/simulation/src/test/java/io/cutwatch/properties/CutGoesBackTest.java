@@ -2,7 +2,7 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.FlagId;
@@ -10,10 +10,12 @@ import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.properties.Faults.Fault;
 import io.cutwatch.properties.TrimmingHost.Trimming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -35,18 +37,45 @@ class CutGoesBackTest {
   @EnumSource
   void bothWatchesKeepTheirAnswers(StampKind kind) {
     Seeds.check(
-        100, CutGoesBackTest::jobAndTurns, (run, seed) -> agreesWithOracle(run, kind, seed));
+        100,
+        CutGoesBackTest::jobAndTurns,
+        (run, seed) -> agreesWithOracle(run, Recording.of(run, kind), seed, Set.of()));
     assertThat(wentBack.sum()).isGreaterThan(30);
   }
 
-  private void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
-    var recording = Recording.of(scenario, kind);
+  @ParameterizedTest
+  @EnumSource(names = {"SPOOL_FULL", "CUT_OFF"})
+  void soDoTheyThoughABystanderHasLostRecords(Fault fault) {
+    Seeds.check(
+        100,
+        CutGoesBackTest::jobAndTurns,
+        (run, seed) -> {
+          List<Step> steps = new ArrayList<>();
+          hold(steps, "bystander", new FlagId("busy", null), 2);
+          steps.add(new Step("bystander", new Step.End(), null));
+          steps.addAll(run.steps());
+          Scenario scenario = Timed.of(new Scenario(steps, WATCHES));
+          Step faulty = scenario.steps().get(2);
+          Faults faults = step -> step.equals(faulty) ? Set.of(fault) : Set.of();
+          agreesWithOracle(
+              scenario,
+              new Recording(scenario, StampKind.DIRECT, faults),
+              seed,
+              Set.of("bystander"));
+        });
+    assertThat(wentBack.sum()).isGreaterThan(30);
+  }
+
+  private void agreesWithOracle(
+      Scenario scenario, Recording recording, long seed, Set<String> lacking) {
     var judge = new Judge(scenario);
     var host = new TrimmingHost(Seeds.random(seed), scenario, recording, judge::detected);
     List<WatchSpec> watches = Judge.watches(scenario);
-    List<RunFacts> facts = Runs.facts(recording);
+
     int third = scenario.steps().size() / 3;
-    host.tell(facts.get(0));
+    host.tell(
+        new RunFacts(
+            1, scenario.roster(), false, List.of(), List.of(), Runs.namedLosses(recording)));
     host.addWatch(watches.get(0));
     host.trim(Trimming.NEVER);
     host.play(0, third, ROUNDS);
@@ -54,11 +83,15 @@ class CutGoesBackTest {
     host.play(third, third, 1);
     host.trim(seed % 2 == 0 ? Trimming.AT_ONCE : Trimming.SOME_BASES_LATER);
     host.play(third, scenario.steps().size(), ROUNDS);
-    host.finish(facts.get(2));
+    host.finish(Runs.abandoned(recording));
 
     for (WatchSpec watch : watches) {
       assertThat(judge.missed(watch.name())).as("missed by %s", watch).isEmpty();
-      assertThat(host.conclusions(watch.name())).flatExtracting(Conclusion::gaps).isEmpty();
+      assertThat(
+              host.conclusions(watch.name()).stream()
+                  .flatMap(end -> end.gaps().stream())
+                  .map(Gap::process))
+          .hasSameElementsAs(lacking);
     }
     wentBack.add(host.cutsThatWentBack());
   }

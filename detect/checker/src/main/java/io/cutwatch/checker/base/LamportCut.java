@@ -40,7 +40,7 @@ final class LamportCut implements Cut {
         return null;
       }
       time = Math.min(time, offer.time());
-      cut.ended.addAll(offer.ended());
+      cut.ended.addAll(checker.ended());
       offer
           .readBytes()
           .forEach((id, read) -> cut.bytes.merge(id, parent.length(id, read), Math::max));

@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  * is committed.
  *
  * @param spare by history, the time up to which they need no record; 0 for one that is not here
+ * @param ended the histories whose process has ended, or of which no more will come
  * @param timeCut null if the run has lost or damaged records, which only a search can allow for
  * @param holds why the watches that need old history do so
  */
 public record Needs(
     Map<Long, Long> spare,
+    Set<Long> ended,
     @Nullable TimeCut timeCut,
     List<WatchCoverage> coverages,
     List<Hold> holds) {
@@ -32,7 +34,7 @@ public record Needs(
    * hear of that, so the next cut goes back for it. For anything else, waiting is cheaper.
    */
   public boolean sparesAllButEnded(Base base) {
-    Set<Long> ended = timeCut == null ? Set.of() : timeCut.ended();
+
     return base.cutoffs().stream().allMatch(at -> spares(at) || ended.contains(at.history()));
   }
 
@@ -40,11 +42,9 @@ public record Needs(
    * A consistent cut that needs no search: all that can be spared, up to one Lamport time.
    *
    * @param readBytes by history, how many of the store's bytes the checker has read
-   * @param ended the histories whose process has ended
    * @param nearlyLargest the largest consistent cut has little more
    */
-  public record TimeCut(
-      long time, Map<Long, Long> readBytes, Set<Long> ended, boolean nearlyLargest) {}
+  public record TimeCut(long time, Map<Long, Long> readBytes, boolean nearlyLargest) {}
 
   /**
    * Something that keeps history from being trimmed.

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a checker's watches what history they still need, in slices between its steps. */
@@ -73,7 +74,11 @@ public final class NeedsSurvey {
     if (watch == null) {
       coverages.keySet().removeAll(unsure);
       return new Needs(
-          through, timeCut(), List.copyOf(coverages.values()), holds.stream().distinct().toList());
+          through,
+          ended(),
+          timeCut(),
+          List.copyOf(coverages.values()),
+          holds.stream().distinct().toList());
     }
     TrimBounds bounds = searching;
     if (bounds == null) {
@@ -121,9 +126,16 @@ public final class NeedsSurvey {
     return Math.max(watch.origin().floor(timeline), bounds.through(timeline));
   }
 
+  private Set<Long> ended() {
+    return run.all().stream()
+        .filter(timeline -> timeline.hasEnded() || timeline.isSpent())
+        .map(Timeline::history)
+        .collect(Collectors.toSet());
+  }
+
   private Needs.@Nullable TimeCut timeCut() {
     Map<Long, Long> readBytes = new HashMap<>();
-    Set<Long> ended = new HashSet<>();
+
     for (Timeline timeline : run.all()) {
       if (timeline.lossCause() != null || timeline.breaks().isTainted(Long.MAX_VALUE)) {
         return null;
@@ -131,15 +143,12 @@ public final class NeedsSurvey {
       if (through.containsKey(timeline.history())) {
         readBytes.put(timeline.history(), timeline.readProgress().storedBytesRead());
       }
-      if (timeline.hasEnded()) {
-        ended.add(timeline.history());
-      }
     }
     long time = consistentThrough();
     // For a late watch the base is made from the oldest. Only a search is sure to pass the newest.
     boolean anyLate = bases.stream().anyMatch(base -> base.number() != newest.number());
     boolean enough = !bases.isEmpty() && !anyLate && leavesLittle(time);
-    return run.hasHoles() ? null : new Needs.TimeCut(time, readBytes, ended, enough);
+    return run.hasHoles() ? null : new Needs.TimeCut(time, readBytes, enough);
   }
 
   /** The estimate takes the bytes of each history to be spread evenly over its Lamport times. */
