@@ -109,6 +109,29 @@ class OpenLimitsTest {
     assertThat(run.detections).hasSize(1);
   }
 
+  /**
+   * Both rise at the same instant. A run in which b really was five minutes later has these
+   * records.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "limits on the wall clock go by each process's own clock",
+      withExceptions = AssertionError.class)
+  void clocksThatDifferHideNoOverlap() {
+    var run = new ScriptedRun("up@a AND up@b WITHIN 50ms");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe fast = run.openLive("b");
+    fast.setWall(300_000_000);
+    for (boolean up : new boolean[] {true, false}) {
+      a.probe().flag("up").set(up);
+      fast.probe().flag("up").set(up);
+    }
+
+    int gaps = run.conclude(a, fast).gaps().size();
+
+    assertThat(run.detections.size() + gaps).isPositive();
+  }
+
   @Test
   void upTo64CombinationsOfNamesakesAreEachReported() {
     ScriptedRun run = amongNamesakes(8, true);

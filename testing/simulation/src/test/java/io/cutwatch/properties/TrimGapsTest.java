@@ -14,6 +14,8 @@ import io.cutwatch.probe.StampKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes a to d each lead and take a lock many times, one after another, and never talk. */
@@ -21,7 +23,11 @@ class TrimGapsTest {
   private static final WatchSpec CLASH =
       new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
   private static final WatchSpec SPLIT = new WatchSpec("split", "lead@$x AND lead@$y", null);
-  private static final int STEPS_EACH = 81;
+
+  /** A process raises this flag only after it has heard from e, so no base has its match. */
+  private static final WatchSpec LATE = new WatchSpec("late", "late@$x AND late@$y", null);
+
+  private static final int STEPS_EACH = 124;
   private static final long AFTER_ALL_MICROS = 1_000;
 
   private final Scenario scenario = turns("a", "b", "c", "d");
@@ -30,12 +36,17 @@ class TrimGapsTest {
   private final TrimmingHost host =
       new TrimmingHost(Seeds.random(1), scenario, recording, found::add);
 
-  @Test
-  void everyStrangerIsListed() {
-    host.addWatch(CLASH);
+  static List<WatchSpec> meetingStrangers() {
+    return List.of(CLASH, LATE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("meetingStrangers")
+  void everyStrangerIsListed(WatchSpec watch) {
+    host.addWatch(watch);
     playTurns(0, 2);
     // The last two come at the same base.
-    assertThat(finalGaps()).extracting(Gap::process).containsExactlyInAnyOrder("b", "c", "d");
+    assertThat(finalGaps(watch)).extracting(Gap::process).containsExactlyInAnyOrder("b", "c", "d");
   }
 
   @Test
@@ -66,35 +77,38 @@ class TrimGapsTest {
         .anyMatch(names -> names.contains("a"));
   }
 
-  @Test
-  void theStrangersStayWithTheArmingThatMetThem() {
-    host.addWatch(CLASH);
+  @ParameterizedTest
+  @MethodSource("meetingStrangers")
+  void theStrangersStayWithTheArmingThatMetThem(WatchSpec watch) {
+    host.addWatch(watch);
     playTurns(0, 3);
-    String ended = host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
-    assertThat(finalGaps()).isEmpty();
+    String ended = host.rearm(watch.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
+    assertThat(finalGaps(watch)).isEmpty();
     assertThat(host.conclusions(ended).get(0).gaps())
         .extracting(Gap::process)
         .containsExactlyInAnyOrder("b", "c", "d");
   }
 
-  @Test
-  void soDoesWhatWasTrimmedBeforeTheWatchWasAdded() {
+  @ParameterizedTest
+  @MethodSource("meetingStrangers")
+  void soDoesWhatWasTrimmedBeforeTheWatchWasAdded(WatchSpec watch) {
     playTurns(0, 1);
-    host.addWatch(CLASH);
+    host.addWatch(watch);
     playTurns(1, 2);
-    String ended = host.rearm(CLASH.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
-    assertThat(finalGaps()).isEmpty();
+    String ended = host.rearm(watch.name(), AFTER_ALL_MICROS, AFTER_ALL_MICROS);
+    assertThat(finalGaps(watch)).isEmpty();
     assertThat(host.conclusions(ended).get(0).gaps())
         .extracting(Gap::process)
         .contains(Gap.WHOLE_RUN);
   }
 
-  @Test
-  void aSinceWithinTheTrimmedHistoryKeepsItsGap() {
-    host.addWatch(CLASH);
+  @ParameterizedTest
+  @MethodSource("meetingStrangers")
+  void aSinceWithinTheTrimmedHistoryKeepsItsGap(WatchSpec watch) {
+    host.addWatch(watch);
     playTurns(0, 1);
-    host.rearm(CLASH.name(), 1, AFTER_ALL_MICROS);
-    assertThat(finalGaps()).extracting(Gap::process).contains(Gap.WHOLE_RUN);
+    host.rearm(watch.name(), 1, AFTER_ALL_MICROS);
+    assertThat(finalGaps(watch)).extracting(Gap::process).contains(Gap.WHOLE_RUN);
   }
 
   private void playTurns(int from, int to) {
@@ -104,21 +118,31 @@ class TrimGapsTest {
     }
   }
 
-  private List<Gap> finalGaps() {
+  private List<Gap> finalGaps(WatchSpec watch) {
     host.finish(Runs.facts(recording).get(2));
-    return host.conclusions(CLASH.name()).get(0).gaps();
+    return host.conclusions(watch.name()).get(0).gaps();
   }
 
   private static Scenario turns(String... processes) {
     List<Step> steps = new ArrayList<>();
     for (String process : processes) {
-      for (int step = 1; step <= STEPS_EACH; step++) {
-        FlagId flag = step % 2 == 0 ? new FlagId("lead", null) : new FlagId("lock", "1");
-        Step.Op op =
-            step == STEPS_EACH ? new Step.End() : new Step.SetFlag(flag, (step - 1) % 4 < 2);
-        steps.add(new Step(process, op, (long) steps.size()));
+      add(steps, "e", new Step.SetFlag(new FlagId("greeted", process), true));
+      add(steps, "e", new Step.Send("to " + process));
+      for (int change = 0; change < 40; change++) {
+        add(steps, process, new Step.SetFlag(new FlagId("lock", "1"), change % 2 == 0));
+        add(steps, process, new Step.SetFlag(new FlagId("lead", null), change % 2 == 0));
       }
+      add(steps, process, new Step.Receive("to " + process));
+      for (int change = 0; change < 40; change++) {
+        add(steps, process, new Step.SetFlag(new FlagId("late", null), change % 2 == 0));
+      }
+      add(steps, process, new Step.End());
     }
+    add(steps, "e", new Step.End());
     return new Scenario(steps, List.of());
+  }
+
+  private static void add(List<Step> steps, String process, Step.Op op) {
+    steps.add(new Step(process, op, (long) steps.size()));
   }
 }
