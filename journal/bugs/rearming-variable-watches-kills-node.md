@@ -8,4 +8,4 @@ Found by the tester of `limits`, a model. [The charge for ended armings](rearmin
 
 **Cost.** With a retention, 1 GiB and 600 processes, one such watch still gets 1,000 re-armings, and 20 of them about 165 each. Then re-arming is refused. Without one, they [take turns](rearm-without-roster-stops-watch.md).
 
-**Test.** `ArmingSizesTest`.
+**Test.** `WatchSizesTest`.

@@ -8,7 +8,6 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.scratch.DamagedSnapshotException;
-import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
@@ -160,15 +159,15 @@ final class SnapshotResumption implements Resumption {
     Manifest own = null;
     try {
       own = workspace.load();
+      if (own == null && workspace.hasSnapshot()) {
+        LOG.log(Level.INFO, "The snapshot of {0} is of another release", job.describe());
+      }
     } catch (FileSystemException cannotOpen) {
       throw cannotOpen;
     } catch (IOException | UncheckedIOException e) {
       LOG.log(Level.WARNING, "The snapshot of {0} is unusable: {1}", job.describe(), e);
     }
-    if (own != null && !Loader.isOfThisVersion(own.state())) {
-      LOG.log(Level.INFO, "The snapshot of {0} is of another release", job.describe());
-      own = null;
-    }
+
     if (own == null) {
       workspace.erase();
       return null;

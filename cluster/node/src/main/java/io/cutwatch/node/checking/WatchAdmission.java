@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.node.checking.WatchSizes.Size;
 import io.cutwatch.node.peers.Job;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class WatchAdmission {
   private final Job job;
   private final MemoryAccount.Grant memory;
-
-  /** Of a watch, and of each of its ended armings. */
-  private record Size(long current, long ended) {}
 
   /** By the watch's id. */
   private final Map<Long, Size> sizes = new HashMap<>();
@@ -62,7 +60,7 @@ final class WatchAdmission {
             .sorted(Comparator.comparing(watch -> !JobPlacement.needsChecking(watch)))
             .toList();
     BitSet fitting =
-        memory.reserveTerms(watches.stream().mapToLong(watch -> sizeOf(watch).current()).toArray());
+        memory.reserveTerms(watches.stream().mapToLong(watch -> sizeOf(watch).armed()).toArray());
     admitted.clear();
     waiting = 0;
     for (int i = 0; i < watches.size(); i++) {
@@ -101,9 +99,7 @@ final class WatchAdmission {
         id ->
             Split.sharesOf(job, watch).isEmpty()
                 ? new Size(0, 0)
-                : new Size(
-                    sizer.of(watch.spec(), processes),
-                    ArmingSizes.of(watch.spec(), sizer, processes)));
+                : sizer.of(watch.spec(), processes));
   }
 
   /** Those of the admitted watches that need checking. */

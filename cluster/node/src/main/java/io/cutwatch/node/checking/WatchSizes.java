@@ -26,6 +26,29 @@ public final class WatchSizes {
   /** Each further term that a condition spells out counts too. */
   private static final int FREE_TERMS = 16;
 
+  /** What an arming takes whatever its condition. */
+  private static final int TERMS_PER_ARMING = 4;
+
+  /** A term takes about 1,000 bytes while its watch is armed, and 400 afterwards. */
+  private static final int PERCENT_KEPT = 40;
+
+  /**
+   * Of one watch.
+   *
+   * @param globs the terms that its globs stand for
+   * @param rest its own terms, and the worth of its cursors
+   */
+  public record Size(long globs, long rest) {
+    public long armed() {
+      return globs + rest;
+    }
+
+    /** Of each ended arming. Cursors count in full, since one late history wakes all at once. */
+    public long ended() {
+      return TERMS_PER_ARMING + rest + globs * PERCENT_KEPT / 100;
+    }
+  }
+
   private final List<String> roster;
   private final Map<Glob, Long> matches = new HashMap<>();
 
@@ -38,15 +61,14 @@ public final class WatchSizes {
     return watch.condition().contains("*") ? ofGlobs(termsOf(watch)) : 0;
   }
 
-  /** Those, its own, and the worth of its cursors in a run of so many processes. */
-  public long of(WatchSpec watch, int processes) {
+  /** In a run of so many processes. */
+  public Size of(WatchSpec watch, int processes) {
     List<Term> terms = termsOf(watch);
     boolean chooses =
         terms.stream()
             .anyMatch(t -> t.process() instanceof Variable || t.process() instanceof AtLeast);
-    return ofGlobs(terms)
-        + (chooses ? processes / CURSORS_PER_TERM : 0)
-        + Math.max(0, terms.size() - FREE_TERMS);
+    long cursors = chooses ? processes / CURSORS_PER_TERM : 0;
+    return new Size(ofGlobs(terms), cursors + Math.max(0, terms.size() - FREE_TERMS));
   }
 
   private long ofGlobs(List<Term> terms) {

@@ -2,8 +2,8 @@ package io.cutwatch.node.requests;
 
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
-import io.cutwatch.node.checking.ArmingSizes;
 import io.cutwatch.node.checking.WatchSizes;
+import io.cutwatch.node.checking.WatchSizes.Size;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +14,6 @@ import java.util.stream.Collectors;
 
 /** The terms of stored watches, remembered since thousands of globs take seconds. Thread-safe. */
 final class RunSizes {
-  /**
-   * In the terms of {@link WatchSizes}.
-   *
-   * @param rest what the watch takes beside its globs
-   * @param ended what each ended arming takes
-   */
-  record Size(long globs, long rest, long ended) {}
 
   /** Sizes by their watches' conditions. A roster never changes once it is known. */
   private record Known(boolean hasRoster, Map<String, Size> sizes) {}
@@ -69,12 +62,7 @@ final class RunSizes {
     Map<String, Size> sizes = new HashMap<>();
     for (RunWatch watch : run.watches()) {
       Size size = before.get(watch.spec().condition());
-      if (size == null) {
-        long globs = sizer.ofGlobs(watch.spec());
-        long rest = sizer.of(watch.spec(), processes) - globs;
-        size = new Size(globs, rest, ArmingSizes.of(watch.spec(), sizer, processes));
-      }
-      sizes.put(watch.spec().condition(), size);
+      sizes.put(watch.spec().condition(), size == null ? sizer.of(watch.spec(), processes) : size);
     }
     byRun.put(run.name(), new Known(roster != null, sizes));
     return sizes;

@@ -1,5 +1,6 @@
 package io.cutwatch.node.snapshots;
 
+import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Directories;
@@ -17,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  * whole until a newer one replaces it.
  *
  * <pre>
- * snapshot:  a version, a {@link Manifest} as the ledger encodes records, a CRC-32C
+ * snapshot:  its state's version, a {@link Manifest} as the ledger encodes records, a CRC-32C
  * pages-N:   a {@link DiskPageFile}
  * </pre>
  */
 public final class Workspace {
-  private static final int VERSION = 4;
 
   private final Path directory;
   private final Path manifestFile;
@@ -55,7 +55,7 @@ public final class Workspace {
       return null;
     }
     byte[] file = CheckedFile.read(manifestFile);
-    if (file.length < Integer.BYTES || ByteBuffer.wrap(file).getInt() != VERSION) {
+    if (!Loader.isOfThisVersion(file)) {
       return null;
     }
     return Codec.decode(Arrays.copyOfRange(file, Integer.BYTES, file.length), Manifest.class);
@@ -67,7 +67,10 @@ public final class Workspace {
     Files.createDirectories(directory);
     CheckedFile.write(
         manifestFile,
-        ByteBuffer.allocate(Integer.BYTES + body.length).putInt(VERSION).put(body).array());
+        ByteBuffer.allocate(Integer.BYTES + body.length)
+            .put(manifest.state(), 0, Integer.BYTES)
+            .put(body)
+            .array());
   }
 
   public void deletePages(long number) throws IOException {

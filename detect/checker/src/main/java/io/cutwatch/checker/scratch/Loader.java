@@ -13,12 +13,13 @@ public final class Loader {
     if (body < Integer.BYTES || bytes.getInt(body) != Saver.checksum(state, body)) {
       throw new DamagedSnapshotException("the snapshot is damaged");
     }
-    if (bytes.getInt() != Saver.VERSION) {
+    if (!isOfThisVersion(state)) {
       throw new DamagedSnapshotException("the snapshot is of another version");
     }
+    bytes.position(Integer.BYTES);
   }
 
-  /** False for a state that another release saved. */
+  /** False for a state, or a file that begins like one, that another release saved. */
   public static boolean isOfThisVersion(byte[] state) {
     return state.length >= Integer.BYTES && ByteBuffer.wrap(state).getInt() == Saver.VERSION;
   }
