@@ -7,6 +7,8 @@ import jakarta.servlet.DispatcherType;
 import jakarta.servlet.ServletContainerInitializer;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequestEvent;
+import jakarta.servlet.ServletRequestListener;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -75,6 +77,9 @@ enum Container {
     }
   };
 
+  /** A request's attribute, which a listener runs as the request is destroyed. */
+  static final String AT_THE_END = "at-the-end";
+
   interface Servlet {
     void serve(HttpServletRequest request, HttpServletResponse response)
         throws IOException, ServletException;
@@ -84,6 +89,15 @@ enum Container {
 
   /** As the manual says. */
   static void register(ServletContext context, @Nullable Probe probe, Servlet servlet) {
+    context.addListener(
+        new ServletRequestListener() {
+          @Override
+          public void requestDestroyed(ServletRequestEvent event) {
+            if (event.getServletRequest().getAttribute(AT_THE_END) instanceof Runnable action) {
+              action.run();
+            }
+          }
+        });
     if (probe != null) {
       var filter = context.addFilter("cutwatch", new StampFilter(probe));
       filter.setAsyncSupported(true);

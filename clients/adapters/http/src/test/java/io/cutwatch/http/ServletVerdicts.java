@@ -100,6 +100,20 @@ abstract class ServletVerdicts {
         response -> assertThat(response.body()).hasSize(length));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatARequestsListenerDoesAtItsEndIsStamped(boolean asynchronous) throws Exception {
+    assertOrdered(
+        200,
+        (request, response, release) -> {
+          request.setAttribute(Container.AT_THE_END, release);
+          response.getWriter().print("hello");
+          if (asynchronous) {
+            request.startAsync().complete();
+          }
+        });
+  }
+
   @Test
   void aRedirectIsStamped() throws Exception {
     assertOrdered(

@@ -60,6 +60,14 @@ final class Completion implements AsyncListener {
     header.renewUnlessCommitted();
   }
 
+  synchronized void requestDestroyed() {
+    if (state == State.ENDED) {
+      completionHeard();
+    } else {
+      returningToContainer();
+    }
+  }
+
   /** Wraps a read or write listener, whose callbacks the container makes. */
   <T> T around(Class<T> type, T listener) {
     return type.cast(

@@ -4,12 +4,14 @@ import io.cutwatch.probe.Probe;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
+import jakarta.servlet.FilterConfig;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the stamp of each servlet request, and stamps its response. Register it first, with
@@ -19,9 +21,25 @@ import java.io.IOException;
  */
 public final class StampFilter implements Filter {
   private final Probe probe;
+  private volatile @Nullable RequestEnd requestEnd;
 
   public StampFilter(Probe probe) {
     this.probe = probe;
+  }
+
+  @Override
+  public void init(FilterConfig config) {
+    if (probe.isEnabled()) {
+      requestEnd = RequestEnd.listenIn(config.getServletContext());
+    }
+  }
+
+  @Override
+  public void destroy() {
+    RequestEnd listening = requestEnd;
+    if (listening != null) {
+      listening.stop();
+    }
   }
 
   @Override
@@ -47,6 +65,7 @@ public final class StampFilter implements Filter {
     }
     StampHeader header = new StampHeader(probe, httpResponse);
     Completion completion = new Completion(header);
+    RequestEnd.tell(request, completion);
     StampedResponse stamped = new StampedResponse(httpResponse, header, completion);
     try {
       chain.doFilter(new StampedRequest(httpRequest, stamped), stamped);
