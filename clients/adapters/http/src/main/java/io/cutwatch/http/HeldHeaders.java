@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -98,7 +99,8 @@ final class HeldHeaders {
     headers.clear();
     headers.putAll(response.headers());
     boolean allIsKept = response.length() > 0 && response.length() == response.kept().size();
-    headers.set(BodyStamp.HEADER, BodyStamp.now(probe, bodyIsWhole || allIsKept));
+    String ofHeaders = Objects.requireNonNull(headers.getFirst(Probe.STAMP_HEADER));
+    new BodyStamp(ofHeaders, probe.stampText(), bodyIsWhole || allIsKept).putIn(headers::set);
     exchange.sendResponseHeaders(response.status(), response.length());
     if (response.kept().size() > 0) {
       response.kept().writeTo(body);

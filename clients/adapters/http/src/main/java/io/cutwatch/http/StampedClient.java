@@ -10,7 +10,6 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.PushPromiseHandler;
 import java.net.http.WebSocket;
 import java.time.Duration;
@@ -63,13 +62,13 @@ final class StampedClient extends HttpClient {
 
   private <T> BodyHandler<T> accepting(BodyHandler<T> handler) {
     return response -> {
-      accept(response.headers());
-      BodySubscriber<T> body = handler.apply(response);
-      return response
-          .headers()
-          .firstValue(BodyStamp.HEADER)
-          .map(header -> BodyStamp.acceptingBefore(body, probe, header))
-          .orElse(body);
+      BodyStamp split = BodyStamp.in(response.headers());
+      if (split == null) {
+        accept(response.headers());
+        return handler.apply(response);
+      }
+      probe.acceptText(split.ofHeaders());
+      return split.acceptingBefore(handler.apply(response), probe);
     };
   }
 

@@ -10,6 +10,8 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
+import io.cutwatch.probe.Probe;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
@@ -93,6 +95,62 @@ class ResponseBodyTest {
   }
 
   @Test
+  void aClientInAnotherLibraryNeedsOnlyTheOneHeader() throws Exception {
+    assertOutcome(
+        handover -> {
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), giving(handover, 0, false))) {
+            var headers = site.get(Site.client(null)).headers();
+            requireNonNull(handover.taker())
+                .acceptText(headers.firstValue(Probe.STAMP_HEADER).orElseThrow());
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  void aProxysOwnStampIsNotPutOffByTheHeadersThatItCopied() throws Exception {
+    assertOutcome(
+        handover -> {
+          Probe giver = requireNonNull(handover.giver());
+          try (Site origin = Site.jdkWithNoTimer(giver, ResponseBodyTest::answer)) {
+            var copied = origin.get(Site.client(null)).headers().map();
+            handover.release();
+            HttpHandler proxy =
+                exchange -> {
+                  copied.forEach(
+                      (name, all) -> exchange.getResponseHeaders().set(name, all.get(0)));
+                  exchange.getResponseHeaders().set(Probe.STAMP_HEADER, giver.stampText());
+                  answer(exchange);
+                };
+            try (Site site = Site.jdk(null, proxy)) {
+              takeAtTheHeaders(site, handover);
+            }
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  private static void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, 0);
+      exchange.getResponseBody().write(YOURS);
+    }
+  }
+
+  private static void takeAtTheHeaders(Site site, Handover handover) throws Exception {
+    Site.client(handover.taker())
+        .send(
+            site.request(),
+            headers -> {
+              handover.take();
+              return BodySubscribers.discarding();
+            });
+  }
+
+  @Test
   void aBodyThatLeavesInPiecesIsCounted() throws Exception {
     assertOutcome(readingAll(0, true), Verdict.DETECTED, 1);
   }
@@ -110,13 +168,7 @@ class ResponseBodyTest {
     Handover.Program program =
         handover -> {
           try (Site site = Site.jdk(handover.giver(), giving(handover, 0, false))) {
-            Site.client(handover.taker())
-                .send(
-                    site.request(),
-                    headers -> {
-                      handover.take();
-                      return BodySubscribers.discarding();
-                    });
+            takeAtTheHeaders(site, handover);
           }
         };
     assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
