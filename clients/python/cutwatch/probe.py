@@ -2,6 +2,7 @@
 
 import base64
 from collections.abc import Callable
+from enum import Enum
 from typing import TypeVar
 
 from .atomic import Forked, this_process
@@ -140,7 +141,9 @@ class KeyedFlag:
         self._name = name
 
     def set(self, key: str | int, value: bool, note: str | None = None) -> None:
-        self._probe._set(self._name, storable(str(key)), value, note)
+        # An enum's member equals its value, though str() gives its name.
+        text = key if isinstance(key, str) else str(key.value if isinstance(key, Enum) else key)
+        self._probe._set(self._name, storable(text), value, note)
 
 
 class Channel:

@@ -1,9 +1,11 @@
 """The probe's edges. PythonProbeTest, in Java, holds its spools to the real reader."""
 
+import enum
 import gc
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
@@ -72,6 +74,31 @@ class ProbeTest(unittest.TestCase):
         for path in [self.root, *self.root.rglob("*")]:
             self.assertEqual(path.stat().st_mode & 0o077, 0, path)
 
+    def test_a_key_that_is_an_enum_is_its_value(self) -> None:
+        class Region(str, enum.Enum):
+            EU = "eu"
+
+        class Shard(int, enum.Enum):
+            FIRST = 1
+
+        probe = self.open("a")
+        keys: list[str | int] = ["eu", 1, Region.EU, Shard.FIRST]
+        for key in keys:
+            probe.keyed_flag("leader").set(key, True)
+        self.assertEqual(time_of(probe), 2)
+
+    @unittest.expectedFailure
+    def test_a_finalizer_may_call_a_probe_while_the_interpreter_is_taken_apart(self) -> None:
+        program = """if True:
+            import cutwatch, os, sys
+            class Lease:
+                def __del__(self, flag=cutwatch.open_probe("a", run="").flag("x"), write=os.write):
+                    flag.set(False)
+                    write(1, b"released")
+            sys.lease = Lease()
+        """
+        self.assertEqual(subprocess.run([sys.executable, "-c", program], capture_output=True).stdout, b"released")
+
     def test_a_repeat_of_a_plain_flag_is_no_event_however_many_keys_are_true(self) -> None:
         probe = self.open("a")
         held, leader = probe.keyed_flag("held"), probe.flag("leader")
@@ -118,10 +145,10 @@ class ProbeTest(unittest.TestCase):
     def test_it_opens_though_the_directory_is_deleted_meanwhile(self) -> None:
         create = spool_layout.create
 
-        def create_after_a_deletion(path: Path, history: int, process: str, direct: bool, forked: bool) -> None:
+        def create_after_a_deletion(path: Path, history: int, process: str, direct: bool, birth: spool_layout.Birth) -> None:
             if patched.call_count == 1:
                 shutil.rmtree(path.parent)
-            create(path, history, process, direct, forked)
+            create(path, history, process, direct, birth)
 
         with mock.patch.object(spool_layout, "create", side_effect=create_after_a_deletion) as patched:
             self.open("a")
