@@ -12,3 +12,5 @@ Adding a day at each step back was rejected: a host that first logs after midnig
 **Cost.** A wait of 22 hours or more across midnight, or of 23 hours 55 minutes within a day, cannot be told from a step back.
 
 **Test.** `MidnightTest`.
+
+**A twin,** found by the tester of the cases' twins, a model: a weekday with no date was read and thrown away. It is refused, as any other part of a date is.

@@ -8,6 +8,9 @@ Found by the tester of `clients`, a model.
 | After that fix, `state: (?!follower)` still matched a coloured `follower`: a false alarm, found by the tester of the newest fixes, a model | The second try served any pattern | It is not made for a pattern that also matches with a filler in place of the codes. That costs a third search of a coloured event. A pattern that steps over a code with `.....` must drop the dots |
 | A file with CR CR LF had only empty events | Each CR ended a line | All the CRs before an LF are one line break |
 | After that, `state: .+leader`, which stepped over a code in 0.3.0, matched nothing: a false `never-held`, found by the same tester | It also matches with the filler | It is refused as a slip, if no event matches it. To accept it would let `[^f].*` match a coloured `follower` again |
+| `tput`'s reset, `ESC ( B ESC [ m`, stayed in keys. Found by the testers of `clients` and of the cases' twins, models | Only codes that end in `m` or `K` were known | Every control sequence is, and terminfo's choice of a character set |
 | A blank line between a clock and its text hid an overlap | The event's text was empty, as in ShiViz | It is a gap if the unread line would set a flag. The line may be another's stray output, so it is not read as the text |
+
+**Open.** A lone CR ends a line, as it does in ShiViz, so an event's text after a progress bar is not read (`CutLogTest`). To make a gap of every unread line that would set a flag would spoil logs that also have the program's console output.
 
 **Tests.** `LogTest.colourCodesMakeNoDifferenceToAFlag`, `colourCodesDoNotDefeatAnExclusion`, `aPatternThatOnlyStepsOverAColourCodeIsRefused` and `lineEndsThatWereConvertedTwiceMakeNoDifference`. `UnreadTextTest.anEventThatWasNotReadIsAGap`.

@@ -4,7 +4,9 @@ import java.util.regex.Pattern;
 
 /** A terminal's colour codes, which a log keeps if it was captured from one. */
 final class Colours {
-  private static final Pattern CODE = Pattern.compile("\\e\\[[0-9;:]{0,64}+[mK]");
+  /** Any control sequence, and the choice of a character set that ends terminfo's reset. */
+  private static final Pattern CODE =
+      Pattern.compile("\\e(?:\\[[0-?]{0,64}+[@-~]\\x0f?|[()][0-B])");
 
   private Colours() {}
 

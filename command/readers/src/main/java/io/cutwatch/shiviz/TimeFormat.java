@@ -34,7 +34,11 @@ final class TimeFormat {
   private static final int MAX_DIGITS = 40;
 
   private static final List<ChronoField> PARTS_OF_A_DATE =
-      List.of(ChronoField.DAY_OF_MONTH, ChronoField.DAY_OF_YEAR, ChronoField.MONTH_OF_YEAR);
+      List.of(
+          ChronoField.DAY_OF_MONTH,
+          ChronoField.DAY_OF_YEAR,
+          ChronoField.MONTH_OF_YEAR,
+          ChronoField.DAY_OF_WEEK);
 
   private final String format;
   private final @Nullable DateTimeFormatter formatter;

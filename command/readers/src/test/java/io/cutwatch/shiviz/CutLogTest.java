@@ -28,6 +28,12 @@ class CutLogTest {
     assertThat(verdictOf(LOG.substring(0, LOG.length() - 4))).isNotEqualTo("never-held");
   }
 
+  @Test
+  @ExpectedToFail(value = "a carriage return ends a line", withExceptions = AssertionError.class)
+  void aProgressBarBeforeAnEventsTextDoesNotHideIt() {
+    assertThat(verdictOf(LOG.replace("b is", "10%\rb is"))).isNotEqualTo("never-held");
+  }
+
   private static String verdictOf(String log) {
     String flags = "leader: {raise: 'is now the leader'}";
     return Checked.of(log, LogFormat.DEFAULT, flags, "leader@a AND leader@b").verdict();

@@ -97,6 +97,9 @@ class LogTest {
   @ParameterizedTest
   @CsvSource({
     "up (?<key>\\S+), <33mup x<0m",
+    "up (?<key>\\S+), <33mup x\033(B<m",
+    "up (?<key>\\S+), <33mup x<m\017 now",
+    "up (?<key>\\S+), up x<?25h",
     "up (?<key>\\S+), <1mup<0m <33mx<0m",
     "(?:^|33m)up (?<key>\\S+), then <33mup x<0m"
   })

@@ -85,6 +85,8 @@ class MidnightTest {
     String log = "2026-01-05T23:59:58 a {'a':1} up|";
     assertThatThrownBy(() -> verdict(log, "WITHIN 1s", "YYYY-MM-DD'T'HH:mm:ss"))
         .hasMessageContainingAll("log:1:", "only a part of a date");
+    assertThatThrownBy(() -> verdict("Mon-23:59:58 a {'a':1} up|", "WITHIN 1s", "EEE-HH:mm:ss"))
+        .hasMessageContaining("only a part of a date");
   }
 
   private static String at(LocalTime start, String lines, int... seconds) {
