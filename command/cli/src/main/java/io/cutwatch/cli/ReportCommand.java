@@ -4,6 +4,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.cli.console.Finality;
+import io.cutwatch.cli.console.FirstDetection;
 import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
@@ -16,6 +17,7 @@ import io.cutwatch.report.TextReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,10 +77,12 @@ final class ReportCommand implements Callable<Integer> {
       if (follow) {
         return follow(debugger);
       }
+      BooleanSupplier sawFirst =
+          () -> report.stopAtFirst && FirstDetection.exists(debugger, run, watch);
       if (wait != null) {
-        VerdictWait.awaitFinal(debugger, run, wait, report.stopAtFirst);
+        VerdictWait.awaitFinal(debugger, run, wait, sawFirst);
       } else if (debugger.report(run, 0).finished()) {
-        VerdictWait.await(debugger, run, USUAL_WAIT, report.stopAtFirst);
+        VerdictWait.await(debugger, run, USUAL_WAIT, sawFirst);
       }
       return new ReportWriter(report, debugger, run, watch).print();
     }
@@ -87,8 +91,10 @@ final class ReportCommand implements Callable<Integer> {
   private int follow(Debugger debugger) throws IOException {
     long startNanos = System.nanoTime();
     var finality = new Finality(debugger, run);
+    long after =
+        report.stopAtFirst ? FirstDetection.skipRemoved(debugger, run, report.after) : report.after;
     try (LiveDetections live =
-        new LiveDetections(debugger, run, report.after, report.stopAtFirst, this::print)) {
+        new LiveDetections(debugger, run, after, report.stopAtFirst, this::print)) {
       while (!live.hasEnded()
           && !System.out.checkError()
           && (wait == null

@@ -4,6 +4,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.cli.console.FirstDetection;
 import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
@@ -180,6 +181,6 @@ final class RunCommand implements Callable<Integer> {
   private boolean stopsEarly(Debugger node, String run) {
     Instant signalled = signalledAt;
     return (signalled != null && Instant.now().isAfter(signalled.plus(WAIT_AFTER_SIGNAL)))
-        || (report.stopAtFirst && VerdictWait.hasDetection(node, run));
+        || (report.stopAtFirst && FirstDetection.exists(node, run, null));
   }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.cli.console;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.WatchReport;
@@ -71,8 +72,12 @@ public final class Finality {
       return late.stream().findFirst();
     }
     // Nobody knows which histories were that host's, and abandoning it was to end the wait.
-    Set<String> living = livingHistories();
-    return late.stream().filter(gap -> living.contains(gap.history())).findFirst();
+    try {
+      Set<String> living = livingHistories();
+      return late.stream().filter(gap -> living.contains(gap.history())).findFirst();
+    } catch (DebuggerException e) {
+      return late.stream().findFirst(); // A status is tried only once; the next slice has patience.
+    }
   }
 
   private static boolean hasAll(WatchReport watch) {

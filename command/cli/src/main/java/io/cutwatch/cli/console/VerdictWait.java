@@ -1,6 +1,7 @@
 package io.cutwatch.cli.console;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Status;
 import io.cutwatch.report.Units;
 import java.time.Duration;
@@ -19,11 +20,8 @@ public final class VerdictWait {
   /** Returns false if the time ran out first, or it was to stop at a detection and there is one. */
   public static boolean await(
       Debugger debugger, String run, Duration timeout, boolean stopAtFirst) {
-    return await(debugger, run, timeout, () -> stopAtFirst && hasDetection(debugger, run));
-  }
-
-  public static boolean hasDetection(Debugger debugger, String run) {
-    return !debugger.detections(run, null, 0, 1).isEmpty();
+    return await(
+        debugger, run, timeout, () -> stopAtFirst && FirstDetection.exists(debugger, run, null));
   }
 
   public static boolean await(
@@ -33,10 +31,8 @@ public final class VerdictWait {
 
   /** As {@link #await}, but also for the late gaps that {@link Finality} waits for. */
   public static void awaitFinal(
-      Debugger debugger, String run, Duration timeout, boolean stopAtFirst) {
-    var finality = new Finality(debugger, run);
-    await(
-        debugger, run, timeout, finality::await, () -> stopAtFirst && hasDetection(debugger, run));
+      Debugger debugger, String run, Duration timeout, BooleanSupplier giveUp) {
+    await(debugger, run, timeout, new Finality(debugger, run)::await, giveUp);
   }
 
   private static boolean await(
@@ -62,7 +58,12 @@ public final class VerdictWait {
   }
 
   private static String state(Debugger debugger, String run) {
-    Status status = debugger.status();
+    Status status;
+    try {
+      status = debugger.status();
+    } catch (DebuggerException e) {
+      return "waiting, since " + e.getMessage(); // Only the wait itself knows how long to try.
+    }
     return checking(status, run)
         + debugger.runs().stream()
             .filter(info -> info.name().equals(run))

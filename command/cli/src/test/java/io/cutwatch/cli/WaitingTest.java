@@ -1,0 +1,73 @@
+package io.cutwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.cli.console.FirstDetection;
+import io.cutwatch.cli.console.VerdictWait;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.probe.Probe;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A wait ends only for what it was waiting for. */
+@Timeout(120)
+class WaitingTest {
+  @TempDir Path root;
+
+  @Test
+  void aRemovedWatchsDetectionIsNotTheFirst() throws Exception {
+    Path spool = root.resolve("spool");
+    try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
+      node.startRun("r", RunStart.watching(List.of(new WatchSpec("w", "noisy@a", null))));
+      try (Probe a = Probe.builder("a").run("r").spool(spool).open()) {
+        a.flag("noisy").set(true);
+        awaitDetection(node, 1);
+        node.removeWatch("r", "w");
+        node.addWatches("r", List.of(new WatchSpec("w", "real@a", null)));
+        assertThat(FirstDetection.exists(node, "r", null)).isFalse();
+        assertThat(FirstDetection.skipRemoved(node, "r", 0)).isOne();
+
+        a.flag("real").set(true);
+        awaitDetection(node, 2);
+        assertThat(FirstDetection.exists(node, "r", null)).isTrue();
+        assertThat(FirstDetection.skipRemoved(node, "r", 0)).isOne();
+      }
+    }
+  }
+
+  @Test
+  void aProgressLineThatNoNodeAnswersDoesNotEndTheWait() {
+    var asked = new AtomicBoolean();
+    InvocationHandler away =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("awaitVerdicts")) {
+            Thread.sleep(10);
+            return asked.get();
+          }
+          asked.set(true);
+          throw new DebuggerException("no node could answer", null);
+        };
+    var debugger =
+        (Debugger)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Debugger.class}, away);
+
+    assertThat(VerdictWait.await(debugger, "r", VerdictWait.FOR_EVER, false)).isTrue();
+  }
+
+  private static void awaitDetection(Debugger node, long sequence) throws InterruptedException {
+    while (node.detections("r", null, sequence - 1, 1).isEmpty()) {
+      Thread.sleep(1);
+    }
+  }
+}
