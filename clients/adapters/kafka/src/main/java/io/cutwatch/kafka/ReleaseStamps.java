@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -24,6 +25,9 @@ import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
  * <p>A listener is not told how long a {@code close} or a {@code poll} may take, so a release waits
  * only briefly, and its stamp may arrive after the partition has moved. An owner therefore leaves a
  * mark, which its stamp replaces. A successor that finds a mark waits a little for that stamp.
+ *
+ * <p>A write replaces all of a partition's words, so only its owner may make one. A member whose
+ * mark a successor has displaced leaves its stamp aside, in a second list.
  */
 final class ReleaseStamps {
   private static final System.Logger LOG = System.getLogger("io.cutwatch.kafka");
@@ -32,6 +36,9 @@ final class ReleaseStamps {
   private static final Duration BETWEEN_READS = Duration.ofMillis(100);
 
   private static final String MARK = "held:";
+
+  /** Stays once a mark has been displaced. Until then nobody need look aside. */
+  private static final String DISPLACED = "displaced";
 
   /** In front of the stamp of a member that may have been expelled, for which nobody waits. */
   private static final String AFTER_LOSS = "lost:";
@@ -102,8 +109,10 @@ final class ReleaseStamps {
       long givesUpNs)
       throws ExecutionException, InterruptedException {
     held.addAll(partitions);
-    Map<TopicPartition, List<String>> first = group.read(partitions);
-    Map<TopicPartition, List<String>> latest = first;
+    Map<TopicPartition, List<String>> latest = group.read(partitions);
+    Map<TopicPartition, List<String>> first = new HashMap<>(latest);
+    readAside(latest)
+        .forEach((partition, words) -> first.merge(partition, words, ReleaseStamps::joined));
     found.set(toAccept(first, latest));
     long nowNs = System.nanoTime();
     long deadlineNs = nowNs + Math.min(LATE_STAMP_PATIENCE.toNanos(), givesUpNs - nowNs);
@@ -113,16 +122,36 @@ final class ReleaseStamps {
       found.set(toAccept(first, latest));
     }
     Map<TopicPartition, List<String>> marked = new HashMap<>();
-    latest.forEach(
-        (partition, words) ->
-            marked.put(partition, Stream.concat(stampsIn(words), Stream.of(mark)).toList()));
+    latest.forEach((partition, words) -> marked.put(partition, withOwnMark(words)));
     group.write(marked);
   }
 
+  private List<String> withOwnMark(List<String> words) {
+    boolean displaced = words.contains(DISPLACED) || words.stream().anyMatch(this::isAnothersMark);
+    return joined(stampsIn(words).toList(), displaced ? List.of(DISPLACED, mark) : List.of(mark));
+  }
+
+  private static List<String> joined(List<String> words, List<String> more) {
+    return Stream.concat(words.stream(), more.stream()).toList();
+  }
+
+  private Map<TopicPartition, List<String>> readAside(Map<TopicPartition, List<String>> stored)
+      throws ExecutionException, InterruptedException {
+    List<TopicPartition> partitions = where(stored, words -> words.contains(DISPLACED));
+    return partitions.isEmpty() ? Map.of() : group.readAside(partitions);
+  }
+
+  private static List<TopicPartition> where(
+      Map<TopicPartition, List<String>> stored, Predicate<List<String>> test) {
+    return stored.keySet().stream().filter(each -> test.test(stored.get(each))).toList();
+  }
+
   private boolean hasAnothersMark(Map<TopicPartition, List<String>> stored) {
-    return stored.values().stream()
-        .flatMap(List::stream)
-        .anyMatch(word -> word.startsWith(MARK) && !word.equals(mark));
+    return stored.values().stream().flatMap(List::stream).anyMatch(this::isAnothersMark);
+  }
+
+  private boolean isAnothersMark(String word) {
+    return word.startsWith(MARK) && !word.equals(mark);
   }
 
   /** An expelled member that wakes during the wait is not ordered by it: that overlap must show. */
@@ -140,7 +169,7 @@ final class ReleaseStamps {
   }
 
   private static Stream<String> stampsIn(List<String> words) {
-    return words.stream().filter(word -> !word.startsWith(MARK));
+    return words.stream().filter(word -> !word.startsWith(MARK) && !word.equals(DISPLACED));
   }
 
   /**
@@ -157,19 +186,64 @@ final class ReleaseStamps {
   private void handOver(Map<TopicPartition, List<String>> accepted, String stamp, Release how)
       throws ExecutionException, InterruptedException {
     held.removeAll(accepted.keySet());
-    Map<TopicPartition, List<String>> next = new HashMap<>();
-    group
-        .read(accepted.keySet())
-        .forEach(
-            (partition, stored) -> {
-              List<String> words = new ArrayList<>(stored);
-              words.removeAll(accepted.getOrDefault(partition, List.of()));
-              if (how != Release.UNFINISHED) {
-                words.remove(mark);
-              }
-              words.add(stamp);
-              next.put(partition, words);
-            });
+    Map<TopicPartition, List<String>> stored = new HashMap<>(group.read(accepted.keySet()));
+    Map<TopicPartition, List<String>> displaced = new HashMap<>();
+    for (TopicPartition each :
+        where(stored, words -> words.contains(DISPLACED) && !words.contains(mark))) {
+      displaced.put(each, stored.remove(each));
+    }
+    if (!stored.isEmpty()) {
+      write(replaced(stored, accepted, stamp, how));
+    }
+    if (!displaced.isEmpty()) {
+      Map<TopicPartition, List<String>> aside =
+          replaced(readAside(displaced), accepted, stamp, how);
+      if (aside.isEmpty() || !group.writeAside(aside)) {
+        write(replaced(displaced, accepted, stamp, how));
+      }
+    }
+    clearCovered(readAside(stored), accepted);
+  }
+
+  private Map<TopicPartition, List<String>> replaced(
+      Map<TopicPartition, List<String>> stored,
+      Map<TopicPartition, List<String>> accepted,
+      String stamp,
+      Release how) {
+    Map<TopicPartition, List<String>> next = without(stored, accepted);
+    for (List<String> words : next.values()) {
+      if (how != Release.UNFINISHED) {
+        words.remove(mark);
+      }
+      words.add(stamp);
+    }
+    return next;
+  }
+
+  private static Map<TopicPartition, List<String>> without(
+      Map<TopicPartition, List<String>> stored, Map<TopicPartition, List<String>> accepted) {
+    Map<TopicPartition, List<String>> rest = new HashMap<>();
+    stored.forEach(
+        (partition, all) -> {
+          List<String> words = new ArrayList<>(all);
+          words.removeAll(accepted.getOrDefault(partition, List.of()));
+          rest.put(partition, words);
+        });
+    return rest;
+  }
+
+  private void clearCovered(
+      Map<TopicPartition, List<String>> aside, Map<TopicPartition, List<String>> accepted)
+      throws ExecutionException, InterruptedException {
+    Map<TopicPartition, List<String>> rest = without(aside, accepted);
+    rest.entrySet().removeAll(aside.entrySet());
+    if (!rest.isEmpty()) {
+      group.writeAside(rest);
+    }
+  }
+
+  private void write(Map<TopicPartition, List<String>> next)
+      throws ExecutionException, InterruptedException {
     try {
       group.write(next);
     } catch (ExecutionException e) {

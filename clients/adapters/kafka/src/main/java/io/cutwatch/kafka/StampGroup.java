@@ -16,6 +16,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 class StampGroup {
   private static final String BOOTSTRAP = AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG;
+  private static final String ASIDE = ".late";
   private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(2);
   private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(30);
   private static final Duration PATIENCE = Duration.ofMinutes(5);
@@ -49,8 +52,47 @@ class StampGroup {
 
   Map<TopicPartition, List<String>> read(Collection<TopicPartition> partitions)
       throws ExecutionException, InterruptedException {
+    return readFrom(name, partitions);
+  }
+
+  void write(Map<TopicPartition, List<String>> words)
+      throws ExecutionException, InterruptedException {
+    writeTo(name, words);
+  }
+
+  /** A second list for each partition, which is empty if an ACL refuses it. */
+  Map<TopicPartition, List<String>> readAside(Collection<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    try {
+      return readFrom(name + ASIDE, partitions);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof GroupAuthorizationException) {
+        return Map.of();
+      }
+      throw e;
+    }
+  }
+
+  /** Returns false if an ACL refuses it, or it has no room. */
+  boolean writeAside(Map<TopicPartition, List<String>> words)
+      throws ExecutionException, InterruptedException {
+    try {
+      writeTo(name + ASIDE, words);
+      return true;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof GroupAuthorizationException
+          || e.getCause() instanceof OffsetMetadataTooLarge) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private Map<TopicPartition, List<String>> readFrom(
+      String group, Collection<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> stored =
-        call(client -> client.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata());
+        call(client -> client.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
     Map<TopicPartition, List<String>> words = new HashMap<>();
     partitions.forEach(partition -> words.put(partition, wordsIn(stored.get(partition))));
     return words;
@@ -62,13 +104,13 @@ class StampGroup {
         : List.of(offset.metadata().split(" "));
   }
 
-  void write(Map<TopicPartition, List<String>> words)
+  private void writeTo(String group, Map<TopicPartition, List<String>> words)
       throws ExecutionException, InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     words.forEach(
         (partition, all) ->
             offsets.put(partition, new OffsetAndMetadata(0, String.join(" ", all))));
-    call(client -> client.alterConsumerGroupOffsets(name, offsets).all());
+    call(client -> client.alterConsumerGroupOffsets(group, offsets).all());
   }
 
   /**

@@ -92,7 +92,7 @@ class PartitionOwnershipTest {
   }
 
   @Test
-  void anExpelledMemberDoesNotEraseItsSuccessorsStamp() {
+  void anExpelledMemberDoesNotEraseItsSuccessorsStamp() throws Exception {
     try (TestRun run = start()) {
       ConsumerRebalanceListener a = listener(run.probe("a"));
       ConsumerRebalanceListener b = listener(run.probe("b"));
@@ -100,6 +100,9 @@ class PartitionOwnershipTest {
       b.onPartitionsAssigned(first);
       b.onPartitionsRevoked(first);
       a.onPartitionsLost(first);
+      while (storedWords(".cutwatch.late").isEmpty()) {
+        Thread.sleep(20); // A release waits only briefly for its write.
+      }
       listener(run.probe("c")).onPartitionsAssigned(first);
       assertThat(Overlaps.found(run, "owns")).containsExactly(key() + " a+b");
     }
@@ -204,11 +207,11 @@ class PartitionOwnershipTest {
       ConsumerRebalanceListener a = listener(run.probe("a"));
       a.onPartitionsAssigned(first);
       a.onPartitionsRevoked(first);
-      while (storedWords().isEmpty() || storedWords().contains("held:")) {
+      while (storedWords(".cutwatch").isEmpty() || storedWords(".cutwatch").contains("held:")) {
         Thread.sleep(20);
       }
       broker.admin().deleteTopics(List.of(topic)).all().get();
-      while (!storedWords().isEmpty()) {
+      while (!storedWords(".cutwatch").isEmpty()) {
         Thread.sleep(20);
       }
       broker.admin().createTopics(List.of(new NewTopic(topic, 2, (short) 1))).all().get();
@@ -217,11 +220,11 @@ class PartitionOwnershipTest {
     }
   }
 
-  private String storedWords() throws Exception {
+  private String storedWords(String suffix) throws Exception {
     OffsetAndMetadata stored =
         broker
             .admin()
-            .listConsumerGroupOffsets(topic + ".cutwatch")
+            .listConsumerGroupOffsets(topic + suffix)
             .partitionsToOffsetAndMetadata()
             .get()
             .get(first.get(0));

@@ -6,6 +6,7 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.kafka.ReleaseStamps.Release;
+import io.cutwatch.probe.Probe;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of one consumer's reads and writes, with no broker. */
@@ -49,14 +52,12 @@ class ReleaseStampsTest {
   }
 
   /** A member's view of the stored words. Another member can act just before its next write. */
-  private static final class Shared extends StampGroup {
-    private final Map<TopicPartition, List<String>> stored;
+  private final class Shared extends StampGroup {
     volatile Runnable beforeWrite = () -> {};
     final Semaphore writes = new Semaphore(0);
 
-    Shared(Map<TopicPartition, List<String>> stored) {
+    Shared() {
       super("billing", Map.of());
-      this.stored = stored;
     }
 
     @Override
@@ -66,9 +67,91 @@ class ReleaseStampsTest {
 
     @Override
     void write(Map<TopicPartition, List<String>> words) {
+      put(words, stored);
+    }
+
+    @Override
+    Map<TopicPartition, List<String>> readAside(Collection<TopicPartition> partitions) {
+      return Map.copyOf(aside);
+    }
+
+    @Override
+    boolean writeAside(Map<TopicPartition, List<String>> words) {
+      if (mayWriteAside) {
+        put(words, aside);
+      }
+      return mayWriteAside;
+    }
+
+    private void put(
+        Map<TopicPartition, List<String>> words, Map<TopicPartition, List<String>> into) {
       beforeWrite.run();
-      stored.putAll(words);
+      into.putAll(words);
       writes.release();
+    }
+  }
+
+  private final class Owner {
+    final Shared group = new Shared();
+    private final Probe probe;
+    private final ReleaseStamps stamps;
+    private Map<TopicPartition, List<String>> accepted = Map.of();
+
+    Owner(TestRun run, String name) {
+      probe = run.probe(name);
+      stamps = new ReleaseStamps(probe, group, Duration.ofSeconds(60));
+    }
+
+    void take() {
+      accepted = stamps.accept(List.of(PARTITION));
+      group.writes.acquireUninterruptibly();
+      probe.keyedFlag("owns").set(0, true);
+    }
+
+    void leave(Release how) {
+      probe.keyedFlag("owns").set(0, false);
+      stamps.leave(accepted, how);
+      group.writes.acquireUninterruptibly();
+    }
+  }
+
+  private final Map<TopicPartition, List<String>> stored =
+      new ConcurrentHashMap<>(Map.of(PARTITION, List.of()));
+  private final Map<TopicPartition, List<String>> aside = new ConcurrentHashMap<>(stored);
+  private volatile boolean mayWriteAside = true;
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOST", "REVOKED"})
+  void anExpelledMemberThatWritesTogetherWithItsSuccessorErasesNothing(Release how) {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      Owner c = new Owner(run, "c");
+      a.take();
+      b.take();
+      a.group.beforeWrite = () -> b.leave(Release.REVOKED);
+      a.leave(how);
+      c.take();
+      c.leave(Release.REVOKED);
+      new Owner(run, "d").take();
+      assertThat(Overlaps.found(run, "owns")).containsExactly("0 a+b");
+      c.group.writes.acquireUninterruptibly(); // It clears what its own stamp covers.
+      assertThat(aside).containsEntry(PARTITION, List.of());
+    }
+  }
+
+  @Test
+  void anExpelledMemberThatMayNotWriteAsideStillLeavesItsStamp() {
+    mayWriteAside = false;
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      a.take();
+      b.take();
+      a.leave(Release.LOST);
+      b.leave(Release.REVOKED);
+      new Owner(run, "c").take();
+      assertThat(Overlaps.found(run, "owns")).containsExactly("0 a+b");
     }
   }
 
@@ -76,26 +159,19 @@ class ReleaseStampsTest {
   @ExpectedToFail(
       value = "offsets have no compare-and-set, so the later write erases the earlier",
       withExceptions = AssertionError.class)
-  void anExpelledMemberThatWritesTogetherWithItsSuccessorErasesNothing() {
+  void aMemberThatIsPausedBetweenItsReadAndItsWriteErasesNothing() {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
-      Map<TopicPartition, List<String>> nothing = Map.of(PARTITION, List.of());
-      Map<TopicPartition, List<String>> stored = new ConcurrentHashMap<>(nothing);
-      Duration patience = Duration.ofSeconds(60);
-      Shared ofExpelled = new Shared(stored);
-      Shared ofSuccessor = new Shared(stored);
-      run.probe("b").keyedFlag("owns").set(0, true);
-      run.probe("b").keyedFlag("owns").set(0, false);
-      ofExpelled.beforeWrite =
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      a.take();
+      a.group.beforeWrite =
           () -> {
-            new ReleaseStamps(run.probe("b"), ofSuccessor, patience)
-                .leave(nothing, Release.REVOKED);
-            ofSuccessor.writes.acquireUninterruptibly();
+            b.take();
+            b.leave(Release.REVOKED);
           };
-      new ReleaseStamps(run.probe("a"), ofExpelled, patience).leave(nothing, Release.LOST);
-      ofExpelled.writes.acquireUninterruptibly();
-      new ReleaseStamps(run.probe("c"), new Shared(stored), patience).accept(List.of(PARTITION));
-      run.probe("c").keyedFlag("owns").set(0, true);
-      assertThat(Overlaps.found(run, "owns")).isEmpty();
+      a.leave(Release.REVOKED);
+      new Owner(run, "c").take();
+      assertThat(Overlaps.found(run, "owns")).doesNotContain("0 b+c");
     }
   }
 
