@@ -14,6 +14,6 @@ Its twin: the half-close's notice is refused too, which was a false alarm with a
 
 **Not taken.** One long stream for all of a call's notices would survive a shutdown, but would halve the number of streams that a server's limit allows.
 
-**Cost.** Those two kinds of half-close made a count, and now make the run `incomplete`. The retry policy is read by reflection; if that fails, notices are used. An interceptor outside the adapter sees one more message for each such stamp. The answer to the first notice waits up to 0.5 s for the handler to start.
+**Cost.** Those two kinds of half-close made a count, and now make the run `incomplete`. The retry policy is read by reflection; if that fails, notices are used. An interceptor outside the adapter sees one more message for each such stamp. The answer to the first notice waits up to 1 s for the handler to start.
 
 **Test.** `DrainingServerTest`, and `GrpcVerdictsTest.aRoundRequestAfterAGracefulShutdownIsStamped` and `aHalfCloseAfterAGracefulShutdownIsStamped`. Expected to fail: `anUploadThatMayBeRetriedIsStamped` and `theHalfCloseIsStampedUnderManualFlowControl`.

@@ -14,8 +14,8 @@ final class Demand {
   /** Asks for a first request only if it will ask again after each. */
   private static final String AUTOMATIC = STUB_PACKAGE + ".ServerCalls$StreamingServerCallHandler";
 
-  /** Well within the time that a notice may take. */
-  private static final long PATIENCE_MILLIS = 500;
+  /** Half of the time that a notice may take. */
+  private static final long PATIENCE_MILLIS = 1000;
 
   private final CompletableFuture<Boolean> endless = new CompletableFuture<>();
 
