@@ -10,4 +10,6 @@ Found by the tester of `adapters`, a model.
 
 **Tried and undone.** Closing the listener after 100 ms, which gave a [false alarm](grpc-cancel-then-shutdown-false-alarm.md).
 
+**Not taken.** Having the server hold a cancellation back until its notice is read. A handler sees the cancellation in its context, which the transport cancels, so every call would need a context of the adapter's, and every lost connection would be heard late. A notice that a balancer sent elsewhere would still be lost.
+
 **Test.** `WaitingTest.aCancellationIsReportedWhileItsNoticeIsStillOut`, which is expected to fail.

@@ -8,6 +8,8 @@ Found by the tester of `adapters`, a model.
 
 **Fix.** The write is retried for five minutes. An owner marks its partitions as held, and a successor that finds a mark waits up to 3 s for the stamp that replaces it. Stamps that cannot be read or stored are a gap. **Still open** if the owner closes its probe and exits before the broker is back.
 
+**Why the rest stays open.** The broker then moves the partition because a session timed out, and nothing of the owner reaches it. An owner that was cut off, and let go only after its successor began, leaves the same records but for their wall clocks.
+
 **Not taken.** A gap for each mark that stays: a kill or a pause leaves one too, and those have right verdicts. Joining releases and acquires in the checker would mend the rest, but needs a new kind of record.
 
 **Cost.** One more write at each assignment, and 3 s at one that follows a kill. All members of a group need the new adapter.

@@ -255,6 +255,31 @@ class GrpcVerdictsTest {
     assertOrderedByStamps(GrpcVerdictsTest::roundRequestAfterShutdown);
   }
 
+  @Test
+  @ExpectedToFail(
+      value =
+          "the notice is refused, and the server cannot tell that from a client that was killed",
+      withExceptions = AssertionError.class)
+  void aCancellationAfterAGracefulShutdownRaisesNoFalseAlarm() throws Exception {
+    Handover.Program program =
+        handover -> {
+          CountDownLatch heard = new CountDownLatch(1);
+          ServerCallHandler<String, String> server =
+              closingServer(on("one", heard::countDown).andThen(on("cancel", handover::take)));
+          try (Loopback link =
+              new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
+            ClientCall<String, String> call = Script.start(link.newCall(), event -> {});
+            call.sendMessage("one");
+            Handover.await(heard);
+            link.channel().shutdown();
+            handover.release();
+            call.cancel("no longer needed", null);
+            handover.awaitTaken();
+          }
+        };
+    assertThat(Handover.verdictOf(program)).isNotEqualTo(Verdict.DETECTED);
+  }
+
   private static void roundRequestAfterShutdown(Handover handover) throws Exception {
     String round = "x".repeat(1024);
     CountDownLatch heardFirst = new CountDownLatch(1);
