@@ -1,9 +1,13 @@
-# A Python call throws while the interpreter is taken apart
+# A Python call threw while the interpreter was taken apart
 
-Found by the tester of `clients`, a model. **Open:** no fix has been tried.
+Found by the tester of `clients`, a model.
 
-**Shows as** a finalizer that stops at its call of the probe, if its object lives to the very end, as when `sys` or a logger refers to it. The lowering is lost, which can be a false alarm.
+**Showed as** a finalizer that stopped at its call of the probe, if its object lived to the very end, as when `sys` or a logger refers to it. The lowering was lost, with a false alarm.
 
-**Cause.** Python has by then set the globals of the client's modules to None. Those of the standard modules that it calls go the same way.
+**Cause.** Python has by then set the globals of the client's modules to None. Those of the standard modules go the same way, so nothing can be recorded.
 
-**Test,** expected to fail: `test_a_finalizer_may_call_a_probe_while_the_interpreter_is_taken_apart`.
+**Fix.** A call that fails then marks its history as having a gap, with one store that needs no global, and its stamps are unreadable.
+
+**Cost.** One more Python call in each of the probe's. `flag`, `keyed_flag` and `channel` can still throw then.
+
+**Test.** `test_a_finalizer_that_runs_after_the_modules_are_gone_leaves_a_gap`.

@@ -99,6 +99,9 @@ class Sink(Protocol):
     def saving_entry(self, index: int, history: int, time: int) -> list[Step]:
         """The steps that keep an entry of the vector clock for a successor."""
 
+    def give_up(self) -> None:
+        """Only the mark of report_unrecorded, with no use of a global."""
+
     def report_unrecorded(self) -> bool:
         """Marks that a change is missing, for a gap at the history's end. Returns whether it is sure to be seen."""
 

@@ -22,6 +22,9 @@ class Life(Protocol):
 
     def close(self) -> None: ...
 
+    def give_up(self) -> None:
+        """Leaves a gap for a call that could not be made. It uses no global, since those are gone by then."""
+
 
 class Unrecorded:
     """A process with no history, whose every stamp is the same."""
@@ -42,6 +45,9 @@ class Unrecorded:
         pass
 
     def close(self) -> None:
+        pass
+
+    def give_up(self) -> None:
         pass
 
 
@@ -92,6 +98,10 @@ class Child:
     def close(self) -> None:
         if self._born:
             self._born.close()
+
+    def give_up(self) -> None:
+        if life := self._born or self._bequest.recorder:
+            life.give_up()
 
     def bequest(self) -> Bequest:
         own = bequest_of(self._born) if self._born else self._bequest

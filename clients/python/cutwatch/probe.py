@@ -3,7 +3,7 @@
 import base64
 from collections.abc import Callable
 from enum import Enum
-from typing import TypeVar
+from typing import AnyStr, TypeVar
 
 from .atomic import Forked, this_process
 from .clocks import Link
@@ -12,6 +12,7 @@ from .lives import Child, Life, Unrecorded, bequest_of
 from .own_errors import is_own
 from .recorder import Recorder
 from .stamps import UNREADABLE
+from .teardown import survives_teardown
 
 STAMP_HEADER = "cutwatch-stamp"
 
@@ -49,18 +50,22 @@ class Probe:
         """Declares a family of flags, one for each key."""
         return KeyedFlag(self, self._declare(name))
 
+    @survives_teardown(lambda probe: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
         """The stamp for an outgoing message, or to store beside a value."""
         return self._call(lambda life: life.stamp(None))
 
+    @survives_teardown(lambda probe: probe._late_stamp("_w"))
     def stamp_text(self) -> str:
         """The stamp as URL-safe text."""
         return base64.urlsafe_b64encode(self.stamp()).rstrip(b"=").decode()
 
+    @survives_teardown(lambda probe: probe._give_up())
     def accept(self, stamp: bytes | None) -> None:
         """Takes in an incoming stamp. None, empty or another run's counts as unstamped; a damaged one is a gap."""
         self._accept(stamp, None)
 
+    @survives_teardown(lambda probe: probe._give_up())
     def accept_text(self, stamp: str | None) -> None:
         """As accept, for the text form."""
         text = stamp or ""
@@ -76,6 +81,7 @@ class Probe:
         """A new channel, for this end of one ordered, reliable connection."""
         return Channel(self)
 
+    @survives_teardown(lambda probe: None)
     def close(self) -> None:
         """Ends the history. Call it after the last change and the last receive, since later ones are gaps."""
         self._call(lambda life: life.close())
@@ -108,6 +114,12 @@ class Probe:
         copy = bytes(stamp or b"")
         self._call(lambda life: life.accept(copy, link))
 
+    def _give_up(self) -> None:
+        [*self._lives.values()][-1].give_up()
+
+    def _late_stamp(self, unreadable: AnyStr) -> AnyStr:
+        return unreadable if self.enabled else unreadable[:0]
+
     def _call(self, call: Callable[[Life], T]) -> T:
         while True:
             try:
@@ -129,6 +141,7 @@ class Flag:
         self._probe = probe
         self._name = name
 
+    @survives_teardown(lambda flag: flag._probe._give_up())
     def set(self, value: bool, note: str | None = None) -> None:
         self._probe._set(self._name, None, value, note)
 
@@ -140,6 +153,7 @@ class KeyedFlag:
         self._probe = probe
         self._name = name
 
+    @survives_teardown(lambda flag: flag._probe._give_up())
     def set(self, key: str | int, value: bool, note: str | None = None) -> None:
         # An enum's member equals its value, though str() gives its name.
         text = key if isinstance(key, str) else str(key.value if isinstance(key, Enum) else key)
@@ -154,9 +168,11 @@ class Channel:
         self._link = Link()
         self._process = this_process()
 
+    @survives_teardown(lambda channel: channel._probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
         # A channel's differences build on the parent's clock, so a child sends whole stamps on it.
         return self._probe._call(lambda life: life.stamp(self._link if self._process is this_process() else None))
 
+    @survives_teardown(lambda channel: channel._probe._give_up())
     def accept(self, stamp: bytes | None) -> None:
         self._probe._accept(stamp, self._link)

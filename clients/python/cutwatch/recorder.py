@@ -174,6 +174,10 @@ class Recorder:
         self._draft(end)
         self._sink.close()
 
+    def give_up(self) -> None:
+        self.trace.clock_lost = True
+        self._sink.give_up()
+
     def stamp_at_fork(self) -> bytes:
         writer = Writer(self._sink, self._state.peek(), self._wall_micros)
         return UNREADABLE if self.trace.clock_lost else self._clock.stamp(writer, None)

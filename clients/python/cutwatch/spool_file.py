@@ -72,6 +72,9 @@ class SpoolFile:
             self._leave_archive()
         return False
 
+    def give_up(self, word: int = UNRECORDED // 8) -> None:
+        self._words[word] = 1
+
     def set_heard_late(self, heard: bool) -> None:
         self._store_now(spool_layout.HEARD_LATE, int(heard))
 

@@ -87,17 +87,23 @@ class ProbeTest(unittest.TestCase):
             probe.keyed_flag("leader").set(key, True)
         self.assertEqual(time_of(probe), 2)
 
-    @unittest.expectedFailure
-    def test_a_finalizer_may_call_a_probe_while_the_interpreter_is_taken_apart(self) -> None:
+    def test_a_finalizer_that_runs_after_the_modules_are_gone_leaves_a_gap(self) -> None:
         program = """if True:
             import cutwatch, os, sys
             class Lease:
-                def __del__(self, flag=cutwatch.open_probe("a", run="").flag("x"), write=os.write):
-                    flag.set(False)
-                    write(1, b"released")
+                def __init__(self):
+                    self.probe, self.write = cutwatch.open_probe("a", run=sys.argv[1], spool=sys.argv[2]), os.write
+                    self.flag = self.probe.keyed_flag("x")
+                    self.flag.set(1, True)
+                def __del__(self):
+                    self.flag.set(1, False)
+                    self.write(1, b"released " + self.probe.stamp())
             sys.lease = Lease()
         """
-        self.assertEqual(subprocess.run([sys.executable, "-c", program], capture_output=True).stdout, b"released")
+        for run, stamp in ("", b""), ("r", UNREADABLE):
+            done = subprocess.run([sys.executable, "-c", program, run, self.root], capture_output=True)
+            self.assertEqual(done.stdout, b"released " + stamp)
+        self.assertEqual(self.histories()[0].read_bytes()[UNRECORDED], 1)
 
     def test_a_repeat_of_a_plain_flag_is_no_event_however_many_keys_are_true(self) -> None:
         probe = self.open("a")

@@ -40,6 +40,9 @@ class MemorySink:
     def saving_entry(self, index: int, history: int, time: int) -> list[Step]:
         return []
 
+    def give_up(self) -> None:
+        raise NotImplementedError
+
     def report_unrecorded(self) -> bool:
         raise AssertionError("nothing is dropped")
 
