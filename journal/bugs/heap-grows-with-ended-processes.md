@@ -1,6 +1,6 @@
 # A node's heap grows with every process that a run has had
 
-Open. Seen as a node of over 1.5 GiB under `soak --shape churning`, and looked into by a model with heap dumps, on one node.
+The crash is mended; the growth is open. Seen as a node of over 1.5 GiB under `soak --shape churning`, and looked into by a model with heap dumps, on one node.
 
 | load, all `--shape churning` | heap | outcome |
 | --- | --- | --- |
@@ -12,11 +12,20 @@ The last is over the limit of 100,000 processes, but nothing refused it, and a r
 Nor was the default heap, which may grow to half of the machine's memory.
 
 **Cause.** A checker keeps a `Timeline` for each history, ended or not, with its peers and its windows, and each `Cone` has 20 bytes for each.
-The 4 KiB that a run is charged for each process shrinks its caches to match, but a run that has been admitted is never stopped from growing:
+The 4 KiB that a run is charged for each process shrinks its caches to match, but a run that had been admitted was never stopped from growing:
 with 1 GiB the charge passes the whole account at about 130,000 histories.
 
 In the dump of the last load, which had reached 111,323 timelines, the largest item was 230 MiB in 58,706 `ReadAhead` buffers, about 4 KiB each.
 
-**Not tried.** Bounding the sum of those buffers, moving ended timelines to the scratch file, or having a run that outgrows the account wait.
+**Fix.** Those buffers share the intake's memory and 512 bytes a history. A history that gets none fetches again what it does not read at once, and those that are far ahead give theirs up.
+A run that grows until the charges of all runs pass nine sixteenths of the heap saves its checker and waits for room. One whose own charge passes half the heap stops, and says how many processes it has;
+it counts as failed on that node, so a wait for its verdicts ends. A checker counts the stored histories before it opens.
 
-**Test.** `ManyHistoriesTest.endedHistoriesStayWithinTheCheckersMemory` is expected to fail.
+**Measured** on one node of 1 GiB, with short processes of 150 records, and a restart with no snapshot that made them all a backlog: 99,900 ended `never-held`, 111,000 were checked to their end, and with 150,000 the node lived and named the run.
+At most 750 MB were live. The `soak` above was played again, but on a busy machine it reached only about 45,000 histories.
+
+**Cost.** A backlog of very many histories is fetched more than once.
+
+**Still open.** An ended history keeps its timeline, and the store's 500 bytes for each history are charged to nobody. Moving ended timelines to the scratch file was not tried.
+
+**Tests.** `ManyHistoriesTest.aBacklogKeepsNoBufferForEachHistory`, and the two of `RunCheckerTest` that start with `aRunThatOutgrows`. `ManyHistoriesTest.endedHistoriesStayWithinTheCheckersMemory` is expected to fail.

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
 import org.junit.platform.commons.support.ReflectionSupport;
 
@@ -21,17 +22,23 @@ final class HeldWords {
   private HeldWords() {}
 
   static long bytesOf(ScriptedRun run) {
+    return weigh(run, held -> held instanceof long[] words ? (long) Long.BYTES * words.length : 0);
+  }
+
+  /** The arrays of bytes instead. */
+  static long buffersOf(ScriptedRun run) {
+    return weigh(run, held -> held instanceof byte[] bytes ? bytes.length : 0);
+  }
+
+  private static long weigh(ScriptedRun run, ToLongFunction<Object> weight) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     seen.addAll(List.of(run, run.scratch));
     Deque<Object> left = new ArrayDeque<>(List.of(run.checker));
     long bytes = 0;
     while (!left.isEmpty()) {
       Object next = left.pop();
-      if (next instanceof long[] words) {
-        bytes += (long) Long.BYTES * words.length;
-      } else {
-        referents(next).stream().filter(Objects::nonNull).filter(seen::add).forEach(left::push);
-      }
+      bytes += weight.applyAsLong(next);
+      referents(next).stream().filter(Objects::nonNull).filter(seen::add).forEach(left::push);
     }
     return bytes;
   }

@@ -41,6 +41,25 @@ class ManyHistoriesTest {
   }
 
   @Test
+  void aBacklogKeepsNoBufferForEachHistory() {
+    int processes = 1_000;
+    var run = new ScriptedRun(MEMORY_BYTES, "ALL idle@*");
+    ScriptedProbe[] all = ended(run, processes, 100);
+    run.finish(List.of(), all);
+    run.ship(all);
+    long most = 0;
+    for (int step = 0; step < 12; step++) {
+      run.checker.step(0);
+      most = Math.max(most, HeldWords.buffersOf(run));
+    }
+    run.settle();
+
+    assertThat(most).isLessThan(processes * CHARGED_BYTES / 4);
+    assertThat(run.detections).hasSize(1);
+    assertThat(run.conclusions).singleElement().matches(last -> last.gaps().isEmpty());
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a history that has ended keeps its timeline on the heap",
       withExceptions = AssertionError.class)

@@ -28,6 +28,13 @@ public final class MemoryAccount {
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
   private final long totalBytes;
+
+  /** What one run's processes may be charged. Its store and ledger take half as much again. */
+  private final long largestRunBytes;
+
+  /** Runs that grow once they are admitted may pass the total, but not this. */
+  private final long ceilingBytes;
+
   private long termsLeft;
   private final Set<Grant> admitted = new LinkedHashSet<>();
   private final Set<Grant> waiting = new LinkedHashSet<>();
@@ -40,6 +47,8 @@ public final class MemoryAccount {
 
   private MemoryAccount(long totalBytes, long heapBytes) {
     this.totalBytes = totalBytes;
+    largestRunBytes = heapBytes / 2;
+    ceilingBytes = heapBytes / 16 * 9;
     termsLeft = heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
   }
 
@@ -60,9 +69,13 @@ public final class MemoryAccount {
     return new Grant(changed);
   }
 
+  private long admittedFloorBytes() {
+    return admitted.stream().mapToLong(Grant::floorBytes).sum();
+  }
+
   /** Admits those that fit, in the order in which they asked, and then shares out the rest. */
   private void divide() {
-    long leftBytes = totalBytes - admitted.stream().mapToLong(Grant::floorBytes).sum();
+    long leftBytes = totalBytes - admittedFloorBytes();
     for (var queue = waiting.iterator(); queue.hasNext(); ) {
       Grant next = queue.next();
       if (next.floorBytes() <= leftBytes || admitted.isEmpty()) {
@@ -124,11 +137,27 @@ public final class MemoryAccount {
     /** Asks to be admitted, or says that the run has grown. */
     void ask(int processCount) {
       synchronized (MemoryAccount.this) {
-        boolean isNew = !admitted.contains(this) && waiting.add(this);
-        if (isNew || processCount != processes) {
-          processes = processCount;
+        boolean grew = processCount != processes;
+        processes = processCount;
+        if (isTooLarge()) {
+          waiting.remove(this);
+        } else if ((!admitted.contains(this) && waiting.add(this)) || grew) {
           divide();
         }
+      }
+    }
+
+    /** Whether its run has too many processes for this heap, even if it had all of it. */
+    boolean isTooLarge() {
+      synchronized (MemoryAccount.this) {
+        return OVERHEAD_PER_PROCESS_BYTES * processes > largestRunBytes;
+      }
+    }
+
+    /** Whether a checker that has just grown must close, and wait to be admitted again. */
+    boolean isOverdrawn() {
+      synchronized (MemoryAccount.this) {
+        return isTooLarge() || (admitted.size() > 1 && admittedFloorBytes() > ceilingBytes);
       }
     }
 

@@ -80,6 +80,7 @@ final class RunChecker implements Agent {
   private @Nullable CheckSession session;
   private long memoryBytes;
   private int processes;
+  private boolean outgrown;
 
   /** While opening, when it may try. While leaving, when it gives up on the ledger. */
   private long dueNanos;
@@ -139,7 +140,8 @@ final class RunChecker implements Agent {
   NodeHealth.Checking health() {
     boolean behind =
         state != State.RESTING && context.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
-    return new NodeHealth.Checking(job, behind, problem, failures.get());
+    int failed = memory.isTooLarge() ? NodeHealth.Checking.FOR_GOOD : failures.get();
+    return new NodeHealth.Checking(job, behind, problem, failed);
   }
 
   List<Timing> timings() {
@@ -202,9 +204,20 @@ final class RunChecker implements Agent {
     if (nowNanos - dueNanos < 0) {
       return dueNanos - nowNanos;
     }
+    if (askForMemory() > 0) {
+      // A checker takes in all of the run's histories at once, before it could be stopped.
+      processes = Math.max(processes, storedHistories());
+      askForMemory();
+      if (memory.isOverdrawn()) {
+        memory.giveBack();
+      }
+    }
     memoryBytes = askForMemory();
     if (memoryBytes == 0) {
-      problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
+      problem =
+          memory.isTooLarge()
+              ? "its " + processes + " processes do not fit the heap: raise CUTWATCH_NODE_HEAP"
+              : "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
       return UNTIL_WOKEN;
     }
     var outbox = new Outbox(context.ledger(), job.run(), () -> first, stopwatch::found, wake);
@@ -232,6 +245,9 @@ final class RunChecker implements Agent {
     }
     feed.deliver(open, !first && !open.isFinished(), nowNanos);
     fitMemory(open);
+    if (outgrown) {
+      return beginToLeave(open, nowNanos);
+    }
     boolean more = open.step(questions, nowNanos);
     if (progressWanted.get() != null) {
       tellProgress(open.progress());
@@ -259,6 +275,12 @@ final class RunChecker implements Agent {
     return run == null || admission.admitsAll(run, armingIds);
   }
 
+  private int storedHistories() {
+    var count = new AtomicInteger();
+    context.histories().list(job.run(), (run, id, length, alive) -> count.incrementAndGet());
+    return count.get();
+  }
+
   private long askForMemory() {
     processes = Math.max(processes, rosterSize);
     memory.ask(processes);
@@ -272,6 +294,7 @@ final class RunChecker implements Agent {
     if (open.checker().histories() > processes || granted == 0) {
       processes = open.checker().histories();
       granted = askForMemory();
+      outgrown = memory.isOverdrawn();
       readmit |= rosterSize == 0 && Integer.highestOneBit(processes) > before;
     }
     if (readmit) {
@@ -310,7 +333,7 @@ final class RunChecker implements Agent {
     open.outbox().pump(nowNanos);
     if (resumption.leave(nowNanos) || (nowNanos - dueNanos >= 0 && !open.outbox().isEmpty())) {
       boolean unread = feed.holdsInput();
-      close(unread ? State.OPENING : State.RESTING, nowNanos);
+      close(unread || outgrown ? State.OPENING : State.RESTING, nowNanos);
       return 0;
     }
     return RETRY_NANOS / 10;
@@ -335,9 +358,10 @@ final class RunChecker implements Agent {
     feed.reset();
     questions.rewind();
     tellProgress(lastProgress);
-    if (next == State.RESTING) {
+    if (next == State.RESTING || outgrown) {
       memory.giveBack();
     }
+    outgrown = false;
     resumption.close();
   }
 

@@ -28,9 +28,13 @@ public record NodeHealth(
    * One of its checkers.
    *
    * @param behind it has not been through all of its input for some seconds
-   * @param failures how often it has failed since it last got through its input
+   * @param failures how often it has failed since it last got through its input, or {@link
+   *     #FOR_GOOD}
    */
-  public record Checking(Job job, boolean behind, @Nullable String problem, int failures) {}
+  public record Checking(Job job, boolean behind, @Nullable String problem, int failures) {
+    /** It will never get through on this node. */
+    public static final int FOR_GOOD = Integer.MAX_VALUE;
+  }
 
   public @Nullable Checking checking(Job job) {
     return checkers.stream().filter(checker -> checker.job().equals(job)).findFirst().orElse(null);

@@ -17,6 +17,7 @@ import io.cutwatch.node.Resources;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.ScriptedProbe;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job's checker on a made-up clock: when it commits, what it saves, and when it waits. */
 @Timeout(60)
@@ -137,6 +140,48 @@ class RunCheckerTest {
 
     assertThat(other.health().problem()).isNull();
     assertThat(quiet.health().behind()).isFalse();
+  }
+
+  @Test
+  void aRunThatOutgrowsWhatIsLeftWaitsUntilAnotherHasRested() {
+    memory = new MemoryAccount(12 << 20);
+    start("other");
+    open("other", true);
+    RunChecker growing = open("r", true);
+    time.settle();
+    addIdleHistories(growing, 1_500);
+    time.settleUntil(() -> growing.health().problem() != null);
+    assertThat(growing.health().problem()).contains("waiting for memory");
+
+    write("r", growing);
+    time.pass(Duration.ofSeconds(3));
+    time.settleUntil(() -> !ledger.held.isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunThatOutgrowsTheWholeHeapStopsAndSaysSo(boolean beforeItOpens) {
+    memory = new MemoryAccount(4 << 20);
+    RunChecker checker = open("r", true);
+    if (!beforeItOpens) {
+      time.settle();
+    }
+    addIdleHistories(checker, 1_500);
+    time.settleUntil(() -> checker.health().problem() != null);
+    assertThat(checker.health().problem()).contains("1500 processes", "CUTWATCH_NODE_HEAP");
+    assertThat(checker.health().failures()).isEqualTo(NodeHealth.Checking.FOR_GOOD);
+
+    start("other");
+    write("other", open("other", true));
+    time.settleUntil(() -> !ledger.held.isEmpty());
+  }
+
+  private void addIdleHistories(RunChecker told, int count) {
+    for (int id = 2; id < count + 2; id++) {
+      byte[] bytes = ScriptedProbe.open("r", "p" + id, id, StampKind.DIRECT).bytes();
+      histories.append("r", id, "p" + id, ByteBuffer.wrap(bytes), 0);
+      told.historyGrew(id, bytes.length, 0);
+    }
   }
 
   /**

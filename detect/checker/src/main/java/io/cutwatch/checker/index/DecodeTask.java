@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes one pass's new bytes of some histories into their windows. No two decode tasks have the
@@ -39,6 +40,7 @@ final class DecodeTask implements Runnable {
    * @param slightlyBehind histories to read to their ends from the store
    * @param backlog histories to read from the store, from {@code fromTime} to {@code untilTime}
    * @param backlogBytes how much of the backlog one decode task may read
+   * @param readAheadRoom how many bytes of new {@link ReadAhead}s one decode task may make
    */
   record Work(
       List<Page> pages,
@@ -48,8 +50,9 @@ final class DecodeTask implements Runnable {
       long untilTime,
       long backlogBytes,
       int readAheadBytes,
+      long readAheadRoom,
       int decodeTasks) {
-    static final Work NONE = new Work(List.of(), List.of(), List.of(), 0, 1, 0, 0, 1);
+    static final Work NONE = new Work(List.of(), List.of(), List.of(), 0, 1, 0, 0, 0, 1);
   }
 
   private final RunIndex run;
@@ -57,6 +60,7 @@ final class DecodeTask implements Runnable {
   private final HistoryDecoder record = new HistoryDecoder();
   private final ReadAhead shortRead = new ReadAhead(Intake.SHORT_READ_BYTES);
   private Work work = Work.NONE;
+  private long readAheadRoom;
 
   /** For each band of its timelines, their pieces: the page's index, then the piece's. */
   private final List<LongArrayList> bands = new ArrayList<>();
@@ -102,6 +106,7 @@ final class DecodeTask implements Runnable {
 
   void assign(Work next) {
     work = next;
+    readAheadRoom = next.readAheadRoom();
     receivesRead = 0;
     eventsRead = 0;
     missed.clear();
@@ -196,7 +201,7 @@ final class DecodeTask implements Runnable {
     List<Timeline> spent = new ArrayList<>();
     for (Timeline timeline : work.backlog()) {
       if (isOwn(timeline.number())) {
-        readFetched(timeline, spent);
+        readFetched(timeline, timeline.readProgress().readAhead, spent);
       }
     }
     int prefetched = 0;
@@ -205,16 +210,16 @@ final class DecodeTask implements Runnable {
         readAhead(spent.get(prefetched)).prefetch(run.source(), spent.get(prefetched));
       }
       Timeline timeline = spent.get(next);
-      readAhead(timeline).fetch(run.source(), timeline);
-      readFetched(timeline, spent);
+      ReadAhead ahead = readAhead(timeline);
+      ahead.fetch(run.source(), timeline);
+      readFetched(timeline, ahead, spent);
     }
   }
 
   /** Reads what is due of a history's fetched bytes, and lists it as spent if they run out. */
-  private void readFetched(Timeline timeline, List<Timeline> spent) {
+  private void readFetched(Timeline timeline, @Nullable ReadAhead ahead, List<Timeline> spent) {
     while (isDue(timeline) && backlogBytesRead < work.backlogBytes()) {
-      ReadAhead ahead = readAhead(timeline);
-      if (ahead.isSpent(timeline)) {
+      if (ahead == null || ahead.isSpent(timeline)) {
         spent.add(timeline);
         return;
       }
@@ -224,12 +229,14 @@ final class DecodeTask implements Runnable {
     }
   }
 
+  /** With no room for one of its own, a history fetches again what it does not read at once. */
   private ReadAhead readAhead(Timeline timeline) {
     ReadProgress readProgress = timeline.readProgress();
-    if (readProgress.readAhead == null) {
+    if (readProgress.readAhead == null && readAheadRoom >= work.readAheadBytes()) {
+      readAheadRoom -= work.readAheadBytes();
       readProgress.readAhead = new ReadAhead(work.readAheadBytes());
     }
-    return readProgress.readAhead;
+    return readProgress.readAhead == null ? shortRead : readProgress.readAhead;
   }
 
   /**

@@ -20,6 +20,12 @@ final class Intake {
 
   private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
+  /** What each history of the run adds to the room for bytes that are read ahead. */
+  private static final int READ_AHEAD_BYTES_PER_HISTORY = 512;
+
+  /** A history whose next record is so many spans away is not about to be read. */
+  private static final int FAR_SPANS = 8;
+
   /** A pass has a cost for each history, so it reads this much for each, if there is that much. */
   private static final int PASS_BYTES_PER_HISTORY = 512;
 
@@ -185,6 +191,7 @@ final class Intake {
             oldest + span,
             4 * passBytes / count,
             ahead(),
+            freeReadAheads(oldest) / count,
             count);
     List<DecodeTask> chosen = decodeTasks(count);
     chosen.forEach(decodeTask -> decodeTask.assign(work));
@@ -200,6 +207,27 @@ final class Intake {
   private int ahead() {
     long fair = memoryBytes / Math.max(1, backlog.size());
     return (int) Math.max(SHORT_READ_BYTES, Math.min(MAX_READ_AHEAD_BYTES, fair));
+  }
+
+  /**
+   * Returns the room that is left for them. If not every history can have one, those that are far
+   * ahead give theirs up.
+   */
+  private long freeReadAheads(long oldest) {
+    long room = memoryBytes + (long) READ_AHEAD_BYTES_PER_HISTORY * run.all().size();
+    boolean crowded = (long) SHORT_READ_BYTES * backlog.size() > room;
+    for (Timeline timeline : backlog) {
+      ReadAhead ahead = timeline.readProgress().readAhead;
+      if (ahead == null) {
+        continue;
+      }
+      if (ahead.bytes.length > room || (crowded && timeline.known() > oldest + FAR_SPANS * span)) {
+        timeline.readProgress().readAhead = null;
+      } else {
+        room -= ahead.bytes.length;
+      }
+    }
+    return room;
   }
 
   private List<DecodeTask> decodeTasks(int count) {
