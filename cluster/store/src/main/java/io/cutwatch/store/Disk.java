@@ -65,6 +65,11 @@ public interface Disk {
     };
   }
 
+  /** The same disk, for a file that lets larger ones go. It may use space that others may not. */
+  default Disk forFreeing() {
+    return this;
+  }
+
   void syncDirectory(String directory) throws IOException;
 
   /** Replaces a file with another of the same directory, atomically. */

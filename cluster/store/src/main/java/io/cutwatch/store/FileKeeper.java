@@ -315,7 +315,7 @@ final class FileKeeper {
             chores.add(
                 new Chore(
                     partition,
-                    () -> partition.files.rewrite(List.of(segment)),
+                    () -> partition.files.shrink(segment),
                     () -> partition.trimmed = true));
           }
         },

@@ -36,6 +36,7 @@ final class LocalDisk implements Disk, Closeable {
 
   private final Path root;
   private final DirectoryLock lock;
+  private final boolean freeing;
 
   LocalDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
@@ -44,6 +45,18 @@ final class LocalDisk implements Disk, Closeable {
     lock =
         DirectoryLock.tryTake(root, "lock")
             .orElseThrow(() -> new BadInputException(directory + " is in use by another node"));
+    freeing = false;
+  }
+
+  private LocalDisk(LocalDisk same) {
+    root = same.root;
+    lock = same.lock;
+    freeing = true;
+  }
+
+  @Override
+  public Disk forFreeing() {
+    return new LocalDisk(this);
   }
 
   @Override
@@ -164,7 +177,11 @@ final class LocalDisk implements Disk, Closeable {
 
   private void writeAll(FileChannel channel, long position, byte[] bytes, int length)
       throws IOException {
-    Headroom.require(root, channel, position + length);
+    if (freeing) {
+      Headroom.requireForFreeing(root, channel, position + length);
+    } else {
+      Headroom.require(root, channel, position + length);
+    }
     for (int done = 0; done < length; ) {
       done += channel.write(rest(bytes, done, length), position + done);
     }

@@ -77,7 +77,7 @@ final class RunStorage {
     Records.end(record, 0);
     String draft = directory + STARTS_FILE + Segment.DRAFT_SUFFIX;
     disk.delete(draft);
-    disk.writeAndSync(draft, 0, record.array(), record.size());
+    disk.forFreeing().writeAndSync(draft, 0, record.array(), record.size());
     disk.rename(draft, directory + STARTS_FILE);
     syncDirectory(disk);
   }

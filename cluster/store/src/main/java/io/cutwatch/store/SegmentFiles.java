@@ -92,7 +92,7 @@ final class SegmentFiles {
 
   /** Adds a segment of confirmed bytes, unless others have them all. */
   void add(Source source) throws IOException {
-    Segment made = write(nextNumber, nextNumber, source);
+    Segment made = write(disk, nextNumber, nextNumber, source);
     if (made != null) {
       SegmentDirectory directory;
       try {
@@ -108,11 +108,12 @@ final class SegmentFiles {
     }
   }
 
-  private @Nullable Segment write(long first, long last, Source source) throws IOException {
+  private @Nullable Segment write(Disk target, long first, long last, Source source)
+      throws IOException {
     var segment =
         new Segment(partition.run.directory, partition.group, first, last, nextNumber++, 0);
     try (var writer =
-        new SegmentWriter(disk, limits.blockBytes(), partition.run, segments, segment)) {
+        new SegmentWriter(target, limits.blockBytes(), partition.run, segments, segment)) {
       source.writeTo(writer);
       return writer.finish();
     }
@@ -145,6 +146,15 @@ final class SegmentFiles {
    * is damaged, it only becomes a suspect.
    */
   void rewrite(List<Segment> old) throws IOException {
+    rewrite(old, disk);
+  }
+
+  /** Rewrites a {@link #bloated} segment. That makes room, so it must work on a full disk. */
+  void shrink(Segment bloated) throws IOException {
+    rewrite(List.of(bloated), disk.forFreeing());
+  }
+
+  private void rewrite(List<Segment> old, Disk target) throws IOException {
     List<Segment> next = new ArrayList<>(segments.all());
     int at = Collections.indexOfSubList(next, old);
     if (at < 0) {
@@ -152,7 +162,12 @@ final class SegmentFiles {
     }
     Segment made;
     try {
-      made = write(old.get(0).first(), old.get(old.size() - 1).last(), writer -> copy(old, writer));
+      made =
+          write(
+              target,
+              old.get(0).first(),
+              old.get(old.size() - 1).last(),
+              writer -> copy(old, writer));
     } catch (DamageException e) {
       segments.suspects.addAll(old);
       return;

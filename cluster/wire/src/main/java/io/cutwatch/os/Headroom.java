@@ -19,9 +19,23 @@ public final class Headroom {
 
   /** Fails as a full disk does, if a file of this directory would grow into the headroom. */
   public static void require(Path directory, FileChannel file, long endOfWrite) throws IOException {
-    long growth = endOfWrite - file.size();
+    leave(BYTES, directory, endOfWrite - file.size());
+  }
+
+  /** The same for a file that lets larger ones go. It need leave only as much as it takes. */
+  public static void requireForFreeing(Path directory, FileChannel file, long endOfWrite)
+      throws IOException {
+    leave(Math.min(BYTES / 4, endOfWrite), directory, endOfWrite - file.size());
+  }
+
+  /** How much of a disk of this size detections must leave. They may use a part of the headroom. */
+  public static long keptFromDetections(long totalBytes) {
+    return Math.min(BYTES, totalBytes / SMALL_DISK_DIVISOR) / 4 * 3;
+  }
+
+  private static void leave(long bytes, Path directory, long growth) throws IOException {
     File disk = directory.toFile();
-    if (growth > 0 && disk.getUsableSpace() - growth < BYTES) {
+    if (growth > 0 && disk.getUsableSpace() - growth < bytes) {
       long total = disk.getTotalSpace();
       // A file system that tells no size is left to refuse the write itself.
       if (total > 0 && disk.getUsableSpace() - growth < total / SMALL_DISK_DIVISOR) {
