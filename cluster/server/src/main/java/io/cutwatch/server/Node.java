@@ -8,9 +8,11 @@ import io.cutwatch.node.LocalPeer;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.DetectionGate;
 import io.cutwatch.node.checking.Donors;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.JobSnapshots;
+import io.cutwatch.node.checking.LedgerRoom;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.Plans;
@@ -27,6 +29,7 @@ import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.node.retention.Retainer;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
+import io.cutwatch.os.Headroom;
 import io.cutwatch.server.http.ApiRoutes;
 import io.cutwatch.server.http.DetectionStream;
 import io.cutwatch.server.http.HttpServer;
@@ -116,10 +119,12 @@ public final class Node implements AutoCloseable {
     peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     standby = new Standby(ledger.view(), plans);
+    long keptBytes = Headroom.keptFromDetections(data.ledger().toFile().getTotalSpace());
+    var room = new LedgerRoom(peers, () -> ledger.status().voters(), keptBytes);
     var context =
         new NodeContext(
             scheduler,
-            ledger,
+            new DetectionGate(ledger, room::hasRoom),
             store,
             saved,
             MemoryAccount.ofNode(),

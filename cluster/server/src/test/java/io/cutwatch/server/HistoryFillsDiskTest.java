@@ -9,9 +9,12 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 class HistoryFillsDiskTest {
   private static final int NOTES = 80_000;
   private static final int QUERIES = 2_000;
+  private static final int FLOOD_KEYS = 5_000;
+  private static final long NEARLY_FULL = 36 << 20;
 
   @TempDir Path root;
 
@@ -53,6 +58,31 @@ class HistoryFillsDiskTest {
       play(cluster, "next", 1);
 
       assertThat(cluster.finalReport("next").watches().get(0).detectionCount()).isOne();
+    }
+  }
+
+  @Test
+  void detectionsWaitAndLeaveRoomToDeleteARun() throws IOException, InterruptedException {
+    run("mount", "-o", "remount,size=300M", "node-0");
+    run("fallocate", "--length", "220M", "node-0/another-run");
+    try (var cluster = new TestCluster(root, 1, null)) {
+      cluster.startShipper();
+      List<WatchSpec> watches =
+          IntStream.range(0, 20).mapToObj(i -> new WatchSpec("w" + i, "f[$k]@a", null)).toList();
+      cluster.client.startRun("flood", RunStart.watching(watches));
+      var random = new Random(1);
+      try (Probe probe = cluster.probe("flood", "a")) {
+        for (int key = 0; key < FLOOD_KEYS; key++) {
+          probe.keyedFlag("f").set(key, true, new BigInteger(3_600, random).toString(16));
+        }
+      }
+      eventually(
+          "the disk is full", () -> root.resolve("node-0").toFile().getUsableSpace() < NEARLY_FULL);
+      Thread.sleep(10_000); // Long enough for the rest to fill the ledger's part, if they went on.
+
+      cluster.client.deleteRun("flood");
+
+      assertThat(cluster.client.runs()).isEmpty();
     }
   }
 
