@@ -19,6 +19,11 @@ final class G1Heap implements HeapSizing.Heap {
   /** The young part, and room to collect it. */
   private static final long SPARE_BYTES = 192 << 20;
 
+  private static final String LEAST_FREE = "MinHeapFreeRatio";
+  private static final String MOST_FREE = "MaxHeapFreeRatio";
+
+  private final HotSpotDiagnosticMXBean flags =
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
   private final MemoryPoolMXBean old;
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
@@ -72,9 +77,23 @@ final class G1Heap implements HeapSizing.Heap {
   }
 
   @Override
+  public void markAndShrink(int mostFreePercent) {
+    int usual = flag(MOST_FREE);
+    setFlag(MOST_FREE, Math.max(flag(LEAST_FREE), Math.min(usual, mostFreePercent)));
+    mark();
+    setFlag(MOST_FREE, usual);
+  }
+
+  @Override
   public void keepFree(int percent) {
-    var flags = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    int most = Integer.parseInt(flags.getVMOption("MaxHeapFreeRatio").getValue());
-    flags.setVMOption("MinHeapFreeRatio", Integer.toString(Math.min(percent, most)));
+    setFlag(LEAST_FREE, Math.min(percent, flag(MOST_FREE)));
+  }
+
+  private int flag(String name) {
+    return Integer.parseInt(flags.getVMOption(name).getValue());
+  }
+
+  private void setFlag(String name, int value) {
+    flags.setVMOption(name, Integer.toString(value));
   }
 }

@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -26,24 +25,33 @@ final class HeapWatch {
     var canary = new SoftReference<>(new Object());
     var exhausted = new OutOfMemoryError("the node's heap is exhausted");
     List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
-    Optional<G1Heap> heap = G1Heap.find();
-    heap.ifPresent(G1Heap::touch);
+    G1Heap.find().ifPresent(HeapWatch::keepSized);
     Daemons.start(
         "heap-watch",
         () -> {
-          awaitExhaustion(canary, collectors, heap.map(HeapSizing::new));
+          awaitExhaustion(canary, collectors);
           throw exhausted;
         });
   }
 
+  private static void keepSized(G1Heap heap) {
+    heap.touch();
+    var sizing = new HeapSizing(heap);
+    Daemons.start(
+        "heap-sizing",
+        () -> {
+          while (true) {
+            LockSupport.parkNanos(HeapSizing.PERIOD.toNanos());
+            sizing.look();
+          }
+        });
+  }
+
   private static void awaitExhaustion(
-      SoftReference<Object> canary,
-      List<GarbageCollectorMXBean> collectors,
-      Optional<HeapSizing> sizing) {
+      SoftReference<Object> canary, List<GarbageCollectorMXBean> collectors) {
     long collectedMillis = 0;
     for (int thrashing = 0; thrashing < THRASHING_PERIODS && canary.get() != null; ) {
       LockSupport.parkNanos(PERIOD.toNanos());
-      sizing.ifPresent(HeapSizing::look);
       long before = collectedMillis;
       collectedMillis = 0;
       for (GarbageCollectorMXBean collector : collectors) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 class HeapSizingTest implements HeapSizing.Heap {
   private static final long MIB = 1 << 20;
   private static final long INITIAL = 896 * MIB;
+  private static final long YOUNG = 96 * MIB;
   private static final int MOST_FREE_PERCENT = 40;
 
   private long bytes = INITIAL;
@@ -28,6 +29,18 @@ class HeapSizingTest implements HeapSizing.Heap {
   void whatSlowPausesAddIsGivenBack() {
     for (int look = 0; look < 1_000; look++) {
       bytes += 16 * MIB;
+      collect(1, 0);
+      assertThat(bytes).isLessThan(1_280 * MIB);
+    }
+  }
+
+  /** The rates are those of a node that reads a backlog on a busy machine. */
+  @Test
+  void itIsGivenBackThoughTheHeapIsMostlyFullOfGarbage() {
+    live = 480 * MIB;
+    for (int look = 0; look < 1_000; look++) {
+      bytes += 16 * MIB;
+      garbage += 55 * MIB;
       collect(1, 0);
       assertThat(bytes).isLessThan(1_280 * MIB);
     }
@@ -72,9 +85,15 @@ class HeapSizingTest implements HeapSizing.Heap {
 
   @Override
   public void mark() {
+    markAndShrink(MOST_FREE_PERCENT);
+  }
+
+  @Override
+  public void markAndShrink(int mostFreePercent) {
     markings++;
     bytes = Math.max(bytes, oldBytes() * 100 / (100 - freePercent));
-    bytes = Math.min(bytes, Math.max(INITIAL, oldBytes() * 100 / (100 - MOST_FREE_PERCENT)));
+    bytes =
+        Math.min(bytes, Math.max(INITIAL, (oldBytes() + YOUNG) * 100 / (100 - mostFreePercent)));
     garbage = 0;
   }
 
