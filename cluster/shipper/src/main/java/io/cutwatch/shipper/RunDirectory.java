@@ -16,6 +16,7 @@ final class RunDirectory {
   private final Spools root;
   private final Dispatcher dispatcher;
   private @Nullable Doubt doubt;
+  private boolean claimed;
   private boolean lacksAHistory;
 
   RunDirectory(Spools.RunId id, Spools.Run spools, Spools root, Dispatcher dispatcher) {
@@ -25,19 +26,16 @@ final class RunDirectory {
     this.dispatcher = dispatcher;
   }
 
-  /** Ties the directory to the run, unless its lack of a claim shows that it was deleted. */
-  void claim() throws IOException {
-    if (!root.remembers(id) && spools.owner(id) != Owner.THIS_RUN) {
-      spools.claimFor(id);
-    }
-  }
-
-  /** Lets a later shipper tell that the directory was deleted, or whose it was. */
-  void makeClaimLast() throws IOException {
-    if (spools.owner(id) == Owner.THIS_RUN) {
+  /**
+   * Ties the directory to the run, unless its lack of a claim shows that it was deleted. Then it
+   * lets a later shipper tell that it was deleted, or whose it was.
+   */
+  private void claim() throws IOException {
+    if (!claimed && (!root.remembers(id) || spools.owner(id) == Owner.THIS_RUN)) {
       spools.claimFor(id);
       root.remember(id);
     }
+    claimed = true;
   }
 
   /**
@@ -47,6 +45,7 @@ final class RunDirectory {
    * @param confirmed a majority has just confirmed the view
    */
   boolean isSound(boolean confirmed) throws IOException {
+    claim(); // A full disk may refuse it until some of the spools have been shipped.
     if (doubt != null && doubt.isSettled()) {
       clearSigns();
       doubt = null;

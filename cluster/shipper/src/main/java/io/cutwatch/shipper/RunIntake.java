@@ -182,11 +182,9 @@ final class RunIntake {
       run.disown();
     }
     var directory = new RunDirectory(id, run, spools, dispatcher);
-    directory.claim();
     passedOver.remove(id.name());
     heldBack.remove(id.name());
     runs.put(id.name(), new RunShipping(directory, dispatcher, endedKept));
-    directory.makeClaimLast();
     directory.isSound(false);
   }
 
