@@ -7,6 +7,7 @@ import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Stretch;
+import io.cutwatch.wire.ViewParts;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class StoreLink extends DialledLink {
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
+  private final ViewParts viewParts = new ViewParts();
   private long lagMicros;
   private Message.Hints hints = new Message.Hints(List.of(), Message.Hints.SHORTEST_TICK_MILLIS);
   private @Nullable String cluster;
@@ -47,8 +49,10 @@ final class StoreLink extends DialledLink {
         close();
       }
     } else if (message instanceof Message.View shown && shown.view().cluster().equals(cluster)) {
-      view = shown.view();
+      view = viewParts.join(shown);
       dispatcher.views.received(view);
+    } else if (message instanceof Message.DeletedRuns part) {
+      viewParts.add(part);
     } else if (message instanceof Message.Positions positions) {
       positions.positions().forEach(position -> dispatcher.streams.note(this, position));
     } else if (message instanceof Message.Hints latest) {

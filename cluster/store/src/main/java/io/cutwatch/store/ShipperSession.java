@@ -8,6 +8,7 @@ import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
+import io.cutwatch.wire.ViewParts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,8 +128,7 @@ final class ShipperSession implements Link.Handler {
   private void reply(Message.Request request, @Nullable Throwable failure) {
     openRequests--;
     if (failure == null && request.request() instanceof HostRequest.ConfirmView) {
-      shown = store.shippers.viewFor(host);
-      link.send(new Message.View(shown));
+      send(store.shippers.viewFor(host));
     }
     link.send(new Message.Reply(request.id(), failure == null ? "" : describe(failure)));
   }
@@ -145,14 +145,18 @@ final class ShipperSession implements Link.Handler {
     }
     ClusterView view = views.forHost(host);
     if (!view.saysTheSameAs(shown)) {
-      shown = view;
-      link.send(new Message.View(view));
+      send(view);
     }
     if (!hints.equals(shownHints)) {
       shownHints = hints;
       link.send(hints);
     }
     return true;
+  }
+
+  private void send(ClusterView view) {
+    ViewParts.split(shown, view).forEach(link::send);
+    shown = view;
   }
 
   private void acknowledge() {

@@ -64,8 +64,18 @@ public sealed interface Message {
   /** Says who answered, so that no disk is counted under two addresses or for another cluster. */
   record Welcome(String cluster, String member) implements Message {}
 
-  /** The cluster as it concerns one shipper: it has no host of another name. */
+  /**
+   * The cluster as it concerns one shipper: it has no host of another name. It is the last of its
+   * {@link ViewParts}.
+   */
   record View(ClusterView view) implements Message {}
+
+  /**
+   * More deleted runs, for the link's next view and all later ones.
+   *
+   * @param afresh those that the link has brought so far no longer count
+   */
+  record DeletedRuns(List<String> names, boolean afresh) implements Message {}
 
   /**
    * New pages from a shipper, or the answer to {@link FetchPages}.

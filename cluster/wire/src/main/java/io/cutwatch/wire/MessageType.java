@@ -25,7 +25,8 @@ enum MessageType {
   LAG(25),
   ALL_TOLD(26),
   DOUBT_LIST(27),
-  CONFIRM_VIEW(28);
+  CONFIRM_VIEW(28),
+  DELETED_RUNS(29);
 
   private static final MessageType[] ALL = values();
 

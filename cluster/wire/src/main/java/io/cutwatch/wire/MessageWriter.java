@@ -52,6 +52,8 @@ public final class MessageWriter {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {
       view(m.view());
+    } else if (message instanceof Message.DeletedRuns m) {
+      type(MessageType.DELETED_RUNS).list(m.names(), out::text).flag(m.afresh());
     } else if (message instanceof Message.Request m) {
       request(m.id(), m.request());
     } else if (message instanceof Message.Reply m) {

@@ -27,6 +27,7 @@ class MessageCodecTest {
           new Message.Follow("n1", -7, List.of("a", "../b"), List.of(0, 63)),
           new Message.Hints(List.of("a"), 20),
           new Message.Lag(-7_000),
+          new Message.DeletedRuns(List.of("a", "b"), true),
           new Message.Welcome("cluster", "n1"),
           new Message.View(
               new ClusterView(
