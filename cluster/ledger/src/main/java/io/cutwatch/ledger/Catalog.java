@@ -21,6 +21,9 @@ final class Catalog {
   final Map<String, Member> members = new TreeMap<>();
   final TreeSet<String> leaving = new TreeSet<>();
 
+  /** By member, the id of the last run that had begun while it was the only one that stayed. */
+  final Map<String, Long> aloneUpToRun = new TreeMap<>();
+
   /** The latest requests, oldest first, each with its refusal or the empty string. */
   final Map<UUID, String> outcomes = new LinkedHashMap<>();
 
@@ -71,6 +74,11 @@ final class Catalog {
   }
 
   void putMember(Member member) {
+    List<String> staying =
+        members.keySet().stream().filter(m -> !leaving.contains(m)).limit(2).toList();
+    if (staying.size() == 1) {
+      aloneUpToRun.put(staying.get(0), lastRunId);
+    }
     members.put(member.name(), member);
     leaving.remove(member.name());
   }
@@ -88,12 +96,14 @@ final class Catalog {
       throw new BadInputException(name + " has joined again, so it stays");
     }
     members.remove(name);
+    aloneUpToRun.remove(name);
     leaving.remove(name);
   }
 
   void removeMember(String name) {
     requireMember(name);
     members.remove(name);
+    aloneUpToRun.remove(name);
   }
 
   private void requireMember(String name) {

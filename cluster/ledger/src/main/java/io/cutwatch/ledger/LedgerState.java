@@ -314,6 +314,12 @@ public final class LedgerState implements LedgerView {
     return Set.copyOf(catalog.leaving);
   }
 
+  @Override
+  public synchronized boolean wasAloneWith(String member, String run) {
+    RunRecord record = catalog.runs.get(run);
+    return record != null && record.id <= catalog.aloneUpToRun.getOrDefault(member, 0L);
+  }
+
   // Detections never change, so they are read and decoded without the lock.
 
   @Override

@@ -56,6 +56,12 @@ public interface LedgerView {
   /** The members that are handing their copies and their votes to the others. */
   Set<String> leaving();
 
+  /**
+   * Whether the cluster has grown from this member alone since the run began. One node confirms
+   * single copies.
+   */
+  boolean wasAloneWith(String member, String run);
+
   /** The run's detections from sequence {@code after + 1} on, those of removed watches included. */
   List<RecordedDetection> detections(String run, long after, int limit);
 

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 class LeaveTest {
   private static final String RUN = "run";
+  private static final String UNFINISHED = "unfinished";
 
   @TempDir Path root;
 
@@ -108,6 +109,45 @@ class LeaveTest {
     move.openTheOldStore();
     move.client.removeMember(move.oldName);
     move.assertDone();
+  }
+
+  /** Nothing is listed of a run that goes on, so no length shows what the new nodes lack. */
+  @Test
+  void aStoppedFounderStaysWhileItMayHaveTheOnlyCopy() throws Exception {
+    var move = new Move();
+    move.client.deleteRun(RUN);
+    move.addThirdVoter();
+    move.old.close();
+
+    assertThatThrownBy(() -> move.client.removeMember(move.oldName))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("only copies", UNFINISHED);
+
+    move.client.deleteRun(UNFINISHED);
+    move.client.removeMember(move.oldName);
+  }
+
+  @Test
+  @Tag("slow")
+  void aStoppedNodeStaysIfTheOtherCopyWasOnADiskThatHasBeenReplaced() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    awaitClean(cluster.client, 3);
+    cluster.stop(2);
+    List<StoredHistory> confirmed = playRun(cluster.client, cluster.addresses);
+    cluster.stop(0);
+    cluster.stop(1);
+    Directories.deleteTree(cluster.directory(1).resolve("store"));
+    cluster.start(1, Start.RESTART);
+    cluster.start(2, Start.RESTART);
+    cluster.client.runs();
+
+    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)))
+        .hasMessageContaining("the others lack listed history");
+
+    cluster.start(0, Start.RESTART);
+    eventually("it is back", () -> cluster.ledger(0).status().leader() != null);
+    cluster.client.removeMember(cluster.addresses.get(0));
+    assertThat(cluster.client.histories(RUN)).isEqualTo(confirmed);
   }
 
   @Test
@@ -193,9 +233,26 @@ class LeaveTest {
         });
   }
 
+  private List<StoredHistory> playRun(Debugger client, List<Address> nodes)
+      throws InterruptedException {
+    Path spool = root.resolve("spool");
+    var config =
+        new ShipperConfig("host", spool, nodes.stream().map(Address::store).toList(), null, null);
+    try (Shipper shipper = Shipper.start(config)) {
+      assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+      client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
+      try (Probe probe = Probe.builder("a").run(RUN).spool(spool).open()) {
+        probe.flag("f").set(true);
+      }
+      client.finishRun(RUN, RunFinish.of(List.of("a")));
+      assertThat(client.awaitVerdicts(RUN, PATIENCE)).isTrue();
+    }
+    return client.histories(RUN);
+  }
+
   /** A cluster of one with a finished run, and a second node that cannot call the first's store. */
   private final class Move {
-    private final List<Address> free = FreePorts.forNodes(3);
+    private final List<Address> free = FreePorts.forNodes(4);
     final Address oldName = free.get(0);
     final Address newName = free.get(1);
     private final Address oldListen = free.get(2);
@@ -215,26 +272,24 @@ class LeaveTest {
       resources.add(old);
       try (var unused = new Relay(oldName.store(), oldListen.store());
           var first = new ClusterClient(founders, null, PATIENCE)) {
-        confirmed = playRun(first);
+        confirmed = playRun(first, founders);
+        first.startRun(UNFINISHED, RunStart.watching(List.of()));
       }
       resources.add(
           Node.start(new NodeConfig(newName, root.resolve("new"), Start.JOIN, founders, null)));
       client.runs();
     }
 
-    private List<StoredHistory> playRun(Debugger first) throws InterruptedException {
-      Path spool = root.resolve("spool");
-      var config = new ShipperConfig("host", spool, List.of(oldName.store()), null, null);
-      try (Shipper shipper = Shipper.start(config)) {
-        assertThat(shipper.awaitReady(PATIENCE)).isTrue();
-        first.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
-        try (Probe probe = Probe.builder("a").run(RUN).spool(spool).open()) {
-          probe.flag("f").set(true);
-        }
-        first.finishRun(RUN, RunFinish.of(List.of("a")));
-        assertThat(first.awaitVerdicts(RUN, PATIENCE)).isTrue();
-      }
-      return first.histories(RUN);
+    void addThirdVoter() {
+      var config =
+          new NodeConfig(free.get(3), root.resolve("third"), Start.JOIN, List.of(newName), null);
+      Node third = resources.add(Node.start(config));
+      eventually(
+          "three vote",
+          () ->
+              third.ledger().status().memberId() != null
+                  && third.ledger().status().voters().size() == 3);
+      assertThat(third.ledger().barrier()).succeedsWithin(PATIENCE);
     }
 
     boolean hasProblem(String words) {

@@ -12,10 +12,14 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.server.NodeConfig.Start;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Placement;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +77,7 @@ class TwoSilentNodesTest {
     cluster.stop(holders.get(2));
     endProcesses();
     eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
+    eventually("both are stored whole", () -> storedBytes() == writtenBytes());
     if (finished) {
       finish();
     }
@@ -156,6 +161,24 @@ class TwoSilentNodesTest {
     leave(1);
 
     assertThat(cluster.client.histories(RUN)).hasSize(2).isEqualTo(confirmed);
+  }
+
+  private long storedBytes() {
+    return cluster.client.histories(RUN).stream().mapToLong(StoredHistory::length).sum();
+  }
+
+  private long writtenBytes() {
+    try {
+      long bytes = 0;
+      for (var history : new Spool(root.resolve("spool")).run(RUN).histories()) {
+        try (SpoolReader spool = history.open()) {
+          bytes += spool.length();
+        }
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private boolean noCopyIsMissing() {

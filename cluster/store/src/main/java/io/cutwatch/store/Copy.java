@@ -8,7 +8,8 @@ import java.util.stream.Stream;
  * What one store keeps of a history.
  *
  * @param length up to its first hole
- * @param behindHoles the rest, in order
+ * @param behindHoles the rest, in order, with the {@link RecoveredBytes} that are not confirmed
+ *     again yet
  */
 public record Copy(long history, long length, List<Part> behindHoles) {
   /** The bytes between two offsets. */

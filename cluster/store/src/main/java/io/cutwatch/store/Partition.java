@@ -13,6 +13,7 @@ final class Partition {
   final RunStorage run;
   final int group;
   final Coverage coverage = new Coverage();
+  final RecoveredBytes recovered = new RecoveredBytes();
   final RecentBytes recent;
   final Segments segments;
   final SegmentFiles files;

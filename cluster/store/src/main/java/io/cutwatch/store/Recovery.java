@@ -19,6 +19,12 @@ final class Recovery {
     }
     new Version1(disk, catalog).migrate();
     log.recover();
+    for (Stream stream : catalog.streams()) {
+      stream
+          .stretch(stream.handed(), stream.next(), Long.MAX_VALUE)
+          .pages()
+          .forEach(stream.partition.recovered::add);
+    }
   }
 
   private static void loadRun(Disk disk, String directory, StoreCatalog catalog)

@@ -349,7 +349,7 @@ public final class Store {
     List<Copy> copies = new ArrayList<>();
     for (Partition partition : run == null ? List.<Partition>of() : run.partitions.values()) {
       partition.recent.transpose();
-      copies.addAll(partition.coverage.copies());
+      copies.addAll(partition.recovered.addedTo(partition.coverage.copies()));
     }
     return copies;
   }

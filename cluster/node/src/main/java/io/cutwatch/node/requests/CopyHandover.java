@@ -4,6 +4,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
@@ -113,6 +114,7 @@ public final class CopyHandover {
 
     private boolean handsOver(String run) {
       Map<Long, Long> targets = null;
+      List<RunFacts.Listed> owed = live.contains(leaver) ? List.of() : owed(run);
       long leastLacking = Long.MAX_VALUE;
       while (stands() && !ledger.deletedRuns().contains(run)) {
         var copies = peers.ask(live, peer -> peer.copies(run), ANSWER_PATIENCE);
@@ -123,6 +125,13 @@ public final class CopyHandover {
         if (targets == null) {
           Map<Long, Long> joint = jointLengths(copies);
           requireLiveCopies(run, joint);
+          if (!covers(joint, owed)) {
+            pause(
+                ("it is silent, and the others lack listed history of run %s (start it, with an"
+                        + " empty directory if its disk is lost, or delete the run)")
+                    .formatted(run));
+            continue;
+          }
           targets = targets(copies.get(leaver), joint);
         }
         Map<String, Long> lacking = lacking(targets, copies);
@@ -139,20 +148,37 @@ public final class CopyHandover {
       return stands();
     }
 
-    /** Confirmed bytes are on two stores. One silent node hides none of them, but two may. */
+    /** What the stores must have. The other copy's disk may have just been replaced. */
+    private List<RunFacts.Listed> owed(String name) {
+      return ledger
+          .findRun(name)
+          .filter(run -> run.retention() == null && run.facts().losses().isEmpty())
+          .map(run -> run.facts().listed())
+          .orElse(List.of());
+    }
+
+    private static boolean covers(Map<Long, Long> joint, List<RunFacts.Listed> listed) {
+      return listed.stream()
+          .allMatch(each -> joint.getOrDefault(each.history(), 0L) >= each.length());
+    }
+
+    /** Confirmed bytes are on two stores, or on the one that a cluster had then. */
     private void requireLiveCopies(String name, Map<Long, Long> joint) {
       List<Address> silent = peers.addresses().stream().filter(n -> !live.contains(n)).toList();
       Run run = ledger.findRun(name).orElse(null);
-      if (live.contains(leaver) || silent.size() < 2 || run == null) {
+      boolean wasAlone = ledger.wasAloneWith(leaver.toString(), name);
+      if (live.contains(leaver) || (silent.size() < 2 && !wasAlone) || run == null) {
         return;
       }
-      if (!listsCoverAllBytes(run)
-          || run.facts().listed().stream()
-              .anyMatch(listed -> joint.getOrDefault(listed.history(), 0L) < listed.length())) {
+      if (!listsCoverAllBytes(run) || !covers(joint, run.facts().listed())) {
         throw refusal(
-            ("the silent nodes %s may have the only copies of some history of run %s (start all"
-                    + " but one of them, with an empty directory if its disk is lost, or %s the run)")
-                .formatted(silent, name, run.facts().finished() ? "delete" : "finish"));
+            ("the silent nodes %s may have the only copies of some history of run %s (start %s,"
+                    + " with an empty directory if its disk is lost, or %s the run)")
+                .formatted(
+                    silent,
+                    name,
+                    wasAlone ? leaver : "all but one of them",
+                    run.facts().finished() ? "delete" : "finish"));
       }
     }
 

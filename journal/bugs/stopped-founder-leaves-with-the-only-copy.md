@@ -1,0 +1,19 @@
+# A stopped founder left with the only copy
+
+Found by the tester of `twins`, a model.
+
+**How it showed.** A cluster of one grew to three. The founder was stopped before its history had been copied, and `cluster leave` exited with 0. Of 804 MB, 185 were left.
+
+**Cause.** `CopyHandover` took confirmed bytes to be on two stores, so that one silent node hides none. A cluster of one confirms a single copy, and the second may be on a disk that was just replaced.
+
+**Fix.** The ledger notes which runs had begun when a member was last alone. For those, that member's silence counts as [two silent nodes](two-silent-nodes-leave-with-the-only-copies.md) do.
+The leave of any silent node also waits until the others have what is listed, in runs with no retention and no loss.
+
+The test showed a twin. A node that is started again for its leave does not know which pages of its log were confirmed, so it reported none of them, and left at once.
+A store's copies now include what its log held at the start (`RecoveredBytes`).
+
+**What is left.** If the second copy's disk was replaced, and the history is not yet listed, nothing shows that the silent node has the only copy. That is the loss of two disks, one of them given up by the user.
+
+**Cost.** The ledger does not learn when the copying is done. So a dead founder cannot leave while a run from before the growth is unfinished or has no watch, unless an empty node is started at its address.
+
+**Tests.** `LeaveTest.aStoppedFounderStaysWhileItMayHaveTheOnlyCopy` and `aStoppedNodeStaysIfTheOtherCopyWasOnADiskThatHasBeenReplaced`.
