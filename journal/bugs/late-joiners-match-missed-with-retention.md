@@ -6,14 +6,14 @@ A documented limit, shown again by the tester of `history`, a model. **Mended in
 
 **Cause.** Nothing was kept for a process that is unknown, or that has been given up.
 
-## A process that has heard nothing: mended for two plain flags
+## A process that has heard nothing: mended for two terms
 
 **Fix.** Such a process's first interval is concurrent with all that is in the cut, so its earliest match is with each other process's first interval. A base now keeps that interval for each
-flag without keys (`FirstHolds`). `LatecomerMatcher` reports those matches before the watch's own matcher can report a later one, and the process is then no stranger.
+flag and key (`FirstHolds`), and drops a flag that has had over 16 keys in a history. `LatecomerMatcher` reports those matches before the watch's own matcher can report a later one, and the process is then no stranger.
 
-**Cost.** Base format 4, with about 30 bytes and a note for each flag of each process. A run whose bases began in an earlier format has no first intervals, and keeps the gap.
+**Cost.** Base format 4, with about 30 bytes and a note for each such interval. A run whose bases began in an earlier format has no first intervals, and keeps the gap.
 
-**Tests.** `TrimGapsTest.aStrangerMatchesAnIntervalThatWasTrimmed`, and `LatecomersTest` against the oracle. The other tests of `TrimGapsTest` now use a keyed flag, so that they still meet a gap.
+**Tests.** `TrimGapsTest.aStrangerMatchesAnIntervalThatWasTrimmed`, and `LatecomersTest` against the oracle. The other tests of `TrimGapsTest` use a flag with 20 keys, and a plain one that rises after a message, so that they still meet a gap.
 
 ## A process that restarts: the bound was moved
 
@@ -29,9 +29,9 @@ flag without keys (`FirstHolds`). `LatecomerMatcher` reports those matches befor
 
 - **A stranger that has accepted an old stamp** matches the first interval that ended after that stamp, which can be any of the trimmed ones. Two executions whose trimmed intervals
   lie differently around that stamp leave the same base, and have different earliest matches. Only keeping all of them would do, which is no retention.
-- **Keys.** A first interval for each key would keep all the intervals of a run whose keys never repeat. Keeping it for a limited number of keys was not built.
+- **Over 16 keys.** A first interval for each key would keep all the intervals of a run whose keys never repeat.
 - **Three parts or more, `NOT`, and limits on the wall clock** need the first match among the other parts, for every instance that a stranger might complete. That was not built.
 - **A process that restarts after its shipper has retired**, as on SIGTERM, counts as dead while no shipper runs. The cluster has the same records of a host that was shut down for good,
-  and waiting for each of those would stop trimming for ever.
+  and waiting for each of those would stop trimming for ever. It is matched like any other stranger, so one that has heard nothing misses no match.
 
-**Tests.** `TrimGapsTest.aStrangerMatchesATrimmedIntervalOfAKey` and `TrimmingTest.aProcessThatRestartsAfterItsShipperHasRetiredMissesNoMatch`, expected to fail.
+**Tests.** `TrimGapsTest.aStrangerMatchesATrimmedIntervalOfOneOfManyKeys` and `TrimmingTest.norDoesOneThatHadHeardFromAnother`, expected to fail.

@@ -311,27 +311,48 @@ class TrimmingTest {
 
   @Test
   @Tag("slow")
+  void aProcessThatRestartsAfterItsShipperHasRetiredMissesNoMatch(@TempDir Path spool)
+      throws InterruptedException {
+    WatchReport clash = restartAfterRetiring("retired", spool, false);
+
+    assertThat(clash.gaps()).isEmpty();
+    assertThat(clash.detections())
+        .flatExtracting(found -> found.detection().cut())
+        .extracting(CutEntry::interval)
+        .containsExactly(1L, 1L, 1L, 1L);
+  }
+
+  @Test
+  @Tag("slow")
   @ExpectedToFail(
       value = "a host that has retired is not expected back",
       withExceptions = AssertionError.class)
-  void aProcessThatRestartsAfterItsShipperHasRetiredMissesNoMatch(@TempDir Path spool)
+  void norDoesOneThatHadHeardFromAnother(@TempDir Path spool) throws InterruptedException {
+    assertThat(restartAfterRetiring("heard", spool, true).gaps()).isEmpty();
+  }
+
+  private WatchReport restartAfterRetiring(String run, Path spool, boolean hears)
       throws InterruptedException {
-    var app = new App("retired", Duration.ofSeconds(1), List.of("a", "b"), 1);
+    var app = new App(run, Duration.ofSeconds(1), List.of("a", "b"), 1);
     app.awake = 2;
     List<Address> stores = cluster.addresses.stream().map(Address::store).toList();
-    var host = new ShipperConfig("retired", spool, stores, null, null);
-    try (Probe first = Probe.builder("c").run("retired").spool(spool).open()) {
+    var host = new ShipperConfig(run, spool, stores, null, null);
+    try (Probe first = Probe.builder("c").run(run).spool(spool).open()) {
       first.keyedFlag("lock");
+      if (hears) {
+        app.round();
+        first.accept(app.probes.get(0).stamp());
+      }
     }
     shipAndRetire(host);
-    try (Probe again = Probe.builder("c").run("retired").spool(spool).open()) {
+    try (Probe again = Probe.builder("c").run(run).spool(spool).open()) {
       again.keyedFlag("lock").set(0, true);
     }
     app.runFor(PAST_GIVING_UP);
     app.runPastATrim();
     shipAndRetire(host);
 
-    assertThat(app.finish().watches().get(0).gaps()).isEmpty();
+    return app.finish().watches().get(0);
   }
 
   private static void shipAndRetire(ShipperConfig host) throws InterruptedException {

@@ -30,13 +30,21 @@ class LatecomersTest {
   private static final int PROCESSES = 5;
   private static final int STEPS_BETWEEN_JOINS = 60;
   private static final int ROUNDS = 12;
-  private static final List<String> FLAGS = List.of("x", "y");
+  private static final List<FlagId> FLAGS = List.of(new FlagId("x", null), new FlagId("y", null));
+  private static final List<FlagId> KEYED_FLAGS =
+      List.of(new FlagId("x", null), new FlagId("z", "1"), new FlagId("z", "2"));
   private static final List<Watch> WATCHES =
       List.of(
           pair("same", "x", "$a", "x", "$b"),
           pair("different", "x", "$a", "y", "$b"),
           pair("one-named", "x", "p1", "y", "$b"),
           pair("both-named", "x", "p0", "y", "p3"));
+  private static final List<Watch> KEYED_WATCHES =
+      List.of(
+          pair("one-key", "z[$k]", "$a", "z[$k]", "$b"),
+          pair("any-keys", "z[$k]", "$a", "z[$l]", "$b"),
+          pair("fixed-key", "z[1]", "$a", "x", "$b"),
+          pair("named-keys", "z[$k]", "p0", "z[2]", "p2"));
 
   private final LongAdder matchesInACut = new LongAdder();
 
@@ -57,6 +65,32 @@ class LatecomersTest {
     Seeds.check(
         200, seed -> joins(seed, false), (run, seed) -> gapsOf(run, kind, seed, seed % 3 == 0));
     assertThat(matchesInACut.sum()).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatRaisesItsKeysAtOnceAndLivesOnMissesNoMatchAndBringsNoGap(StampKind kind) {
+    Seeds.check(
+        100,
+        seed -> withoutRestarts(joins(seed, true, KEYED_FLAGS, KEYED_WATCHES)),
+        (scenario, seed) -> assertThat(gapsOf(scenario, kind, seed, false)).isZero());
+    assertThat(matchesInACut.sum()).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anyOtherMissesNoneOfAKeyWithoutAGap(StampKind kind) {
+    Seeds.check(
+        300,
+        seed -> joins(seed, seed % 5 < 2, KEYED_FLAGS, KEYED_WATCHES),
+        (run, seed) -> gapsOf(run, kind, seed, seed % 3 == 0));
+    assertThat(matchesInACut.sum()).isGreaterThan(100);
+  }
+
+  private static Scenario withoutRestarts(Scenario scenario) {
+    List<Step> steps =
+        scenario.steps().stream().filter(step -> !(step.op() instanceof Step.Restart)).toList();
+    return new Scenario(steps, scenario.watches());
   }
 
   /** Holds every answer that names no gap to the oracle, and returns the number of gaps. */
@@ -115,31 +149,36 @@ class LatecomersTest {
   }
 
   private static Scenario joins(long seed, boolean raiseAtOnce) {
+    return joins(seed, raiseAtOnce, FLAGS, WATCHES);
+  }
+
+  private static Scenario joins(
+      long seed, boolean raiseAtOnce, List<FlagId> flags, List<Watch> watches) {
     Random random = Seeds.random(seed);
     List<Step> steps = new ArrayList<>();
     List<String> sent = new ArrayList<>();
     for (int joined = 0; joined < PROCESSES; joined++) {
-      for (String flag : FLAGS) {
+      for (FlagId flag : flags) {
         boolean raised = raiseAtOnce || random.nextBoolean();
-        steps.add(new Step("p" + joined, new Step.SetFlag(new FlagId(flag, null), raised), null));
+        steps.add(new Step("p" + joined, new Step.SetFlag(flag, raised), null));
       }
       for (int step = 0; step < STEPS_BETWEEN_JOINS; step++) {
-        steps.add(new Step("p" + random.nextInt(joined + 1), anyOp(random, sent), null));
+        steps.add(new Step("p" + random.nextInt(joined + 1), anyOp(random, flags, sent), null));
       }
     }
     for (int process = 0; process < PROCESSES; process++) {
       steps.add(new Step("p" + process, new Step.End(), null));
     }
-    return Timed.of(new Scenario(steps, WATCHES));
+    return Timed.of(new Scenario(steps, watches));
   }
 
-  private static Step.Op anyOp(Random random, List<String> sent) {
+  private static Step.Op anyOp(Random random, List<FlagId> flags, List<String> sent) {
     int choice = random.nextInt(40);
     if (choice == 0) {
       return new Step.Restart();
     }
     if (choice < 15) {
-      var flag = new FlagId(FLAGS.get(random.nextInt(FLAGS.size())), null);
+      FlagId flag = flags.get(random.nextInt(flags.size()));
       return new Step.SetFlag(flag, random.nextInt(3) == 0);
     }
     if (choice < 25 || sent.isEmpty()) {
@@ -151,12 +190,11 @@ class LatecomersTest {
   }
 
   private static Watch pair(String name, String flag, String on, String other, String otherOn) {
-    return new Watch(
-        name,
-        List.of(
-            new Watch.Term(false, false, flag, null, on),
-            new Watch.Term(false, false, other, null, otherOn)),
-        null,
-        null);
+    return new Watch(name, List.of(term(flag, on), term(other, otherOn)), null, null);
+  }
+
+  private static Watch.Term term(String flag, String on) {
+    String[] parts = flag.split("[\\[\\]]");
+    return new Watch.Term(false, false, parts[0], parts.length > 1 ? parts[1] : null, on);
   }
 }

@@ -286,6 +286,12 @@ class RetentionTest {
     steps.add(new Step("b", new Step.End(), null));
     if (told) {
       steps.add(new Step("c", new Step.Receive("from-b"), null));
+    } else {
+      // A base has the matches of one that has heard nothing at all.
+      steps.add(new Step("d", new Step.SetFlag(new FlagId("unwatched", null), true), null));
+      steps.add(new Step("d", new Step.Send("from-d"), null));
+      steps.add(new Step("d", new Step.End(), null));
+      steps.add(new Step("c", new Step.Receive("from-d"), null));
     }
     takeLock(steps, "c", 1);
     steps.add(new Step("c", new Step.End(), null));

@@ -24,10 +24,13 @@ class TrimGapsTest {
       new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
   private static final WatchSpec SPLIT = new WatchSpec("split", "lead@$x AND lead@$y", null);
 
+  private static final WatchSpec SHARD =
+      new WatchSpec("shard", "shard[$k]@$x AND shard[$k]@$y", null);
+
   /** A process raises this flag only after it has heard from e, so no base has its match. */
   private static final WatchSpec LATE = new WatchSpec("late", "late@$x AND late@$y", null);
 
-  private static final int STEPS_EACH = 124;
+  private static final int STEPS_EACH = 164;
   private static final long AFTER_ALL_MICROS = 1_000;
 
   private final Scenario scenario = turns("a", "b", "c", "d");
@@ -49,26 +52,31 @@ class TrimGapsTest {
     assertThat(finalGaps(watch)).extracting(Gap::process).containsExactlyInAnyOrder("b", "c", "d");
   }
 
-  @Test
-  void aStrangerMatchesAnIntervalThatWasTrimmed() {
-    host.addWatch(SPLIT);
+  static List<WatchSpec> raisedAtOnce() {
+    return List.of(SPLIT, SHARD);
+  }
+
+  @ParameterizedTest
+  @MethodSource("raisedAtOnce")
+  void aStrangerMatchesAnIntervalThatWasTrimmed(WatchSpec watch) {
+    host.addWatch(watch);
     playTurns(0, 2);
     host.finish(Runs.facts(recording).get(2));
     assertThat(found)
-        .extracting(detection -> String.join("", detection.bindings().values()))
+        .extracting(detection -> detection.bindings().get("x") + detection.bindings().get("y"))
         .containsExactlyInAnyOrder("ab", "ac", "ad", "bc", "bd", "cd");
     assertThat(found)
         .flatExtracting(Detection::cut)
         .extracting(CutEntry::interval)
         .containsOnly(1L);
-    assertThat(host.conclusions(SPLIT.name())).flatExtracting(Conclusion::gaps).isEmpty();
+    assertThat(host.conclusions(watch.name())).flatExtracting(Conclusion::gaps).isEmpty();
   }
 
   @Test
   @ExpectedToFail(
-      value = "a base keeps no interval of a key",
+      value = "a base keeps no interval of a flag that has had over 16 keys",
       withExceptions = AssertionError.class)
-  void aStrangerMatchesATrimmedIntervalOfAKey() {
+  void aStrangerMatchesATrimmedIntervalOfOneOfManyKeys() {
     host.addWatch(CLASH);
     playTurns(0, 1);
     host.finish(Runs.facts(recording).get(2));
@@ -129,7 +137,11 @@ class TrimGapsTest {
       add(steps, "e", new Step.SetFlag(new FlagId("greeted", process), true));
       add(steps, "e", new Step.Send("to " + process));
       for (int change = 0; change < 40; change++) {
-        add(steps, process, new Step.SetFlag(new FlagId("lock", "1"), change % 2 == 0));
+        add(
+            steps,
+            process,
+            new Step.SetFlag(new FlagId("lock", "k" + change / 2), change % 2 == 0));
+        add(steps, process, new Step.SetFlag(new FlagId("shard", "1"), change % 2 == 0));
         add(steps, process, new Step.SetFlag(new FlagId("lead", null), change % 2 == 0));
       }
       add(steps, process, new Step.Receive("to " + process));

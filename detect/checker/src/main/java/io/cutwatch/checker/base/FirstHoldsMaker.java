@@ -3,9 +3,11 @@ package io.cutwatch.checker.base;
 import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
 import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
+import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_FORKED;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
 import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
@@ -14,15 +16,16 @@ import io.cutwatch.checker.base.FirstHolds.End;
 import io.cutwatch.checker.base.FirstHolds.Hold;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one history's {@link FirstHolds} on from a base, through the records after its cut. */
 final class FirstHoldsMaker {
-  private final Map<String, Hold> byFlag = new TreeMap<>();
+  private final Map<FlagKind, Map<String, Hold>> byFlag = new LinkedHashMap<>();
 
-  /** By the history's number, the flags whose first interval is over. */
+  /** By {@link Replay#kind}, the flags whose further changes can add nothing. */
   private final BitSet over = new BitSet();
 
   private boolean known;
@@ -36,7 +39,7 @@ final class FirstHoldsMaker {
     if (earlier != null && (opening.argument() & OPEN_FORKED) == 0) {
       known = true;
       heardNothing = earlier.heardNothing();
-      byFlag.putAll(earlier.byFlag());
+      earlier.byFlag().forEach((flag, byKey) -> byFlag.put(flag, new TreeMap<>(byKey)));
     }
   }
 
@@ -50,10 +53,10 @@ final class FirstHoldsMaker {
     HistoryDecoder record = replay.record;
     switch (inPrelude ? HistoryDecoder.INCOMPLETE : type) {
       case HistoryDecoder.HEARD -> heardNothing = false;
-      case RAISE, LOWER -> change(replay);
+      case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(replay);
       case RESTART -> {
         var end = new End(record.position(), wallBefore, true);
-        byFlag.replaceAll((flag, hold) -> hold.endedAt(end));
+        byFlag.values().forEach(byKey -> byKey.replaceAll((key, hold) -> hold.endedAt(end)));
       }
       // From here on, what held or what was heard is in doubt.
       case GAP, RESUME, DAMAGE, TAINT -> known = false;
@@ -64,19 +67,25 @@ final class FirstHoldsMaker {
   }
 
   private void change(Replay replay) {
-    HistoryDecoder record = replay.record;
-    int number = (int) record.argument();
-    if (over.get(number)) {
+    if (!known || over.get(replay.kind())) {
       return;
     }
-    String flag = replay.flag().name();
-    if (replay.raises()) {
-      byFlag.putIfAbsent(
-          flag, new Hold(record.position(), record.wall(), note, heardNothing, null));
-    } else if (byFlag.containsKey(flag)) {
+    HistoryDecoder record = replay.record;
+    FlagKind flag = replay.flag();
+    Map<String, Hold> byKey = byFlag.get(flag);
+    if (byKey != null && byKey.isEmpty()) {
+      over.set(replay.kind());
+    } else if (replay.raises()) {
+      byKey = byFlag.computeIfAbsent(flag, first -> new TreeMap<>());
+      byKey.putIfAbsent(
+          replay.key(), new Hold(record.position(), record.wall(), note, heardNothing, null));
+      if (byKey.size() > FirstHolds.MAX_KEYS) {
+        byKey.clear();
+      }
+    } else if (byKey != null) {
       var end = new End(record.position(), record.wall(), false);
-      byFlag.computeIfPresent(flag, (same, hold) -> hold.endedAt(end));
-      over.set(number);
+      byKey.computeIfPresent(replay.key(), (same, hold) -> hold.endedAt(end));
+      over.set(replay.kind(), !flag.keyed());
     }
   }
 

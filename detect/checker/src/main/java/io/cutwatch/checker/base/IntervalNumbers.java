@@ -23,7 +23,7 @@ public final class IntervalNumbers {
 
   /**
    * How many of the part's intervals start in the cut, or at the start of the history. For a watch
-   * that was added after a trim, it is a lower bound.
+   * that was added after a trim, or without the bindings of the part's keys, it is a lower bound.
    */
   public long startedInCut(long history, Set<GroundTerm> part, Map<String, String> bindings) {
     long fromStart = part.stream().allMatch(GroundTerm::negated) ? 1 : 0;
@@ -32,6 +32,9 @@ public final class IntervalNumbers {
       return fromStart;
     }
     for (PartShape shape : PartShape.of(condition, cutoff.process())) {
+      if (!bindings.keySet().containsAll(shape.variables())) {
+        continue;
+      }
       List<String> keys =
           shape.variables().stream().map(key -> Objects.requireNonNull(bindings.get(key))).toList();
       if (part.equals(ground(shape, keys))) {

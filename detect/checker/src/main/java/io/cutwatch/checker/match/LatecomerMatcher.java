@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.FirstHolds;
+import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.Latecomers.Rise;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
@@ -28,6 +29,7 @@ final class LatecomerMatcher {
   private final WatchContext watch;
   private final RunIndex run;
   private final Pattern pattern;
+  private final Share share;
   private final List<Search> searches = new ArrayList<>();
   private final Map<Integer, Partners> partnersByFlag = new HashMap<>();
   private @Nullable Base watchBase;
@@ -37,6 +39,7 @@ final class LatecomerMatcher {
     this.watch = watch;
     this.pattern = pattern;
     run = watch.run();
+    share = new Share(watch, pattern);
   }
 
   /** Works until the effort or the room is spent. Returns whether it has reported all it can. */
@@ -50,7 +53,7 @@ final class LatecomerMatcher {
       searches.clear();
       partnersByFlag.clear();
     }
-    List<FirstRaise> rises = watch.origin().latecomers().all();
+    List<Rise> rises = watch.origin().latecomers().all();
     while (searches.size() < rises.size()) {
       searches.add(new Search(rises.get(searches.size())));
     }
@@ -71,61 +74,76 @@ final class LatecomerMatcher {
   }
 
   /** A process's first interval that has ended in the cut, and would fill {@code theirs}. */
-  private record Partner(Atom own, Timeline other, Atom theirs, FirstHolds.Hold hold) {}
+  private record Partner(Atom own, Timeline other, Atom theirs, String key, FirstHolds.Hold hold) {}
 
   /** What the latecomers of one flag could match. They may be thousands, so they share the list. */
   private final class Partners {
     final int flag;
-    final List<Partner> found = new ArrayList<>();
+
+    /** Whether the two terms have one key variable, so that only holders of a key can match it. */
+    final boolean byKey =
+        pattern.atoms().get(0).keyVariable() != Atom.NO_VARIABLE
+            && pattern.atoms().get(0).keyVariable() == pattern.atoms().get(1).keyVariable();
+
+    final Map<String, List<Partner>> found = new HashMap<>();
     int processesSeen;
 
     Partners(int flag) {
       this.flag = flag;
     }
 
-    List<Partner> all() {
+    List<Partner> of(String key) {
       List<Atom> atoms = pattern.atoms();
       for (; processesSeen < run.opened().size(); processesSeen++) {
         Timeline other = run.opened().get(processesSeen);
         consider(atoms.get(0), other, atoms.get(1));
         consider(atoms.get(1), other, atoms.get(0));
       }
-      return found;
+      return found.getOrDefault(byKey ? key : "", List.of());
     }
 
     private void consider(Atom own, Timeline other, Atom theirs) {
       FirstHolds inCut = watch.origin().base().firstHolds(other.history());
-      FirstHolds.Hold hold = inCut == null ? null : inCut.byFlag().get(theirs.flagName());
-      if (own.flag() == flag && hold != null && hold.end() != null) {
-        found.add(new Partner(own, other, theirs, hold));
+      Map<String, FirstHolds.Hold> holds =
+          inCut == null ? null : inCut.of(theirs.flagName(), FlagNames.isKeyed(theirs.flag()));
+      if (own.flag() != flag || holds == null) {
+        return;
       }
+      holds.forEach(
+          (key, hold) -> {
+            if (hold.end() != null) {
+              found
+                  .computeIfAbsent(byKey ? key : "", first -> new ArrayList<>())
+                  .add(new Partner(own, other, theirs, key, hold));
+            }
+          });
     }
   }
 
   /** One latecomer's way through its partners. */
   private final class Search {
-    final FirstRaise rise;
+    final Rise rise;
     final Timeline process;
     final Partners partners;
     @Nullable StreamedIntervals interval;
     int partnersSeen;
 
-    Search(FirstRaise rise) {
+    Search(Rise rise) {
       this.rise = rise;
-      process = rise.timeline();
+      process = rise.process();
       partners = partnersByFlag.computeIfAbsent(rise.flag(), Partners::new);
     }
 
     /** No matcher can use an interval that is open in a prelude, until it has read all of that. */
     boolean hasWork() {
-      return partnersSeen < partners.all().size()
+      return partnersSeen < partners.of(rise.key()).size()
           && process.known() >= watch.origin().floor(process);
     }
 
     boolean advance() {
       for (; hasWork(); partnersSeen++) {
-        Partner next = partners.all().get(partnersSeen);
-        if (next.other != process && !match(next.own, next.other, next.theirs, next.hold)) {
+        Partner next = partners.of(rise.key()).get(partnersSeen);
+        if (next.other != process && !match(next)) {
           return false;
         }
       }
@@ -133,19 +151,20 @@ final class LatecomerMatcher {
     }
 
     /** False if it is to be tried again. */
-    private boolean match(Atom own, Timeline other, Atom theirs, FirstHolds.Hold hold) {
+    private boolean match(Partner partner) {
       if (watch.shard().effort().exhausted() || !watch.hasRoom()) {
         return false;
       }
       var binding = new Binding(pattern);
-      if (binding.bind(own, process, "") && binding.bind(theirs, other, "")) {
+      if (binding.bind(partner.own, process, rise.key())
+          && binding.bind(partner.theirs, partner.other, partner.key)) {
         var instance = new Instance(pattern, binding);
-        if (isDue(instance, hold)) {
-          CutEntry late = entryOf(binding.ground(own));
+        if (share.owns(instance, binding) && isDue(instance, partner.hold)) {
+          CutEntry late = entryOf(binding.ground(partner.own));
           if (late == null) {
             return false;
           }
-          report(instance, binding, late, other, hold);
+          report(instance, binding, late, partner.other, partner.hold);
         }
       }
       watch.shard().effort().spend(PAIR_EFFORT);
@@ -153,9 +172,8 @@ final class LatecomerMatcher {
     }
 
     private boolean isDue(Instance instance, FirstHolds.Hold hold) {
-      return watch.owns(instance.idHigh())
-          && !watch.isDetected(instance)
-          && !watch.endedBefore(process, rise.time())
+      return !watch.isDetected(instance)
+          && !watch.assignment().arming().endedBefore(rise.wall())
           && !watch.assignment().arming().endedBefore(hold.startWall())
           && !watch.yieldsToRival(instance);
     }

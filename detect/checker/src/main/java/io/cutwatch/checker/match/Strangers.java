@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * Looks at the processes that a base did not reckon with: those that are new, that have newly
  * declared a watched flag, or that are back after a long absence. The first interval of such a
  * <em>stranger</em> must follow all that was trimmed, or the watch may have missed a match. The
- * base decides the matches of {@link Latecomers}, so their flags are left out.
+ * base decides the matches of {@link Latecomers}, so their flags and keys are left out.
  */
 final class Strangers {
   private static final long NO_START = -1;
@@ -149,7 +149,7 @@ final class Strangers {
           || isPastTrimmed(process)) {
         vouched.put(
             process.history(), bounds.isGone(process) ? process.known() : WatchCoverage.FOR_GOOD);
-      } else if (!latecomers.flagsOf(process).isEmpty()) {
+      } else if (latecomers.hasAnyOn(process)) {
         vouched.put(process.history(), process.known());
       } else if (coverage.vouched().containsKey(process.history())) {
         vouched.put(process.history(), vouchedThrough(process));
@@ -200,13 +200,17 @@ final class Strangers {
       return Math.max(0, after);
     }
     List<Integer> flags = new ArrayList<>(participants.raisedFlags(process));
-    flags.removeAll(latecomers.flagsOf(process));
+    flags.removeIf(flag -> latecomers.hasWhole(process, flag));
     if (flags.stream().allMatch(flag -> process.changeCount(flag, true) == 0)) {
       return NO_START;
     }
-    EventCursor event = new EventCursor(process, process.positionAt(Math.max(0, after)));
+    long from = Math.max(after, lookedThrough[process.number()]);
+    EventCursor event = new EventCursor(process, process.positionAt(Math.max(0, from)));
     for (; event.hasNext(); event.skip()) {
-      if (event.time() > after && event.raises() && flags.contains(event.flag())) {
+      if (event.time() > from
+          && event.raises()
+          && flags.contains(event.flag())
+          && !latecomers.covers(process, event)) {
         return event.time();
       }
     }

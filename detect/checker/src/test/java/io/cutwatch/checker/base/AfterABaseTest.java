@@ -150,6 +150,27 @@ class AfterABaseTest implements Findings {
   }
 
   @Test
+  void aLatecomerOfAKeyMatchesThoughPartOfItsOwnHistoryWasTrimmed() {
+    var watch = new WatchSpec("w", "lock[$k]@$x AND lock[$k]@$y", null);
+    checker.addWatch(watch);
+    ScriptedProbe a = open("a");
+    ScriptedProbe late = open("late");
+    a.probe().keyedFlag("lock").set(1, true);
+    a.probe().keyedFlag("lock").set(1, false);
+    blink(a, "busy", 20);
+    blink(late, "busy", 20);
+    Base base = makeBase();
+    assertThat(base.cutoffs()).hasSize(2).allMatch(at -> at.position() > 20);
+
+    checker = checkerAt(base);
+    checker.addWatch(watch);
+    late.probe().keyedFlag("lock").set(1, true);
+    catchUp();
+
+    assertThat(detections).flatMap(Detection::cut).map(CutEntry::interval).containsExactly(1L, 1L);
+  }
+
+  @Test
   void latecomersDoNotGoThroughEachOther() {
     int workers = 3_000;
     checker.addWatch(new WatchSpec("w", "ready@$w AND stopping@boss", null));
