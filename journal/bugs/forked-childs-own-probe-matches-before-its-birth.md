@@ -6,8 +6,8 @@ Found by the tester of the cases' twins, a model.
 
 **Cause.** The probe accepted its ancestors' stamps after a plain OPEN, so its first interval came before them.
 
-**Fix.** It opens as [any forked child](forked-child-matches-before-its-birth.md) does. Restarts must still continue it, so its header has a mark of its own, at which either language writes RESUME after RESTART.
+**Fix.** It opens as [any forked child](forked-child-matches-before-its-birth.md) does. A restart that inherits [does the same](restart-matches-before-it-inherits.md).
 
-**Cost.** With a retention, such a child's match with trimmed history is a gap. A child that continues the history of a process which was not forked is an ordinary restart.
+**Cost.** With a retention, such a child's match with trimmed history is a gap.
 
 **Tests.** `PythonProbeTest.eachLifeOfAChildsOwnProbeBeginsOnceItHasHeardItsParent` and `ForkedChildTest.aLifeThatAnotherForkBeginsMatchesOnlyWhatCameAfterThatFork`.

@@ -73,7 +73,7 @@ class State:
     knows_all_true: bool = True
     closed: bool = False
     unborn: bool = False
-    """A forked child's history has its OPEN, and not yet the RESUME from which it has flags."""
+    """The history has its OPEN or RESTART, and not yet the RESUME from which it has flags."""
 
 
 class Sink(Protocol):

@@ -20,7 +20,7 @@ from .ownership import Owner
 from .probe import Probe
 from .recorder import Recorder
 from .spool_file import SpoolFile
-from .spool_layout import Birth, Predecessor
+from .spool_layout import Predecessor
 from .stamps import UNREADABLE
 from .unicode13 import nfc
 from .writer_lock import WriterLock
@@ -107,7 +107,7 @@ class _Opener:
         """A forked child is no restart: continuing a dead sibling's history would order the two."""
         try:
             self._check_unfinished()
-            return self._create(NameIndex(self.directory), Birth.CHILD_WITH_PARENTS_PROBE)
+            return self._create(NameIndex(self.directory), forked=True, inherits=True)
         except _Finished:
             return None
 
@@ -115,26 +115,28 @@ class _Opener:
         """The histories come last alive first, since the newest may be a second copy that came and went."""
         heard = list(inherited)
         for predecessor in (each for each in earlier if not each.forked):
-            recorder = self._continue(predecessor)
+            # A child that outlived its parent, as a daemon does, was the process too.
+            orphans = [each for each in earlier if each.forked and each.last_alive_micros > predecessor.last_alive_micros]
+            recorder = self._continue(predecessor, inherits=bool(heard or orphans))
             if isinstance(recorder, Recorder):
-                heard += self._end_orphans(earlier, predecessor)
+                heard += self._end(orphans)
                 break
             if recorder is Owner.UNKNOWN and not self._was_seen_since(predecessor):
                 heard.append(UNREADABLE)  # If it has died, this process follows all that it had heard.
         else:
-            recorder = self._create(index, Birth.CHILD_WITH_OWN_PROBE if inherited else Birth.PROCESS)
+            recorder = self._create(index, forked=False, inherits=bool(heard))
             recorder.open()
         for stamp in heard:
             recorder.accept(stamp, None)
         recorder.note_birth()
         return recorder
 
-    def _end_orphans(self, earlier: list[Predecessor], parent: Predecessor) -> list[bytes]:
-        """A child that outlived its parent, as a daemon does, was the process too. Returns their last stamps."""
+    def _end(self, orphans: list[Predecessor]) -> list[bytes]:
+        """Returns their last stamps."""
         stamps = []
-        for orphan in (each for each in earlier if each.forked and each.last_alive_micros > parent.last_alive_micros):
+        for orphan in orphans:
             with suppress(_Finished):
-                recorder = self._continue(orphan)
+                recorder = self._continue(orphan, inherits=True)
                 if isinstance(recorder, Recorder):
                     stamps.append(recorder.stamp(None))
                     recorder.close()
@@ -144,8 +146,8 @@ class _Opener:
         now = spool_layout.continuable(predecessor.path, self.process, self.direct)
         return now is not None and now.last_alive_micros > predecessor.last_alive_micros
 
-    def _continue(self, predecessor: Predecessor) -> Recorder | Owner:
-        """Returns the owner if the history cannot be had."""
+    def _continue(self, predecessor: Predecessor, inherits: bool) -> Recorder | Owner:
+        """Returns the owner if the history cannot be had. One that inherits has no interval until note_birth."""
         lock = WriterLock.acquire(predecessor.path, show_alive=False)
         if isinstance(lock, WriterLock):
             self._seal(predecessor, lock)
@@ -156,11 +158,11 @@ class _Opener:
             self._check_unfinished()
             spool_layout.restore(predecessor.path, self.direct)
             file = self._take(predecessor.path, lock)
-            recorder = self._recorder(predecessor.history, file, _wall_micros, predecessor.birth)
+            recorder = self._recorder(predecessor.history, file, _wall_micros, inherits)
             if file.is_empty():
                 recorder.open()
             else:
-                recorder.restart()
+                recorder.restart(inherits or file.was_heard_late())
                 if file.was_heard_late():
                     recorder.accept(UNREADABLE, None)
                     file.set_heard_late(False)
@@ -172,9 +174,9 @@ class _Opener:
         with closing(lock), suppress(FileNotFoundError):  # One that is archived has ended.
             file = SpoolFile(dead.path, lock, self.limit)
             if not file.is_empty() and not file.state().ended:
-                self._recorder(dead.history, file, file.last_seen, dead.birth).close(dead_by=_wall_micros())
+                self._recorder(dead.history, file, file.last_seen, inherits=False).close(dead_by=_wall_micros())
 
-    def _create(self, index: NameIndex, birth: Birth) -> Recorder:
+    def _create(self, index: NameIndex, forked: bool, inherits: bool) -> Recorder:
         history = _new_id(index)
         index.add(_hash(self.process), history)
         path = index.main_file(_hash(self.process), history)
@@ -182,8 +184,8 @@ class _Opener:
         if isinstance(lock, Owner):
             raise OSError(f"cannot lock a new history in {index.directory}")
         with _closed_on_failure(lock):
-            spool_layout.create(path, history, self.process, self.direct, birth)
-            return self._recorder(history, self._take(path, lock), _wall_micros, birth)
+            spool_layout.create(path, history, self.process, self.direct, forked)
+            return self._recorder(history, self._take(path, lock), _wall_micros, inherits)
 
     def _take(self, path: Path, lock: WriterLock) -> SpoolFile:
         # The shipper marks the finish before it looks, so it sees this probe or is seen by it.
@@ -192,9 +194,8 @@ class _Opener:
         file.mark_opened()
         return file
 
-    def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], birth: int) -> Recorder:
-        forked = birth != Birth.PROCESS
-        identity = Identity(self.direct, history, self.process, encoding.storable(os.uname().nodename), forked)
+    def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], inherits: bool) -> Recorder:
+        identity = Identity(self.direct, history, self.process, encoding.storable(os.uname().nodename), inherits)
         return Recorder(self.run, identity, file, file.state(), file.entries(), wall_micros)
 
     def _check_unfinished(self) -> None:

@@ -15,6 +15,7 @@ FlagId = tuple[str, str | None]
 """A name and a key."""
 
 _RESTART_BYTES = 40
+_RESTART_UNBORN = 1
 _MAX_TRUE_FLAGS = 1 << 14
 _RAISES_IN_A_DRAFT = 64
 _RESUME_KEYS_MISSING = 1
@@ -64,7 +65,7 @@ class Recorder:
         self._sink.close()
 
     def note_birth(self) -> None:
-        """A forked child's flags are false from here on, after all that its parent had heard."""
+        """The flags are false from here on, after all that the process has inherited."""
 
         def draft(writer: Writer) -> None:
             if writer.state.unborn:
@@ -74,8 +75,8 @@ class Recorder:
 
         self._draft(draft)
 
-    def restart(self) -> None:
-        """Goes on from a predecessor's state."""
+    def restart(self, inherits: bool = False) -> None:
+        """Goes on from a predecessor's state. If it inherits, it has no interval until note_birth."""
 
         def draft(writer: Writer) -> None:
             writer.overdrawing = True
@@ -85,8 +86,8 @@ class Recorder:
                 writer.skip()
             if not writer.state.ended:
                 self._clock.before_event(writer)
-            writer.event(Record.RESTART)
-            writer.state.unborn = self._identity.forked
+            writer.event(Record.RESTART, _RESTART_UNBORN if inherits else 0)
+            writer.state.unborn = inherits
             self._clock.after_event(writer)
 
         self._draft(draft)

@@ -4,7 +4,6 @@ import os
 import struct
 import tempfile
 import time
-from enum import IntEnum
 from pathlib import Path
 from typing import NamedTuple
 
@@ -30,25 +29,13 @@ _BOOT_FACTS = struct.Struct("<QqQ")
 _BOOT_FACTS_AT, _BOOT, _PROCESS = 208, 512, 1024
 
 
-class Birth(IntEnum):
-    """Whose history it is. Restarts pass over a child's under its parent's probe."""
-
-    PROCESS = 0
-    CHILD_WITH_PARENTS_PROBE = 1
-    CHILD_WITH_OWN_PROBE = 2
-
-
 class Predecessor(NamedTuple):
     """A history that a process may continue. They sort by when they were last alive."""
 
     last_alive_micros: int
     history: int
     path: Path
-    birth: int
-
-    @property
-    def forked(self) -> bool:
-        return self.birth == Birth.CHILD_WITH_PARENTS_PROBE
+    forked: bool
 
 
 def write_durably(path: Path, content: bytes) -> None:
@@ -74,10 +61,10 @@ def sync_directory(path: Path) -> None:
         os.close(descriptor)
 
 
-def create(path: Path, history: int, process: str, direct: bool, birth: Birth) -> None:
+def create(path: Path, history: int, process: str, direct: bool, forked: bool) -> None:
     content = bytearray(size(direct))
     _IDENTITY.pack_into(content, 0, _MAGIC, VERSION, direct, history, time.time_ns() // 1_000_000)
-    _WORD.pack_into(content, FORKED, birth)
+    _WORD.pack_into(content, FORKED, forked)
     _BOOT_FACTS.pack_into(content, _BOOT_FACTS_AT, 0, boot.start_millis(), boot.has_own_id())
     for at, text in (_BOOT, boot.boot_id()), (_PROCESS, process):
         field = struct.pack("<I", len(text.encode())) + text.encode()
@@ -105,7 +92,7 @@ def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:
     if not boot.is_this_one(_text(header, _BOOT), *_BOOT_FACTS.unpack_from(header, _BOOT_FACTS_AT)):
         return None
     _, _, wall, _ = STATE.unpack_from(header, STATES + STATE.size * (header[COMMIT] & 1))
-    return Predecessor(max(wall, *_WORD.unpack_from(header, LAST_SEEN)), history, path, header[FORKED])
+    return Predecessor(max(wall, *_WORD.unpack_from(header, LAST_SEEN)), history, path, bool(header[FORKED]))
 
 
 def _header(path: Path, least_size: int) -> bytes | None:

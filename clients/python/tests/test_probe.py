@@ -151,10 +151,10 @@ class ProbeTest(unittest.TestCase):
     def test_it_opens_though_the_directory_is_deleted_meanwhile(self) -> None:
         create = spool_layout.create
 
-        def create_after_a_deletion(path: Path, history: int, process: str, direct: bool, birth: spool_layout.Birth) -> None:
+        def create_after_a_deletion(path: Path, history: int, process: str, direct: bool, forked: bool) -> None:
             if patched.call_count == 1:
                 shutil.rmtree(path.parent)
-            create(path, history, process, direct, birth)
+            create(path, history, process, direct, forked)
 
         with mock.patch.object(spool_layout, "create", side_effect=create_after_a_deletion) as patched:
             self.open("a")

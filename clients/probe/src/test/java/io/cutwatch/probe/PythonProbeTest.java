@@ -390,13 +390,11 @@ class PythonProbeTest {
     tell(child);
     tell("busy.set(False)");
     tell(child);
-    Shipment.probe(root, "b", StampKind.DEFAULT).open().close();
 
     try (Shipment own = new Shipment(root, "b")) {
       DecodedHistory history = own.shipAll();
-      assertThat(history.records)
-          .containsSubsequence("resume", "restart", "resume", "restart", "resume");
-      assertThat(history.count("resume")).isEqualTo(3);
+      assertThat(history.records).containsSubsequence("resume", "restart", "resume");
+      assertThat(history.count("resume")).isEqualTo(2);
       assertThat(history.heard.values()).containsExactly(2L);
     }
   }
@@ -414,6 +412,7 @@ class PythonProbeTest {
       DecodedHistory daemon = parent.others().get(0);
       assertThat(daemon.last(3)).containsExactly("sealed", "restart", "closed");
       assertThat(parent.shipAll().heard.values()).containsExactly(daemon.time);
+      assertThat(parent.shipAll().records).containsSubsequence("restart", "resume");
     }
   }
 

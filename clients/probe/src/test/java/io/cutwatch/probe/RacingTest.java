@@ -109,9 +109,9 @@ class RacingTest {
 
     try (Probe third = Shipment.probe(root, "a", DIRECT).open();
         Shipment shipment = new Shipment(root, "a")) {
-      assertThat(timeOf(third.stamp())).isEqualTo(shipment.shipAll().time).isEqualTo(6);
-      assertThat(shipment.shipAll().last(6))
-          .containsExactly("raise y", "gap", "skip", "closed", "restart", "damage");
+      assertThat(timeOf(third.stamp())).isEqualTo(shipment.shipAll().time).isEqualTo(7);
+      assertThat(shipment.shipAll().last(7))
+          .containsExactly("raise y", "gap", "skip", "closed", "restart", "damage", "resume");
     }
   }
 

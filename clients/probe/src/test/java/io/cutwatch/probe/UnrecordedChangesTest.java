@@ -98,8 +98,8 @@ class UnrecordedChangesTest {
     Shipment.probe(root, "a", kind).open().close();
 
     try (Shipment shipment = new Shipment(root, "a")) {
-      assertThat(shipment.shipAll().last(5))
-          .containsExactly("restart", "damage", "closed", "restart", "closed");
+      assertThat(shipment.shipAll().last(6))
+          .containsExactly("restart", "damage", "resume", "closed", "restart", "closed");
     }
   }
 

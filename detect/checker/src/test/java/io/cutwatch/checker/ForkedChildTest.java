@@ -56,7 +56,7 @@ class ForkedChildTest {
     ScriptedRun.send(a, parent);
     ScriptedProbe child = run.fork("b", parent);
     child.seal();
-    child.restart();
+    child.restartAfter(null);
     ScriptedRun.send(child, a);
     migrate(true);
 
@@ -73,17 +73,31 @@ class ForkedChildTest {
       ScriptedRun.send(a, parent);
       ScriptedProbe child = run.fork("b", parent);
       child.seal();
-      child.restart(); // Only so that a can hear of the first life's end.
+      child.restartAfter(null); // Only so that a can hear of the first life's end.
       ScriptedRun.send(child, a);
       migrate(true);
       migrate(false);
       ScriptedRun.send(a, parent);
-      child.restartByFork(parent.probe().stamp());
+      child.restartAfter(parent.probe().stamp());
       migrate(migratesAgain);
 
       assertThat(run.conclude(a, parent, child).gaps()).isEmpty();
       assertThat(run.detections).hasSize(migratesAgain ? 1 : 0);
     }
+  }
+
+  @ParameterizedTest
+  @FieldSource("CONDITIONS")
+  void aDaemonsRestartMatchesNothingThatTheDaemonHadSeenEnd(String condition) {
+    pauseTheParentAndMigrate(condition);
+    migrate(false);
+    ScriptedProbe daemon = run.fork("daemon", parent);
+    parent.seal();
+    ScriptedRun.send(a, daemon);
+    parent.restartAfter(daemon.probe().stamp());
+
+    assertThat(run.conclude(a, parent, daemon).gaps()).isEmpty();
+    assertThat(run.detections).isEmpty();
   }
 
   private void pauseTheParentAndMigrate(String condition) {

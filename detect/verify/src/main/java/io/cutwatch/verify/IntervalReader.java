@@ -13,6 +13,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.probe.internal.HistoryFormat.RESTART_UNBORN;
 import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
 import static io.cutwatch.probe.internal.HistoryFormat.RESUME_KEYS_MISSING;
 import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
@@ -54,7 +55,6 @@ final class IntervalReader {
   private final Set<String> flagNames = new HashSet<>();
   private int running;
   private boolean scripted;
-  private boolean forked;
   private long wallBefore;
 
   /** What the record before the cursor says, if it closes or seals the history. */
@@ -101,8 +101,7 @@ final class IntervalReader {
     String process = record.text();
     long openedWall = record.wall();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-    forked = (record.argument() & OPEN_FORKED) != 0;
-    if (forked) {
+    if ((record.argument() & OPEN_FORKED) != 0) {
       parts.values().forEach(part -> part.state.awaitBirth());
     }
     for (; cursor.hasRecord() && wantsMore(); cursor.next()) {
@@ -167,7 +166,8 @@ final class IntervalReader {
       case GAP, RESTART -> {
         for (Followed part : parts.values()) {
           finish(part, cursor);
-          part.state.forget(type == RESTART && !forked, position);
+          part.state.forget(
+              type == RESTART && cursor.record.argument() != RESTART_UNBORN, position);
         }
         endLife(cursor);
       }

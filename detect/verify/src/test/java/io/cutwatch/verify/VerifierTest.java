@@ -87,7 +87,7 @@ class VerifierTest {
     kind = StampKind.DIRECT;
     set("a", true);
     probes.put("b", ScriptedProbe.openForked("run", "b", 2, kind, probe("a").probe().stamp()));
-    probe("b").restart();
+    probe("b").restartAfter(null);
     CutEntry a = openEntry("a", 1, 1, 2, Map.of("a", 1L));
 
     assertThat(verify("up@a AND NOT up@b", a, openEntry("b", 2, 2, 3, Map.of("a", 1L, "b", 2L))))

@@ -33,7 +33,7 @@ package io.cutwatch.probe.internal;
  * GAP        GAP_ cause   wall                                            yes
  * SKIP       see below    time, position (both absolute)                  no
  * RESUME     RESUME_ bit  wall                                            yes
- * RESTART    0            wall                                            yes
+ * RESTART    RESTART_ bit wall                                            yes
  * MARK       see below    wall                                            no
  * UNSTAMPED  count                                                        no
  *
@@ -90,7 +90,7 @@ public final class HistoryFormat {
   /** Wall times come from a trace, so a shipper's sightings do not apply. */
   public static final int OPEN_SCRIPTED = 2;
 
-  /** A forked child's history. After its OPEN or a RESTART, it has no interval until a RESUME. */
+  /** There is no interval until a RESUME, since the process first hears what it inherits. */
   public static final int OPEN_FORKED = 4;
 
   public static final int GAP_NO_SPACE = 0;
@@ -109,6 +109,9 @@ public final class HistoryFormat {
 
   /** The probe has forgotten some true keys, so no key is known to be false. */
   public static final int RESUME_KEYS_MISSING = 1;
+
+  /** As {@link #OPEN_FORKED}, for the life that a RESTART begins. */
+  public static final int RESTART_UNBORN = 1;
 
   public static final int MARK_ALIVE = 0;
   public static final int MARK_CLOSED = 1;

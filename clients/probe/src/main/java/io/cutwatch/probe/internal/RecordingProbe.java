@@ -40,6 +40,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   boolean closed;
 
   private boolean changedAfterClose;
+  private boolean unborn;
   private volatile boolean lostAStamp;
 
   /** Null while there are none, so that a call pays for one read. */
@@ -90,17 +91,29 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** Starts a new history. */
   public final void open(String process, String host, int openBits) {
+    unborn = (openBits & HistoryFormat.OPEN_FORKED) != 0;
     int kindBit = this instanceof DirectProbe ? OPEN_DIRECT : 0;
     locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host)));
   }
 
-  /** Begins a life of a forked child's history: its flags are false from here on. */
+  /** Ends the wait that an OPEN or a RESTART has announced, if one has. */
   public final void noteBirth() {
-    locked(() -> event(RESUME));
+    locked(
+        () -> {
+          if (unborn) {
+            unborn = false;
+            event(RESUME);
+          }
+        });
   }
 
-  /** Goes on as a restarted process. Returns false if the disk has no room for that. */
-  public final boolean restart() {
+  /**
+   * Goes on as a restarted process. Returns false if the disk has no room for that.
+   *
+   * @param inherits it has no interval until {@link #noteBirth}
+   */
+  public final boolean restart(boolean inherits) {
+    unborn = inherits;
     locked(
         () -> {
           sink.overdraw(true);
@@ -124,7 +137,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     if (!ended) {
       beforeEvent();
     }
-    writeEvent(RESTART, 0);
+    writeEvent(RESTART, unborn ? HistoryFormat.RESTART_UNBORN : 0);
     publishClock();
     declared.forEach(this::declare);
   }

@@ -2,6 +2,7 @@ package io.cutwatch.probe.internal;
 
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real probe under a script's control, for traces and simulations: the script sets the wall
@@ -73,14 +74,16 @@ public final class ScriptedProbe {
 
   /** Restarts the process, whether running, closed or sealed, with its clock and no true flag. */
   public void restart() {
-    probe.restart();
+    probe.restart(false);
   }
 
-  /** The same for a forked child's own history, as a process with this stamp forks again. */
-  public void restartByFork(byte[] parentsStamp) {
-    probe.restart();
-    probe.accept(parentsStamp);
-    probe.noteBirth();
+  /** The same for a life that begins only once it has accepted this stamp, or with null never. */
+  public void restartAfter(byte @Nullable [] inherited) {
+    probe.restart(true);
+    if (inherited != null) {
+      probe.accept(inherited);
+      probe.noteBirth();
+    }
   }
 
   /** Ends the history as a shipper does that saw its process die at the present wall time. */

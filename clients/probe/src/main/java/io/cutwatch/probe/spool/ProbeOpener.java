@@ -50,27 +50,31 @@ final class ProbeOpener {
     for (Predecessor predecessor : earlier) {
       if (probe == null && !predecessor.forked()) {
         Acquisition turn = takeOver(predecessor.entry());
-        probe = writeTo(predecessor.entry(), turn, true);
+        List<Predecessor> orphans = orphansOf(predecessor, earlier);
+        probe = writeTo(predecessor.entry(), turn, true, inDoubt || !orphans.isEmpty());
         if (probe != null) {
-          endOrphans(earlier, predecessor, probe);
+          end(orphans, probe);
         }
         inDoubt |= turn.owner() == Owner.UNKNOWN && !wasSeenSince(predecessor);
       }
     }
     if (probe == null) {
-      probe = create(index);
+      probe = create(index, inDoubt);
     }
     if (inDoubt) {
       // If that process has died, this one follows all that it had heard.
       probe.accept(IdleProbe.TOO_LATE.stamp());
     }
+    if (probe instanceof RecordingProbe recording) {
+      recording.noteBirth();
+    }
     return probe;
   }
 
-  private Probe create(NameIndex index) throws IOException {
+  private Probe create(NameIndex index, boolean inherits) throws IOException {
     SpoolEntry entry = SpoolEntry.of(run, process, newId(index.count()));
     index.add(entry);
-    Probe probe = writeTo(entry, Acquisition.of(entry, true), false);
+    Probe probe = writeTo(entry, Acquisition.of(entry, true), false, inherits);
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
     }
@@ -78,16 +82,20 @@ final class ProbeOpener {
   }
 
   /** A forked child that outlived its parent, as a daemon does, was the process too. */
-  private void endOrphans(List<Predecessor> earlier, Predecessor parent, Probe successor) {
-    for (Predecessor child : earlier) {
-      if (child.forked() && child.lastAliveMicros() > parent.lastAliveMicros()) {
-        try (Probe orphan = writeTo(child.entry(), takeOver(child.entry()), true)) {
-          if (orphan != null) {
-            successor.accept(orphan.stamp());
-          }
-        } catch (IOException unreadable) {
-          successor.accept(IdleProbe.TOO_LATE.stamp());
+  private static List<Predecessor> orphansOf(Predecessor parent, List<Predecessor> earlier) {
+    return earlier.stream()
+        .filter(child -> child.forked() && child.lastAliveMicros() > parent.lastAliveMicros())
+        .toList();
+  }
+
+  private void end(List<Predecessor> orphans, Probe successor) {
+    for (Predecessor child : orphans) {
+      try (Probe orphan = writeTo(child.entry(), takeOver(child.entry()), true, true)) {
+        if (orphan != null) {
+          successor.accept(orphan.stamp());
         }
+      } catch (IOException unreadable) {
+        successor.accept(IdleProbe.TOO_LATE.stamp());
       }
     }
   }
@@ -151,9 +159,12 @@ final class ProbeOpener {
     }
   }
 
-  /** Returns null if another probe has the history. Unless it exists, it is created. */
-  private @Nullable Probe writeTo(SpoolEntry entry, Acquisition turn, boolean exists)
-      throws IOException {
+  /**
+   * Returns null if another probe has the history. Unless it exists, it is created. One that
+   * inherits has no interval until its birth is noted.
+   */
+  private @Nullable Probe writeTo(
+      SpoolEntry entry, Acquisition turn, boolean exists, boolean inherits) throws IOException {
     WriterLock lock = turn.lock();
     if (lock == null) {
       return null;
@@ -163,12 +174,12 @@ final class ProbeOpener {
       if (!exists) {
         SpoolFile file = SpoolFile.create(entry, process, kind);
         UnshippedMarks.leave(entry);
-        probe = start(entry, file, lock);
+        probe = start(entry, file, lock, inherits);
       } else if (run.turnsProbeAway()) {
         probe = tooLate();
       } else {
         Archive.restore(entry, kind);
-        probe = start(entry, SpoolFile.open(entry), lock);
+        probe = start(entry, SpoolFile.open(entry), lock, inherits);
       }
       return probe;
     } finally {
@@ -178,7 +189,8 @@ final class ProbeOpener {
     }
   }
 
-  private Probe start(SpoolEntry entry, SpoolFile file, WriterLock lock) throws IOException {
+  private Probe start(SpoolEntry entry, SpoolFile file, WriterLock lock, boolean inherits)
+      throws IOException {
     // The file and the lock can now be seen. The shipper marks the finish before it looks at them,
     // so either it sees this probe or this probe sees its mark.
     if (run.turnsProbeAway()) {
@@ -188,8 +200,8 @@ final class ProbeOpener {
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(new WallClock());
     if (file.length() == 0) {
-      probe.open(process, Host.name(), file.isOwnProbeOfChild() ? HistoryFormat.OPEN_FORKED : 0);
-    } else if (probe.restart()) {
+      probe.open(process, Host.name(), inherits ? HistoryFormat.OPEN_FORKED : 0);
+    } else if (probe.restart(inherits || file.wasHeardLate())) {
       if (file.wasHeardLate()) {
         probe.accept(IdleProbe.TOO_LATE.stamp());
         file.clearHeardLate();
@@ -197,9 +209,6 @@ final class ProbeOpener {
       file.syncHeader(); // Or a power loss could bring back a header that says "ended".
     } else {
       throw new IOException("the disk has no room to continue " + entry.file());
-    }
-    if (file.isOwnProbeOfChild()) {
-      probe.noteBirth();
     }
     sink.watchDiskIfNeeded();
     Housekeeper.adopt(sink);

@@ -36,7 +36,7 @@ import java.nio.file.StandardOpenOption;
  *    0  magic "cutspool"        8  version (4), kind (4)      16  id       24  opened, in ms
  *   32  1 once a probe that knows the archive has had it
  *   40  1 while a change is missing and no GAP says so        48  1 once an ending has begun
- *   56  1 if a forked child created it for its parent's probe, 2 if for its own
+ *   56  1 if a forked child created it for its parent's probe
  *   64  commit: length * 2 + which state is current           72  spilled
  *   80  timing: 1 + the length at which the wall clock was last read for a record
  *   88  1 while a receive after a close is missing and no DAMAGE says so
@@ -202,12 +202,7 @@ class SpoolFile {
   }
 
   boolean isForked() {
-    return map.getLong(FORKED_AT) == 1;
-  }
-
-  /** Restarts continue such a history, and each of its lives begins with a RESUME. */
-  boolean isOwnProbeOfChild() {
-    return map.getLong(FORKED_AT) == 2;
+    return map.getLong(FORKED_AT) != 0;
   }
 
   String process() {

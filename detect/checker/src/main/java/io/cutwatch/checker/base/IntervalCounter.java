@@ -36,7 +36,6 @@ final class IntervalCounter {
   private final Map<FlagKind, List<PartShape>> shapesByFlag = new HashMap<>();
   private final Map<FlagKind, Set<String>> up = new HashMap<>();
   private final ByKind<Flag> flags = new ByKind<>(this::flagOf);
-  private boolean forked;
   private boolean inGap;
   private boolean lacksKeys;
 
@@ -52,15 +51,13 @@ final class IntervalCounter {
 
   /** Takes the record that the replay has just read. */
   void take(int type, Replay replay) {
-    if (type == HistoryFormat.OPEN) {
-      forked = (replay.record.argument() & HistoryFormat.OPEN_FORKED) != 0;
-    } else if (type == HistoryFormat.GAP
+    if (type == HistoryFormat.GAP
         || type == HistoryFormat.RESUME
         || type == HistoryFormat.RESTART) {
       lacksKeys =
           type == HistoryFormat.RESUME
               && replay.record.argument() == HistoryFormat.RESUME_KEYS_MISSING;
-      split(type);
+      split(type, replay.record.argument());
     } else if (replay.isChange()) {
       Flag flag = flags.of(replay);
       long number = replay.keyNumber();
@@ -116,8 +113,10 @@ final class IntervalCounter {
   }
 
   /** A GAP, RESUME or RESTART, which ends every interval. */
-  private void split(int type) {
-    inGap = type == HistoryFormat.GAP || (forked && type == HistoryFormat.RESTART);
+  private void split(int type, long argument) {
+    inGap =
+        type == HistoryFormat.GAP
+            || (type == HistoryFormat.RESTART && argument == HistoryFormat.RESTART_UNBORN);
     if (type != HistoryFormat.RESUME) {
       up.clear();
     }

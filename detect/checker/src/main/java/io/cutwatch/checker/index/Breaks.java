@@ -11,8 +11,9 @@ public final class Breaks {
   public static final long NEVER = Long.MAX_VALUE;
 
   private static final int RESUME_IN_PART = -1;
+  private static final int UNBORN_RESTART = -2;
 
-  /** The events that end every interval: time, and GAP, RESUME, RESUME_IN_PART or RESTART. */
+  /** The events that end every interval: time, and GAP, RESUME, RESTART or one of the two above. */
   private final Marks splits;
 
   /** The stretches with no records: the GAP's time, and the last time that is missing. */
@@ -36,6 +37,7 @@ public final class Breaks {
   private long taintedAfter = NEVER;
   private long firstHole = NEVER;
   private boolean forked;
+  private long unbornRestarts;
 
   Breaks(Scratch scratch) {
     splits = new Marks(scratch);
@@ -58,7 +60,9 @@ public final class Breaks {
 
   void split(long time, int type, long argument) {
     boolean inPart = type == HistoryFormat.RESUME && argument == HistoryFormat.RESUME_KEYS_MISSING;
-    splits.add(time, inPart ? RESUME_IN_PART : type);
+    boolean unborn = type == HistoryFormat.RESTART && argument == HistoryFormat.RESTART_UNBORN;
+    unbornRestarts += unborn ? 1 : 0;
+    splits.add(time, inPart ? RESUME_IN_PART : unborn ? UNBORN_RESTART : type);
     if (type == HistoryFormat.GAP) {
       addHole(time, argument);
     }
@@ -198,10 +202,11 @@ public final class Breaks {
     return count == splits.size() ? NEVER : splits.time(count);
   }
 
-  /** Whether the flags are unknown just after this time, or a forked child is unborn or gone. */
+  /** Whether the flags are unknown just after this time, or the process is unborn or gone. */
   public boolean isInGap(long time) {
     return lastSplitIs(HistoryFormat.GAP, time)
-        || (forked && (lastSplit(time) == 0 || lastSplitIs(HistoryFormat.RESTART, time)));
+        || lastSplitIs(UNBORN_RESTART, time)
+        || (forked && lastSplit(time) == 0);
   }
 
   /** Whether, just after this time, a key that seems false may be true. */
@@ -210,7 +215,8 @@ public final class Breaks {
   }
 
   public boolean isRestart(long time) {
-    return lastSplit(time) == time && lastSplitIs(HistoryFormat.RESTART, time);
+    return lastSplit(time) == time
+        && (lastSplitIs(HistoryFormat.RESTART, time) || lastSplitIs(UNBORN_RESTART, time));
   }
 
   private boolean lastSplitIs(int type, long time) {
@@ -222,13 +228,13 @@ public final class Breaks {
    * How often the flags have come to be known: at the start, and at each split that leaves them so.
    */
   public long freshStarts() {
-    return splits.size() - holes.size() + (forked ? -restarts.size() : 1);
+    return splits.size() - holes.size() - unbornRestarts + (forked ? 0 : 1);
   }
 
   void save(Saver out) {
     List.of(splits, holes, causes, damages, deaths, restarts, soundBefore)
         .forEach(marks -> marks.save(out));
-    out.put(taintedAfter).put(firstHole).put(forked);
+    out.put(taintedAfter).put(firstHole).put(forked).put(unbornRestarts);
   }
 
   void load(Loader in) {
@@ -237,5 +243,6 @@ public final class Breaks {
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();
     forked = in.nextBoolean();
+    unbornRestarts = in.nextLong();
   }
 }
