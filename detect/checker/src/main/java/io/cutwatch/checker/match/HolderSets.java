@@ -42,6 +42,7 @@ final class HolderSets implements Choice {
     }
   }
 
+  private final Join.Context context;
   private final Shard shard;
   private final KeyIndex index;
   private final Binding binding;
@@ -53,6 +54,10 @@ final class HolderSets implements Choice {
   private final boolean keysDiffer;
   private final List<Level> levels = new ArrayList<>();
   private boolean begun;
+  private @Nullable TrackSets onDisk;
+
+  /** So many of the first levels try only their first track, which {@link #onDisk} chose. */
+  private int fixedLevels;
 
   /** There are {@code size} roles, or none. */
   HolderSets(
@@ -62,6 +67,7 @@ final class HolderSets implements Choice {
       List<Symmetry.Role> roles,
       int size,
       boolean wholePart) {
+    this.context = context;
     shard = context.watch().shard();
     index = context.index();
     this.binding = binding;
@@ -98,13 +104,15 @@ final class HolderSets implements Choice {
   public Step next() {
     if (!begun) {
       begun = rivals.advance();
-      if (begun && rivals.holders() >= size) {
+      if (begun && rivals.foundTooMany()) {
+        onDisk = new TrackSets(context, rivals, size, wholePart, processesDiffer, this::differ);
+      } else if (begun && rivals.holders() >= size) {
         levels.add(new Level(rivals.spans(wholePart), size));
       }
       return Step.BUSY;
     }
     if (levels.isEmpty()) {
-      return Step.FINISHED;
+      return onDisk == null || onDisk.isFinished() ? Step.FINISHED : take(onDisk.next());
     }
     Level level = levels.get(levels.size() - 1);
     if (level.bound != null && !level.bound.advance()) {
@@ -121,8 +129,19 @@ final class HolderSets implements Choice {
     return choose(level);
   }
 
+  private Step take(TrackSets.@Nullable Search search) {
+    if (search != null) {
+      fixedLevels = search.chosen();
+      levels.add(new Level(search.spans(), size));
+    }
+    return Step.BUSY;
+  }
+
   private Step choose(Level level) {
     List<Span> own = level.untried.remove();
+    if (levels.size() <= fixedLevels) {
+      level.untried.clear();
+    }
     Span first = own.get(0);
     level.chosen = first.track;
     if (level.needed == 1) {
@@ -131,12 +150,16 @@ final class HolderSets implements Choice {
     List<Span> later =
         level.spans.stream()
             .filter(span -> span.track > first.track)
-            .filter(span -> processOf(span) != processOf(first) && keyOf(span) != keyOf(first))
+            .filter(span -> differ(span, first))
             .filter(span -> own.stream().anyMatch(o -> o.mayOverlap(span, shard.handoffs())))
             .toList();
     shard.effort().spend(level.spans.size());
     levels.add(new Level(later, level.needed - 1));
     return Step.BUSY;
+  }
+
+  private boolean differ(Span one, Span other) {
+    return processOf(one) != processOf(other) && keyOf(one) != keyOf(other);
   }
 
   private boolean bindAll() {

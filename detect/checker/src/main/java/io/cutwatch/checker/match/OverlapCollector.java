@@ -16,6 +16,12 @@ final class OverlapCollector {
   /** A holder's older intervals count as one, so that a rise costs no more as they add up. */
   private static final int MAX_SPANS_PER_TRACK = 16;
 
+  /** Of the tracks of any key, and beside a track's worth for each process: about 8 MiB. */
+  private static final int MAX_SPANS = 65_536;
+
+  /** The spans of so many tracks are not worth counting. */
+  private static final int FEW_TRACKS = 1_024;
+
   private final WatchContext watch;
   private final KeyIndex index;
   private final Tracks tracks;
@@ -25,16 +31,24 @@ final class OverlapCollector {
   private final LongArrayList holders = new LongArrayList();
   private final LongPredicate wanted;
   private final TrackCursor trackCursor;
+  private final int flag;
+
+  /** Those on whose shelves it has found a holder. */
+  private final List<Timeline> processes = new ArrayList<>();
+
+  private long spanCount;
+  private boolean tooMany;
 
   private OverlapCollector(
-      Join.Context context, int flag, List<Timeline> processes, LongPredicate wanted) {
+      Join.Context context, int flag, List<Timeline> shelves, LongPredicate wanted) {
+    this.flag = flag;
     watch = context.watch();
     index = context.index();
     indexedThrough = context.indexedThrough();
     tracks = index.tracks();
     newcomer = index.newcomer();
     this.wanted = wanted;
-    trackCursor = new TrackCursor(index, flag, processes);
+    trackCursor = new TrackCursor(index, flag, shelves);
   }
 
   /** Among the wanted tracks of one key. */
@@ -60,13 +74,51 @@ final class OverlapCollector {
       if (track == NULL || !wanted.test(track)) {
         continue;
       }
-      if (shelved || newcomer.mayOverlap(track)) {
+      if (shelved) {
+        addShelved(track);
+      } else if (newcomer.mayOverlap(track)) {
         holders.addLong(track);
       } else {
         index.succession().visitedInVain(track);
       }
     }
     return isDone();
+  }
+
+  private void addShelved(long track) {
+    Timeline holder = tracks.timeline(track);
+    if (processes.isEmpty() || processes.get(processes.size() - 1) != holder) {
+      processes.add(holder);
+    }
+    if (!tooMany) {
+      holders.addLong(track);
+      if (holders.size() > FEW_TRACKS) {
+        long intervals = (tracks.count(track) - firstOpenTo(track) + 1) / 2;
+        spanCount += Math.min(MAX_SPANS_PER_TRACK, intervals);
+      }
+      tooMany = areTooMany(spanCount);
+    }
+  }
+
+  boolean areTooMany(long spans) {
+    return spans > MAX_SPANS + (long) MAX_SPANS_PER_TRACK * processes.size();
+  }
+
+  /** If so, it has not kept all the holders, but only their {@link #processes}. */
+  boolean foundTooMany() {
+    return tooMany;
+  }
+
+  List<Timeline> processes() {
+    return processes;
+  }
+
+  int flag() {
+    return flag;
+  }
+
+  boolean wants(long track) {
+    return wanted.test(track);
   }
 
   private boolean isDone() {
@@ -90,10 +142,29 @@ final class OverlapCollector {
     return spans;
   }
 
-  private void addSpans(long track, boolean wholePart, List<Span> spans) {
+  /** One span that covers all of a holder's. */
+  Span hull(long track) {
+    Timeline holder = tracks.timeline(track);
+    long start = tracks.time(track, Math.min(firstOpenTo(track), (tracks.count(track) - 1) & ~1L));
+    long end = tracks.isUp(track) ? Span.OPEN : tracks.lastTime(track);
+    WallLimits limits = watch.limits();
+    long deadline = limits.deadline(holder, end, indexedThrough.applyAsLong(holder), false);
+    return new Span(
+        Span.UNNUMBERED, track, holder, start, end, limits.wallAt(holder, start), deadline);
+  }
+
+  /**
+   * The place among the track's times of the first rise that may be in a match with the newcomer.
+   */
+  private long firstOpenTo(long track) {
+    Timeline holder = tracks.timeline(track);
+    return tracks.countWhile(track, time -> newcomer.excludes(holder, time)) & ~1L;
+  }
+
+  void addSpans(long track, boolean wholePart, List<Span> spans) {
     Timeline holder = tracks.timeline(track);
     long count = tracks.count(track);
-    long first = tracks.countWhile(track, time -> newcomer.excludes(holder, time)) & ~1L;
+    long first = firstOpenTo(track);
     long lastOfFirst = Math.max(first, ((count - 1) & ~1L) - 2 * MAX_SPANS_PER_TRACK);
     WallLimits limits = watch.limits();
     long through = indexedThrough.applyAsLong(holder);
