@@ -1,6 +1,7 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.ledger.Command.Conclude;
+import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
 import java.util.ArrayDeque;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 public final class ConclusionBatches {
-  /** In gaps and terms that are written out: about a megabyte. */
+  /** In gaps and terms that are written out after its first conclusion: about a megabyte. */
   private static final int BATCH_WEIGHT = 20_000;
 
   private final LedgerView view;
@@ -81,15 +82,18 @@ public final class ConclusionBatches {
   private synchronized List<Waiting> nextBatch(String run, long factsVersion) {
     Queue<Waiting> queue = waitingByRun.getOrDefault(run, new ArrayDeque<>());
     List<Waiting> batch = new ArrayList<>();
-    List<Gap> previous = List.of();
-    for (int weight = 0; weight < BATCH_WEIGHT && !queue.isEmpty(); ) {
-      Waiting next = queue.remove();
-      batch.add(next);
-      if (isWanted(next, factsVersion)) {
-        List<Gap> gaps = next.command.conclusion().gaps();
-        weight += gaps.size() - GapList.commonStart(previous, gaps);
-        weight += next.command.conclusion().terms().size();
-        previous = gaps;
+    List<Gap> previous = null;
+    for (int weight = 0; !queue.isEmpty(); batch.add(queue.remove())) {
+      if (isWanted(queue.element(), factsVersion)) {
+        Conclusion next = queue.element().command.conclusion();
+        if (previous != null) {
+          int ownGaps = next.gaps().size() - GapList.commonStart(previous, next.gaps());
+          weight += 1 + ownGaps + next.terms().size();
+        }
+        if (weight > BATCH_WEIGHT) {
+          break;
+        }
+        previous = next.gaps();
       }
     }
     if (batch.isEmpty()) {

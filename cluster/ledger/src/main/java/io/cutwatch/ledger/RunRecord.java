@@ -53,6 +53,7 @@ final class RunRecord {
   private transient @Nullable RunFacts facts;
   private transient @Nullable Map<Long, WatchRecord> watchesById;
   private transient @Nullable Set<Object> lost;
+  private final transient KeptGaps keptGaps = new KeptGaps();
 
   @JsonCreator
   RunRecord(
@@ -216,7 +217,7 @@ final class RunRecord {
     // "Never held" is the one answer that must not rest on a checker's word alone.
     boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
     if (whole || !part.gaps().isEmpty()) {
-      watch.arming(watchId).conclude(part);
+      watch.arming(watchId).conclude(keptGaps.share(part));
     } else {
       throw new BadInputException("a conclusion lacks the gaps of run \"" + name + '"');
     }

@@ -1,5 +1,6 @@
 package io.cutwatch.ledger;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Conclusion;
@@ -19,9 +20,8 @@ import org.junit.jupiter.api.Test;
 
 class ConclusionBatchesTest {
   private static final int WATCHES = 200;
-  private static final List<Gap> RUN_GAPS =
-      IntStream.range(0, 10_000).mapToObj(i -> Gap.late("p" + i, "not finished")).toList();
 
+  private List<Gap> runGaps = lateProcesses(10_000);
   private final LedgerState state = new LedgerState(new MemoryTable());
   private final Queue<Map.Entry<byte[], CompletableFuture<Void>>> onTheWay = new ArrayDeque<>();
   private final ConclusionBatches batches = new ConclusionBatches(state, this::send);
@@ -53,6 +53,25 @@ class ConclusionBatchesTest {
   }
 
   @Test
+  void soAreMoreGapsThanFillABatchAndTheHeapHasThemOnce() {
+    runGaps = lateProcesses(25_000);
+    int one = Codec.encode(conclude(1)).length;
+    concludeAll();
+
+    assertThat(commitAll()).isLessThan(3L * one);
+    Gap first = requireNonNull(state.run("r").watches().get(0).conclusion()).gaps().get(0);
+    for (RunWatch watch : state.run("r").watches()) {
+      Conclusion kept = requireNonNull(watch.conclusion());
+      assertThat(kept.gaps().get(0)).isSameAs(first);
+      assertThat(conclude((int) watch.id()).conclusion().equals(kept)).isTrue();
+    }
+  }
+
+  private static List<Gap> lateProcesses(int count) {
+    return IntStream.range(0, count).mapToObj(i -> Gap.late("p" + i, "not finished")).toList();
+  }
+
+  @Test
   void conclusionsThatWereOvertakenAreNotSent() {
     List<CompletableFuture<Void>> done = concludeAll();
     int first = onTheWay.element().getKey().length;
@@ -78,7 +97,7 @@ class ConclusionBatchesTest {
 
   /** Every third watch has a gap of its own too. */
   private Command.Conclude conclude(int id) {
-    List<Gap> gaps = new ArrayList<>(RUN_GAPS);
+    List<Gap> gaps = new ArrayList<>(runGaps);
     if (id % 3 == 0) {
       gaps.add(Gap.late(Gap.WHOLE_RUN, "no flag " + id));
     }

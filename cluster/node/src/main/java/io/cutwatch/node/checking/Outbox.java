@@ -61,6 +61,7 @@ public final class Outbox implements Findings, AutoCloseable {
   private final BooleanSupplier isFirst;
   private final Function<Detection, @Nullable Runnable> timer;
   private final Runnable wake;
+  private final FindingSizes sizes = new FindingSizes();
   private final Map<String, Waiting> byWatch = new ConcurrentHashMap<>();
   private final Set<Waiting> pending = new LinkedHashSet<>();
   private volatile long totalLimit = TOTAL_BYTES;
@@ -181,7 +182,7 @@ public final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public void concluded(Conclusion conclusion) {
-    var finding = new Finding(null, FindingSizes.fitted(conclusion), null);
+    var finding = new Finding(null, sizes.fitted(conclusion), null);
     synchronized (this) {
       waiting(conclusion.watch()).add(finding);
     }
