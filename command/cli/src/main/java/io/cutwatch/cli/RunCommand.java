@@ -18,6 +18,7 @@ import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.report.RunError;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.server.rocksdb.DiskTable;
+import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import java.io.IOException;
@@ -73,7 +74,8 @@ final class RunCommand implements Callable<Integer> {
     List<Watch> watches = WatchesFile.read(watchesFile);
     List<String> roster = rosterOptions.roster();
     if (roster != null) {
-      watches.forEach(watch -> watch.checkRoster(roster));
+      var members = new RosterCheck(roster);
+      watches.forEach(watch -> watch.checkRoster(members));
     }
     Lifetime.onSignal(() -> signalledAt = Instant.now());
     String run = UniqueName.startingWith("run");
@@ -160,9 +162,10 @@ final class RunCommand implements Callable<Integer> {
       return List.of();
     }
     List<RunError> refused = new ArrayList<>();
+    var members = new RosterCheck(seen);
     for (Watch watch : watches) {
       try {
-        watch.checkRoster(seen);
+        watch.checkRoster(members);
       } catch (BadInputException e) {
         Terminal.tell(String.valueOf(e.getMessage()));
         node.removeWatch(run, watch.spec().name());

@@ -9,6 +9,7 @@ import io.cutwatch.cli.options.HostsOption;
 import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import java.io.IOException;
@@ -65,7 +66,8 @@ final class StartCommand implements Callable<Integer> {
     List<Watch> watches = watchesFile == null ? List.of() : WatchesFile.read(watchesFile);
     List<String> roster = rosterOptions.roster();
     if (roster != null) {
-      watches.forEach(watch -> watch.checkRoster(roster));
+      var members = new RosterCheck(roster);
+      watches.forEach(watch -> watch.checkRoster(members));
     }
     try (Debugger debugger = cluster.connect()) {
       debugger.startRun(

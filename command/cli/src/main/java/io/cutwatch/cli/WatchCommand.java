@@ -11,13 +11,13 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;
+import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,7 +65,7 @@ final class WatchCommand {
         // The cluster checks the roster too, but only this side knows the file and the line.
         for (RunInfo info : debugger.runs()) {
           if (info.name().equals(run) && info.roster() != null) {
-            Set<String> roster = Set.copyOf(info.roster());
+            var roster = new RosterCheck(info.roster());
             watches.forEach(watch -> watch.checkRoster(roster));
           }
         }

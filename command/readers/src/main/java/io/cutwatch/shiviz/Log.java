@@ -4,10 +4,10 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
+import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Watch;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,7 +53,7 @@ public record Log(
       Causality causality = new Causality(hosts, reader.events(), unread);
       List<String> unmatched =
           flags.stream().flatMap(flag -> flag.checkMatched().stream()).toList();
-      Set<String> roster = new HashSet<>(hosts.names());
+      var roster = new RosterCheck(hosts.names());
       watches.forEach(watch -> watch.checkRoster(roster));
       Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
       List<Event> order = causality.order();

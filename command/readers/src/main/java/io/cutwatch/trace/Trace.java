@@ -3,14 +3,13 @@ package io.cutwatch.trace;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.InputFiles;
+import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Watch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntConsumer;
 
 /** A trace that has been read to its end and could have happened. {@link TracePlayer} plays it. */
@@ -60,7 +59,7 @@ public final class Trace {
 
   /** Refuses a watch that does not fit the roster, or that needs a time that is missing. */
   public void checkWatches(List<Watch> watches) {
-    Set<String> members = new HashSet<>(roster);
+    var members = new RosterCheck(roster);
     for (Watch watch : watches) {
       watch.checkRoster(members);
       String keyword = watch.condition().wallKeyword();

@@ -12,6 +12,8 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.Assignment;
 import io.cutwatch.checker.match.Gaps;
 import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.checker.match.RunGaps;
+import io.cutwatch.checker.match.Suggestions;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Saver;
@@ -20,7 +22,6 @@ import io.cutwatch.checker.scratch.ScratchFile;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.checker.scratch.SpareMemory;
 import io.cutwatch.model.Detection;
-import io.cutwatch.model.Gap;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchProgress;
@@ -47,7 +48,7 @@ public final class Checker {
   private final Watches watches;
   private long memoryBytes;
   private boolean busy;
-  private List<Gap> gaps = List.of();
+  private RunGaps gaps = new RunGaps(List.of(), false);
   private long gapsVersion = -1;
 
   /**
@@ -293,16 +294,17 @@ public final class Checker {
   }
 
   public WatchProgress progress(String watch) {
-    return watches.get(watch).progress(run.lagBytes(), gaps());
+    return watches.get(watch).progress(run.lagBytes(), gaps(), new Suggestions(run));
   }
 
   /** Where the current arming of each watch stands. */
   public List<WatchProgress> progress() {
     long lagBytes = run.lagBytes();
+    var suggestions = new Suggestions(run);
     return watches
         .all()
         .filter(watch -> watch.assignment.arming().untilMicros() == null)
-        .map(watch -> watch.progress(lagBytes, gaps()))
+        .map(watch -> watch.progress(lagBytes, gaps(), suggestions))
         .toList();
   }
 
@@ -345,10 +347,10 @@ public final class Checker {
         goneAfterMicros);
   }
 
-  private List<Gap> gaps() {
+  private RunGaps gaps() {
     if (gapsVersion != run.version()) {
       gapsVersion = run.version();
-      gaps = Gaps.of(run);
+      gaps = new RunGaps(Gaps.of(run), run.facts().finished());
     }
     return gaps;
   }

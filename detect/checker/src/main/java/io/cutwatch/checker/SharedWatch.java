@@ -2,11 +2,12 @@ package io.cutwatch.checker;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.RunGaps;
+import io.cutwatch.checker.match.Suggestions;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.Conclusion;
-import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -64,7 +65,7 @@ final class SharedWatch {
   }
 
   /** Call when the watch is due, and all that a finished run has was read. */
-  void conclude(long version, List<Gap> runGaps, Findings findings) {
+  void conclude(long version, RunGaps runGaps, Findings findings) {
     concludedVersion = version;
     Conclusion all = Conclusion.merge(shares.stream().map(s -> s.conclusion(runGaps)).toList());
     var latest =
@@ -81,8 +82,9 @@ final class SharedWatch {
     }
   }
 
-  WatchProgress progress(long unreadBytes, List<Gap> runGaps) {
-    List<WatchProgress> each = shares.stream().map(s -> s.progress(unreadBytes, runGaps)).toList();
+  WatchProgress progress(long unreadBytes, RunGaps runGaps, Suggestions suggestions) {
+    List<WatchProgress> each =
+        shares.stream().map(s -> s.progress(unreadBytes, runGaps, suggestions)).toList();
     return WatchProgress.ofParts(each, assignment.share(), assignment.shares());
   }
 

@@ -2,7 +2,6 @@ package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +27,10 @@ public record Watch(WatchSpec spec, Condition condition, String origin) {
     }
   }
 
-  /** Applies {@link RosterCheck}. A refusal starts with the origin. */
-  public void checkRoster(Collection<String> roster) {
+  /** A refusal starts with the origin. */
+  public void checkRoster(RosterCheck roster) {
     try {
-      RosterCheck.check(condition, roster);
+      roster.check(condition);
     } catch (BadInputException e) {
       throw refusal(e.getMessage());
     }

@@ -21,6 +21,7 @@ class GlobIndexTest {
       assertThat(index.matchesAny(glob))
           .as("%s", glob)
           .isEqualTo(names.stream().anyMatch(glob::matches));
+      assertThat(index.matching(glob)).isEqualTo(names.stream().filter(glob::matches).toList());
     }
   }
 

@@ -112,13 +112,14 @@ class WatchesFileTest {
   void aRosterRefusalNamesThePlaceAndTheNearestProcess() {
     List<Watch> watches = WatchesFile.parse("a: x@replcia-a\nb: ALL x@w-*\nc: x@$any", "w");
     List<String> roster = List.of("replica-a", "w");
-    assertThatThrownBy(() -> watches.get(0).checkRoster(roster))
+    assertThatThrownBy(() -> watches.get(0).checkRoster(new RosterCheck(roster)))
         .hasMessageStartingWith("w:1:")
         .hasMessageContaining("did you mean replica-a?");
-    assertThatThrownBy(() -> watches.get(1).checkRoster(roster))
+    assertThatThrownBy(() -> watches.get(1).checkRoster(new RosterCheck(roster)))
         .hasMessageStartingWith("w:2:")
         .hasMessageContaining("matches no process");
-    assertThatCode(() -> watches.get(2).checkRoster(roster)).doesNotThrowAnyException();
+    assertThatCode(() -> watches.get(2).checkRoster(new RosterCheck(roster)))
+        .doesNotThrowAnyException();
   }
 
   @Test

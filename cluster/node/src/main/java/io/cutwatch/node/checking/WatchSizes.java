@@ -5,6 +5,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.GlobIndex;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.HashMap;
@@ -49,11 +50,16 @@ public final class WatchSizes {
     }
   }
 
-  private final List<String> roster;
+  private final GlobIndex roster;
   private final Map<Glob, Long> matches = new HashMap<>();
 
   public WatchSizes(@Nullable List<String> roster) {
-    this.roster = roster == null ? List.of() : roster;
+    this.roster = new GlobIndex(roster == null ? List.of() : roster);
+  }
+
+  /** How often it has tried a glob on a name. */
+  long comparisons() {
+    return roster.comparisons();
   }
 
   /** The terms that its globs stand for. */
@@ -75,7 +81,7 @@ public final class WatchSizes {
     long sum = 0;
     for (Term term : terms) {
       if (term.process() instanceof Glob glob) {
-        sum += matches.computeIfAbsent(glob, g -> roster.stream().filter(g::matches).count());
+        sum += matches.computeIfAbsent(glob, g -> (long) roster.matching(g).size());
       }
     }
     return sum;

@@ -27,6 +27,20 @@ class WatchSizesTest {
   }
 
   @Test
+  void aGlobForEachShardDoesNotScanTheRosterEachTime() {
+    var onRoster =
+        new WatchSizes(
+            IntStream.range(0, 10_000)
+                .mapToObj(i -> "replica-%d-of-shard-%05d-x".formatted(i % 5, i / 5))
+                .toList());
+    for (int shard = 0; shard < 2_000; shard++) {
+      String condition = "ALL NOT leader@replica-*-of-shard-%05d-*".formatted(shard);
+      assertThat(onRoster.ofGlobs(new WatchSpec("w", condition, null))).isEqualTo(5);
+    }
+    assertThat(onRoster.comparisons()).isLessThan(500_000);
+  }
+
+  @Test
   void aLongConditionCountsWithNoGlob() {
     String condition =
         IntStream.range(0, 1_016).mapToObj(i -> "f" + i + "@a").collect(joining(" AND "));

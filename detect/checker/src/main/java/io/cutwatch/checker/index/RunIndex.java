@@ -10,6 +10,10 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.GlobIndex;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Operand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
@@ -71,10 +76,12 @@ public final class RunIndex {
   private final Trimming trimming;
 
   private final BitSet raisedFlags = new BitSet();
+  private final BitSet raisedInTrimmed = new BitSet();
   private long firstHole = Breaks.NEVER;
 
   private RunFacts facts = RunFacts.NONE;
   private @Nullable Set<String> roster;
+  private GlobIndex rosterIndex = new GlobIndex(List.of());
   private boolean lostAHost;
   private StoredLengths stored = StoredLengths.NO_MORE;
   private int endedCount;
@@ -295,9 +302,14 @@ public final class RunIndex {
     raisedFlags.set(first.flag());
   }
 
-  /** Whether the flag is among the {@link #firstRaises}. */
-  public boolean hasFirstRaise(int flag) {
-    return raisedFlags.get(flag);
+  synchronized void raisedInTrimmed(int flag) {
+    raisedInTrimmed.set(flag);
+  }
+
+  /** Whether any process has raised it, also in trimmed history. */
+  public boolean wasRaised(String name, boolean keyed) {
+    int flag = flagNames.find(name, keyed);
+    return raisedFlags.get(flag) || raisedInTrimmed.get(flag);
   }
 
   synchronized void noteHole(long time) {
@@ -318,13 +330,29 @@ public final class RunIndex {
     return roster;
   }
 
+  /** Of the roster, and empty until that is known. */
+  public GlobIndex rosterIndex() {
+    return rosterIndex;
+  }
+
+  /** The processes that a term's operand names, given the roster: none if it leaves a choice. */
+  public List<String> namedBy(Operand process) {
+    if (process instanceof Glob glob) {
+      return rosterIndex.matching(glob);
+    }
+    return process instanceof Name name ? List.of(name.text()) : List.of();
+  }
+
   public void setFacts(RunFacts newFacts) {
+    List<String> names = newFacts.roster();
+    if (!Objects.equals(names, facts.roster())) {
+      roster = names == null ? null : new HashSet<>(names);
+      rosterIndex = new GlobIndex(names == null ? List.of() : names);
+    }
     facts = newFacts;
     lostAHost =
         facts.losses().stream()
             .anyMatch(loss -> loss.history() == null && loss.process().equals(Gap.WHOLE_RUN));
-    List<String> names = facts.roster();
-    roster = names == null ? null : new HashSet<>(names);
     for (RunFacts.Listed listed : facts.listed()) {
       timeline(listed.history()).readProgress().list(listed.length(), listed.aliveMicros());
     }

@@ -28,6 +28,7 @@ import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,9 @@ public final class Timeline extends IndexedRecords {
   /** The changes that the prelude which it read left out: see {@link Base#omittedChanges}. */
   private long[] omitted;
 
+  /** The same by the run's numbers for flags, in the order of {@link #changes}. */
+  private long[] omittedByFlag = {};
+
   Timeline(RunIndex run, long history, int number) {
     super(run, history);
     this.number = number;
@@ -72,7 +76,10 @@ public final class Timeline extends IndexedRecords {
     switch (type) {
       case OPEN -> open(record, endOffset);
       case PEER -> declared.addPeer(run.numberOf(record.id()));
-      case FLAG -> declared.addFlag(run.flagNames().declare(record.text()));
+      case FLAG -> {
+        declared.addFlag(run.flagNames().declare(record.text()));
+        fileOmitted(declared.flagCount - 1);
+      }
       case NOTE -> expectNotedEvent();
       case DAMAGE -> {
         addEvent(type, record);
@@ -144,28 +151,46 @@ public final class Timeline extends IndexedRecords {
   }
 
   private void count(int flag, boolean raised) {
-    int index = 2 * flag + (raised ? 0 : 1);
+    int index = indexOf(flag, raised);
     if (index >= changes.length) {
-      changes = Arrays.copyOf(changes, index + 1);
+      changes = Arrays.copyOf(changes, index + index / 4 + 1);
     }
     changes[index]++;
   }
 
   public long changeCount(int flag, boolean raised) {
-    int index = 2 * flag + (raised ? 0 : 1);
+    int index = indexOf(flag, raised);
     return index < changes.length ? changes[index] : 0;
   }
 
   /** As {@link #changeCount}, with the changes in history that it never read, being trimmed. */
   public long totalChanges(int flag, boolean raised) {
-    long total = changeCount(flag, raised);
-    boolean keyed = FlagNames.isKeyed(flag);
-    for (int number = 0; number < declared.flagCount; number++) {
-      int index = Base.indexOfChanges(number, keyed, raised);
-      boolean same = declared.flags[number] + (keyed ? 1 : 0) == flag;
-      total += same && index < omitted.length ? omitted[index] : 0;
+    int index = indexOf(flag, raised);
+    return changeCount(flag, raised) + (index < omittedByFlag.length ? omittedByFlag[index] : 0);
+  }
+
+  private static int indexOf(int flag, boolean raised) {
+    return 2 * flag + (raised ? 0 : 1);
+  }
+
+  /** For the flag that has this number in the history. */
+  private void fileOmitted(int number) {
+    for (int kind = 0; kind < 4; kind++) {
+      boolean keyed = kind >= 2;
+      boolean raised = kind % 2 == 0;
+      int from = Base.indexOfChanges(number, keyed, raised);
+      if (from < omitted.length && omitted[from] > 0) {
+        int flag = declared.flags[number] + (keyed ? 1 : 0);
+        int index = indexOf(flag, raised);
+        if (index >= omittedByFlag.length) {
+          omittedByFlag = Arrays.copyOf(omittedByFlag, index + index / 4 + 1);
+        }
+        omittedByFlag[index] += omitted[from];
+        if (raised) {
+          run.raisedInTrimmed(flag);
+        }
+      }
     }
-    return total;
   }
 
   /** Whether the history has declared the name with this plain flag. */
@@ -321,6 +346,8 @@ public final class Timeline extends IndexedRecords {
     deadBy = in.nextLong();
     changes = in.nextLongs();
     omitted = in.nextLongs();
+    omittedByFlag = new long[0];
+    IntStream.range(0, declared.flagCount).forEach(this::fileOmitted);
     breaks.load(in);
     run.frontier().load(in, number);
     run.frontier().readThrough(number, known());

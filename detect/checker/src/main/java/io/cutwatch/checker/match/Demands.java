@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +60,7 @@ final class Demands {
       if (quota.processes() instanceof AtLeast some) {
         demands.add(new Demand(some.count(), membersOf(some.glob()), List.of(quota.value())));
       }
-      List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
-      for (String name : Pattern.namedBy(quota.processes(), roster)) {
+      for (String name : run.namedBy(quota.processes())) {
         named.computeIfAbsent(name, first -> new ArrayList<>()).add(quota.value());
       }
     }

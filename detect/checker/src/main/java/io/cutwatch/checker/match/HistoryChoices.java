@@ -44,14 +44,9 @@ final class HistoryChoices {
     processCount = run.opened().size();
     flagCount = run.flagNames().all().size();
     factsVersion = run.facts().version();
-    List<String> roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
     List<Term> terms = condition.terms();
     List<String> names =
-        terms.stream()
-            .flatMap(t -> Pattern.namedBy(t.process(), roster).stream())
-            .distinct()
-            .sorted()
-            .toList();
+        terms.stream().flatMap(t -> run.namedBy(t.process()).stream()).distinct().sorted().toList();
     List<String> undeclared =
         terms.stream()
             .map(Term::flag)
@@ -59,7 +54,7 @@ final class HistoryChoices {
             .filter(flag -> run.flagNames().find(flag, false) == FlagNames.NONE)
             .toList();
     flagsUndeclared = undeclared;
-    List<Term> unmatched = terms.stream().filter(term -> matchesNobody(term, roster)).toList();
+    List<Term> unmatched = terms.stream().filter(this::matchesNobody).toList();
     if (run.facts().roster() != null) {
       unmatched.forEach(term -> addGap("the roster has no process for " + term));
       Stream.concat(
@@ -69,7 +64,7 @@ final class HistoryChoices {
                       t ->
                           Stream.ofNullable(
                               t.process() instanceof AtLeast some ? some.glob() : null)))
-          .filter(glob -> roster.stream().noneMatch(glob::matches))
+          .filter(glob -> !run.rosterIndex().matchesAny(glob))
           .forEach(glob -> addGap("the roster has no process for " + glob));
     }
     named = Set.copyOf(names);
@@ -88,11 +83,12 @@ final class HistoryChoices {
     }
   }
 
-  private boolean matchesNobody(Term term, List<String> roster) {
-    List<String> own = Pattern.namedBy(term.process(), roster);
-    return term.process() instanceof Glob
-        ? own.isEmpty()
-        : own.stream().anyMatch(name -> run.named(name).isEmpty() && !roster.contains(name));
+  private boolean matchesNobody(Term term) {
+    Set<String> roster = Objects.requireNonNullElse(run.roster(), Set.of());
+    return term.process() instanceof Glob glob
+        ? !run.rosterIndex().matchesAny(glob)
+        : run.namedBy(term.process()).stream()
+            .anyMatch(name -> run.named(name).isEmpty() && !roster.contains(name));
   }
 
   static boolean hasTooManyCasts(RunIndex run, List<String> names) {
@@ -156,8 +152,8 @@ final class HistoryChoices {
   }
 
   /** What keeps this watch, though not the run as a whole, from ending never held. */
-  List<Gap> gaps(List<Gap> runGaps) {
-    boolean missing = runGaps.stream().anyMatch(this::mayHideADeclaration);
+  List<Gap> gaps(RunGaps runGaps) {
+    boolean missing = runGaps.mayHideADeclaration();
     // With all history missing, nothing is known of any flag, and the run's gaps say why.
     if (flagsUndeclared.isEmpty() || (missing && run.opened().isEmpty())) {
       return gaps;
@@ -171,10 +167,5 @@ final class HistoryChoices {
                             Gap.WHOLE_RUN, "no process has declared the flag " + flag + doubt)),
             gaps.stream())
         .toList();
-  }
-
-  /** Until the finish, it goes without saying that more history may come. */
-  private boolean mayHideADeclaration(Gap gap) {
-    return gap.lost() || (run.facts().finished() && !gap.equals(Gap.NO_ROSTER));
   }
 }

@@ -74,6 +74,10 @@ final class Join {
   private long newcomerKey;
 
   private Atom[] order = {};
+
+  /** The instance of a pattern with no variables, once it has been needed. */
+  private @Nullable Instance only;
+
   private boolean lastWasDone;
   private long doneCount;
   private boolean allDone;
@@ -232,6 +236,11 @@ final class Join {
 
   /** Counting holders only spares a proposal, which costs little if the instance is known. */
   private boolean isBoundToKnownInstance() {
+    if (pattern.variables().isEmpty()) {
+      only = only == null ? new Instance(pattern, binding) : only;
+      return context.isKnown.test(only);
+    }
+    effort.spend(pattern.atoms().size() + pattern.looseAtoms().size());
     return pattern.atoms().stream().allMatch(binding::covers)
         && pattern.looseAtoms().stream().allMatch(atom -> binding.keyOf(atom) != null)
         && context.isKnown.test(new Instance(pattern, binding));

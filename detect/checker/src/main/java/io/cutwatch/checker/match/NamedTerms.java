@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -18,12 +17,10 @@ import java.util.stream.Collectors;
  */
 final class NamedTerms implements LeastBinding.Spelling {
   private final RunIndex run;
-  private final List<String> roster;
   private final Map<Object, Collection<?>> spelled = new HashMap<>();
 
   private NamedTerms(RunIndex run) {
     this.run = run;
-    roster = Objects.requireNonNullElse(run.facts().roster(), List.of());
   }
 
   /** Of the instances that have the same terms as this one, that of the least binding. */
@@ -42,7 +39,7 @@ final class NamedTerms implements LeastBinding.Spelling {
   private List<Timeline> bindableIn(Instance instance) {
     Set<Timeline> named =
         instance.quotas().stream()
-            .flatMap(quota -> Pattern.namedBy(quota.processes(), roster).stream())
+            .flatMap(quota -> run.namedBy(quota.processes()).stream())
             .map(run::named)
             .filter(histories -> histories.size() == 1)
             .map(histories -> histories.get(0))
@@ -58,7 +55,7 @@ final class NamedTerms implements LeastBinding.Spelling {
 
   private Collection<?> spell(Object term) {
     if (term instanceof Quota quota && !(quota.processes() instanceof AtLeast)) {
-      return Pattern.namedBy(quota.processes(), roster).stream()
+      return run.namedBy(quota.processes()).stream()
           .map(name -> new Quota(new Name(name), quota.value()))
           .toList();
     }

@@ -105,9 +105,10 @@ final class QuotaDecider implements Decisions {
   }
 
   private boolean maySupply(Demand demand, Timeline process, Newcomer newcomer) {
-    effort.spend(Join.LOOKUP_EFFORT);
+    List<Literal> literals = demand.partOn(process);
+    effort.spend((long) Join.LOOKUP_EFFORT * literals.size());
     long through = context.indexedThrough().applyAsLong(process);
-    var part = new TrackedIntervals(demand.partOn(process), context.index(), through);
+    var part = new TrackedIntervals(literals, context.index(), through);
     part.moveTo(part.lastExcluded(newcomer));
     part.paceBy(effort);
     return part.findHead() || part.isPaused() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;

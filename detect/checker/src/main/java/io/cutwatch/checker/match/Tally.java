@@ -1,19 +1,16 @@
 package io.cutwatch.checker.match;
 
-import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
-import io.cutwatch.watch.Names;
-import io.cutwatch.watch.NearestName;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Counts how often one term came to hold. */
@@ -42,74 +39,48 @@ final class Tally {
    * {@code blind}: a trim came before the watch, and a base counts only the keys that it is asked
    * to.
    */
-  TermCount count(boolean blind, boolean suggest) {
-    admit(run.opened().size());
-    Set<String> roster = run.roster();
+  TermCount count(boolean blind, @Nullable String suggestion) {
     long held = uncounted + keys.of(term);
-    for (Timeline process : processes) {
-      if (term.leavesOut(process.process(), roster)) {
-        continue;
-      }
+    for (Timeline process : processes()) {
       held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
       held += term.negated() ? process.breaks().freshStarts() : 0;
     }
-    return new TermCount(
-        term.toString(),
-        held,
-        blind && term.key() instanceof Name,
-        suggest ? keptSuggestion() : null);
+    return new TermCount(term.toString(), held, blind && term.key() instanceof Name, suggestion);
   }
 
   /** It compares the name with every other, so it is made again only when there are more. */
-  private @Nullable String keptSuggestion() {
+  @Nullable String suggestion(Suggestions suggestions) {
     long among =
         (long) run.flagNames().all().size() + run.firstRaises().size() + run.opened().size();
-    if (among != suggestedAmong) {
+    if (among != suggestedAmong && !suggestions.areUsedUp()) {
       suggestedAmong = among;
-      suggested = suggestion();
+      suggested = suggestions.of(term);
     }
     return suggested;
   }
 
-  /** For a flag that no process ever raised, what the user may have meant. */
-  private @Nullable String suggestion() {
-    String name = term.flag();
-    boolean keyed = term.key() != null;
-
-    if (wasRaised(name, !keyed)) {
-      return Names.spell(name) + (keyed ? "" : "[KEY]");
-    }
-    List<String> declared = run.flagNames().all().stream().sorted().toList();
-    String raised =
-        NearestName.of(
-            name,
-            declared.stream().filter(n -> wasRaised(n, false) || wasRaised(n, true)).toList());
-    String nearest =
-        raised != null || flag() != FlagNames.NONE ? raised : NearestName.of(name, declared);
-    return nearest == null ? null : Names.spell(nearest);
-  }
-
   boolean wasRaised() {
-    return wasRaised(term.flag(), term.key() != null);
-  }
-
-  private boolean wasRaised(String name, boolean keyed) {
-    int flag = run.flagNames().find(name, keyed);
-    return run.hasFirstRaise(flag)
-        || run.opened().stream().anyMatch(process -> process.totalChanges(flag, true) > 0);
+    return run.wasRaised(term.flag(), term.key() != null);
   }
 
   private int flag() {
     return run.flagNames().find(term.flag(), term.key() != null);
   }
 
-  private void admit(int count) {
-    for (; processesSeen < count; processesSeen++) {
+  private List<Timeline> processes() {
+    if (term.process() instanceof Name
+        || (term.process() instanceof Glob && run.roster() != null)) {
+      return run.namedBy(term.process()).stream()
+          .flatMap(name -> run.named(name).stream())
+          .toList();
+    }
+    for (; processesSeen < run.opened().size(); processesSeen++) {
       Timeline process = run.opened().get(processesSeen);
       if (condition.applies(term, process.process())) {
         processes.add(process);
       }
     }
+    return processes;
   }
 
   void save(Saver out) {

@@ -237,7 +237,8 @@ final class VariableMatcher implements Matcher {
   }
 
   private boolean propose(Binding binding) {
-    effort.spend(only == null ? (long) TERM_EFFORT * pattern.atoms().size() : 0);
+    int terms = pattern.atoms().size() + pattern.looseAtoms().size();
+    effort.spend(only == null ? (long) TERM_EFFORT * terms : 0);
     Instance instance = only == null ? new Instance(pattern, binding) : only;
     only = pattern.variables().isEmpty() ? instance : null;
     return !share.owns(instance, binding) || decider.propose(instance, binding);

@@ -243,17 +243,22 @@ public final class WatchChecker {
   }
 
   /** Call when the watch is settled, and all that a finished run has was read. */
-  public Conclusion conclusion(List<Gap> runGaps) {
+  public Conclusion conclusion(RunGaps runGaps) {
     List<Gap> gaps = gaps(runGaps);
     if (gaps.isEmpty()
         && (context.hasSkipped() || (matchers.isEmpty() && !run.opened().isEmpty()))) {
       gaps = List.of(Gap.late(Gap.WHOLE_RUN, "some candidates could not be checked"));
     }
     return new Conclusion(
-        name(), run.facts().version(), gaps, counts(), assignment.share(), assignment.shares());
+        name(),
+        run.facts().version(),
+        gaps,
+        counts(new Suggestions(run)),
+        assignment.share(),
+        assignment.shares());
   }
 
-  public WatchProgress progress(long unreadBytes, List<Gap> runGaps) {
+  public WatchProgress progress(long unreadBytes, RunGaps runGaps, Suggestions suggestions) {
     long lag = unreadBytes;
     String waitingFor = recast().waitingFor();
     for (Matcher matcher : matchers.values()) {
@@ -261,7 +266,13 @@ public final class WatchChecker {
       waitingFor = waitingFor.isEmpty() ? matcher.waitingFor() : waitingFor;
     }
     return new WatchProgress(
-        name(), lag, waitingFor, gaps(runGaps), counts(), assignment.share(), assignment.shares());
+        name(),
+        lag,
+        waitingFor,
+        gaps(runGaps),
+        counts(suggestions),
+        assignment.share(),
+        assignment.shares());
   }
 
   /** Says what it still needs, and returns where it stands; or null if it cannot say just now. */
@@ -325,20 +336,21 @@ public final class WatchChecker {
         && limits.excludesSeenEnd(ended.timeline(), ended.end(), startWall);
   }
 
-  private List<Gap> gaps(List<Gap> runGaps) {
+  private List<Gap> gaps(RunGaps runGaps) {
     List<Gap> gaps = new ArrayList<>(recast().gaps(runGaps));
     gaps.addAll(origin.gaps());
     context.gaps().stream()
         .filter(gap -> !gaps.contains(gap) && !runGaps.contains(gap))
         .forEachOrdered(gaps::add);
-    return GapList.join(runGaps, gaps);
+    return GapList.join(runGaps.all(), gaps);
   }
 
-  private List<TermCount> counts() {
+  private List<TermCount> counts(Suggestions suggestions) {
     List<TermCount> counts = new ArrayList<>();
     int suggestionsLeft = MAX_SUGGESTIONS;
     for (Tally tally : tallies) {
-      counts.add(tally.count(origin.isBlind(), !tally.wasRaised() && suggestionsLeft-- > 0));
+      boolean suggest = !tally.wasRaised() && suggestionsLeft-- > 0;
+      counts.add(tally.count(origin.isBlind(), suggest ? tally.suggestion(suggestions) : null));
     }
     return counts;
   }
