@@ -14,6 +14,7 @@ for any late sender while the roster is unknown or not all there.
 **Cost.** Those waits. Of two concurrent matches, one on a process that nobody has heard from and that has not appeared may still lose to the other:
 waiting for it would hold up every detection until the whole roster has started.
 Until that history arrives, a checker has the same records as in a run where the process never starts. There it must report, so it cannot wait here.
+No other rule of choice helps. If `a`, `b` and `c` all hold the flag, one checker may first have only `a` and `b`, and another only `a` and `c`. Each must report what it has.
 
 **Test.** `TruthfulReportsTest.aCountedCutNamesTheLossOfAProcessThatMayHaveComeFirst` and `aCountedCutWaitsForAHistoryInItsPastToAppear`.
 What is open: `OpenLimitsTest.aCountedCutIsTheSameWhicheverHistoryComesLast`, expected to fail.
