@@ -10,6 +10,9 @@ So the markings that `HeapSizing` asked for found the heap full, gave back nothi
 **Fix.** A heap that has grown by a twelfth is also marked when its old part is under 60% full, as it is just after the garbage has gone. That marking leaves 30% free.
 The node looks five times a second. With one look a second and half full, it missed most such moments, and a node still took 1,694 MiB.
 
+**Still open.** Two more plays, with about nine threads ready for each core, had nodes of up to 1,547 MiB with `direct` stamps and 1,677 with `vector`, where the limit is 1,536. All else was right in every play.
+It was not played on an idle machine. With a fixed heap of 1 GiB a node took 1,292 MiB, and a shipper never passed 97.
+
 **Cost.** More markings while a heap is growing.
 
 **Test.** `HeapSizingTest.itIsGivenBackThoughTheHeapIsMostlyFullOfGarbage`.
