@@ -117,7 +117,7 @@ final class FileKeeper {
 
   /** Deletes the segments of partitions, unless a job is running that may add to them. */
   void dropIfIdle(List<Partition> partitions) {
-    if (!partitions.isEmpty() && !busy && !health.isResting()) {
+    if (!partitions.isEmpty() && !busy) {
       run(
           () -> {
             for (Partition partition : partitions) {
