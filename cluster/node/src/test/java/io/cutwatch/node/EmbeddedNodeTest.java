@@ -66,7 +66,8 @@ class EmbeddedNodeTest {
     Path spool = root.resolve("spool");
     try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {
       node.startRun("r", RunStart.watching(List.of(QUIET)));
-      Directories.deleteTree(root.resolve("node/store"));
+      // In one step, since the store may be making a file there.
+      Files.move(root.resolve("node/store"), root.resolve("gone"));
       Probe.builder("a").run("r").spool(spool).open().close();
       node.finishRun("r", RunFinish.of(List.of("a")));
       assertThatThrownBy(() -> node.awaitVerdicts("r", Patience.PATIENCE))
