@@ -12,4 +12,4 @@ Found in a review of the known issues, by a model.
 
 **Cost.** A run in which a stream starts towards a server that is paused for over 2 s, or whose notices are refused, or which gRPC hedges, cannot end `never-held`.
 
-**Test.** `RetryTest.aReplayThatOutgrowsItsHeaderLeavesAGap` and `GrpcVerdictsTest.aStreamWhoseNoticeIsNeverAnsweredGoesOnAndLeavesAGap`. `aLongReplayKeepsItsLastStamp` is expected to fail.
+**Test.** `RetryTest.aReplayThatOutgrowsItsHeaderLeavesAGap` and `GrpcVerdictsTest.aStreamWhoseNoticeIsNeverAnsweredGoesOnAndLeavesAGap`. `aLongReplayKeepsItsLastStamp` and `aHalfCloseAfterAGracefulShutdownIsStamped` are expected to fail.

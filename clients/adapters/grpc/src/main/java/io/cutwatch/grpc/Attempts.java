@@ -52,24 +52,18 @@ final class Attempts extends ClientStreamTracer.Factory {
   final class Attempt extends ClientStreamTracer {
     private final long id = ThreadLocalRandom.current().nextLong();
     private final Room room;
-    private final boolean hasRetryPolicy;
     private final boolean hasCredentials;
     private volatile @Nullable Metadata authorised;
     private volatile boolean connected;
 
     private Attempt(CallOptions options) {
       this.room = new Room(options.getMaxOutboundMessageSize());
-      this.hasRetryPolicy = RetryPolicies.anyIn(options);
       this.hasCredentials = options.getCredentials() != null;
     }
 
     /** The headers that it left with, if the call's credentials have added to them. */
     @Nullable Metadata authorisedHeaders() {
       return authorised;
-    }
-
-    boolean hasRetryPolicy() {
-      return hasRetryPolicy;
     }
 
     Room room() {

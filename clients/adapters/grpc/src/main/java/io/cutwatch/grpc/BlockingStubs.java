@@ -89,8 +89,8 @@ final class BlockingStubs {
       visited.remove(queuing);
       Set<ListenerMethod> intercepted = EnumSet.noneOf(ListenerMethod.class);
       visited.forEach(wrapper -> intercepted.addAll(OVERRIDDEN.get(wrapper.getClass())));
-      Object stub = accessible(queuing.getClass(), "this$0").get(queuing);
-      Field buffer = accessible(stub.getClass(), "buffer");
+      Object stub = accessible(queuing, "this$0").get(queuing);
+      Field buffer = accessible(stub, "buffer");
       // An interceptor that retries starts a second call for a stub that is already being read.
       if (buffer.get(stub) instanceof ResponseQueue installed) {
         return new Stub(installed, intercepted);
@@ -139,8 +139,8 @@ final class BlockingStubs {
     return null;
   }
 
-  static Field accessible(Class<?> owner, String name) throws NoSuchFieldException {
-    Field field = owner.getDeclaredField(name);
+  private static Field accessible(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);
     return field;
   }

@@ -11,8 +11,7 @@ import java.nio.ByteBuffer;
 /**
  * A stamp for something that has no room for one. It travels ahead, in a unary call to a method
  * that the adapter adds to each service. A server without the adapter answers UNIMPLEMENTED, one
- * that does not hold the call NOT_FOUND, and the right one echoes the notice, or answers with
- * {@link StampsAhead}.
+ * that does not hold the call NOT_FOUND, and the right one echoes the notice.
  *
  * <pre>
  * kind (1 byte) | the id in the call's tag (8) | for MESSAGE only, its number (8) | stamp

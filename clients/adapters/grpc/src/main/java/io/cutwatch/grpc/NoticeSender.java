@@ -8,7 +8,6 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -27,9 +26,6 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private static final long PAUSE_STEP_MILLIS = 5;
   static final int MOST_BYTES = 4 << 20;
 
-  private static final Set<Status.Code> REFUSALS =
-      Set.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED);
-
   private static final Executor THREADS =
       Executors.newCachedThreadPool(
           work -> {
@@ -43,26 +39,25 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   private final CallOptions options;
   private final Notice notice;
   private final Attempt to;
-  private final Consumer<@Nullable Notice> whenDone;
+  private final Consumer<Boolean> whenDone;
 
   /**
-   * Credentials may depend on the caller's thread, so they are asked again only after a refusal.
+   * The call's own token, once a fresh one was refused, as when the credentials depend on the
+   * caller's thread. It is never the first choice: the server may take a token only once.
    */
   private @Nullable Metadata authorised;
 
   private int tries;
-  private @Nullable Notice answer;
+  private boolean echoed;
 
   /** What the call has, which takes a notice through the same checks and routing. */
   record Route(
       Channel channel, String service, CallOptions options, Metadata headers, Context context) {}
 
-  private NoticeSender(
-      Route route, Notice notice, Attempt to, Consumer<@Nullable Notice> whenDone) {
+  private NoticeSender(Route route, Notice notice, Attempt to, Consumer<Boolean> whenDone) {
     this.route = route;
     this.method = Notice.methodOf(route.service());
-    // A blocking stub's executor runs only while its caller waits, who may be filling the
-    // channel's.
+    // A blocking stub's executor runs only while its caller waits, who may fill the channel's.
     // If no connection is ready, the one that holds the call is draining, and takes no notice.
     // The call's limits on size are for its own messages.
     this.options =
@@ -76,11 +71,10 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
     this.notice = notice;
     this.to = to;
     this.whenDone = whenDone;
-    this.authorised = to.authorisedHeaders();
   }
 
-  /** Gives {@code whenDone}, once, the answer, or null if the notice was not delivered. */
-  static void send(Route route, Notice notice, Attempt to, Consumer<@Nullable Notice> whenDone) {
+  /** Tells {@code whenDone}, once, whether the notice was delivered. */
+  static void send(Route route, Notice notice, Attempt to, Consumer<Boolean> whenDone) {
     new NoticeSender(route, notice, to, whenDone).attempt();
   }
 
@@ -103,17 +97,19 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
   }
 
   @Override
-  public void onMessage(Notice received) {
-    answer = received.call() == notice.call() ? received : null;
+  public void onMessage(Notice echo) {
+    echoed = echo.call() == notice.call();
   }
 
   @Override
   public void onClose(Status status, Metadata trailers) {
-    if (authorised != null && REFUSALS.contains(status.getCode())) {
-      authorised = null;
+    if (status.getCode() == Status.Code.UNAUTHENTICATED
+        && authorised == null
+        && to.authorisedHeaders() != null) {
+      authorised = to.authorisedHeaders();
       attempt();
     } else if (status.getCode() != Status.Code.NOT_FOUND || !to.isOpen()) {
-      whenDone.accept(status.isOk() ? answer : null);
+      whenDone.accept(status.isOk() && echoed);
     } else if (tries < TRIES_WITHOUT_PAUSE) {
       // It reached another server, or overtook its call.
       attempt();

@@ -28,14 +28,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call with one request stays here until its half-close, so that one stamp in the headers
  * covers all of it. A stream of requests waits for the server of each attempt to agree to
- * envelopes. A step with no room for one has its stamp just ahead of it in the stream, where that
- * is safe. Otherwise it follows a {@link Notice}, as any cancellation does.
+ * envelopes. Its half-close, and any cancellation, follow a {@link Notice}. A stamp is never a
+ * request of its own, which the server's interceptors would count, or make it wait for credit.
  *
  * <p>Notices would triple the cost of a short stream, so a stream too waits, but only for a moment.
  * If it is half-closed by then and all its stamps are equal, it leaves as one request does.
  *
- * <p>Only bytes wait. Credentials, the marshaller and the checks for misuse run in the caller's own
- * step, as they do in gRPC.
+ * <p>Only bytes wait. The call's credentials, the marshaller and the checks for misuse run in the
+ * caller's own step, as they do in gRPC.
  */
 final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Probe probe;
@@ -62,7 +62,10 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private Metadata headers = new Metadata();
   private final List<Integer> requestsBeforeStart = new ArrayList<>();
   private @Nullable Attempt agreed;
-  private StampsAhead stampsAhead = StampsAhead.NONE;
+
+  /** It has a gap already, so no further request waits for a notice to it. */
+  private @Nullable Attempt missedAStamp;
+
   private volatile boolean started;
   private volatile boolean halfClosedOnWire;
   private volatile boolean cancelCalled;
@@ -204,45 +207,33 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
       wire.sendMessage(contents.bare());
       return;
     }
-    if (contents.mayNotFitWith(stamp) && stampsAhead != StampsAhead.NONE && isLast(to)) {
-      wire.sendMessage(Outgoing.stampAhead(stamp));
-      wire.sendMessage(contents.bare());
-      return;
-    }
     long size = contents.sizeWith(stamp);
     if (!contents.mayNotFitWith(stamp) || !to.room().isUnknownFor(size)) {
       sendWithStamp(to, number, contents, stamp);
       return;
     }
-    outbox.hold();
-    sendNotice(
+    announce(
         to,
         new Notice(Notice.Kind.SEND_ENVELOPES, to.id(), 0, new byte[(int) size]),
-        answer ->
-            resume(
-                () -> {
-                  to.room().learn(size, answer != null);
-                  sendWithStamp(to, number, contents, stamp);
-                }));
-  }
-
-  /**
-   * A message that is only a stamp must not be replayed, since the next server may have no adapter.
-   * A call has no attributes until gRPC has settled on one attempt.
-   */
-  private boolean isLast(Attempt attempt) {
-    return (!attempt.hasRetryPolicy() || !Attributes.EMPTY.equals(wire.getAttributes()))
-        && attempt.isSole();
+        arrived -> {
+          to.room().learn(size, arrived);
+          sendWithStamp(to, number, contents, stamp);
+        });
   }
 
   private void sendWithStamp(Attempt to, long number, Outgoing.Contents contents, byte[] stamp) {
-    if (contents.mayNotFitWith(stamp) && !to.room().holds(contents.sizeWith(stamp))) {
+    if (!contents.mayNotFitWith(stamp) || to.room().holds(contents.sizeWith(stamp))) {
+      wire.sendMessage(contents.enclosed(stamp, to::isSole));
+    } else if (to.equals(missedAStamp)) {
+      wire.sendMessage(contents.bare());
+    } else {
       announce(
           to,
           new Notice(Notice.Kind.MESSAGE, to.id(), number, stamp),
-          () -> wire.sendMessage(contents.bare()));
-    } else {
-      wire.sendMessage(contents.enclosed(stamp, to::isSole));
+          arrived -> {
+            missedAStamp = arrived ? null : to;
+            wire.sendMessage(contents.bare());
+          });
     }
   }
 
@@ -286,20 +277,20 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
           wire.halfClose();
         };
     Attempt to = agreed;
-    if (to == null || !to.isOpen()) {
-      halfClose.run();
-    } else if (stampsAhead == StampsAhead.OF_EVERY_STEP && isLast(to)) {
-      wire.sendMessage(Outgoing.stampAhead(stamp));
-      halfClose.run();
+    if (to != null && to.isOpen()) {
+      announce(
+          to, new Notice(Notice.Kind.HALF_CLOSE, to.id(), 0, stamp), unused -> halfClose.run());
     } else {
-      announce(to, new Notice(Notice.Kind.HALF_CLOSE, to.id(), 0, stamp), halfClose);
+      halfClose.run();
     }
   }
 
-  /** Holds the step, and those behind it, until the notice is done. */
-  private void announce(Attempt to, Notice notice, Runnable step) {
+  /**
+   * Holds the step, and those behind it, until the notice is done. Tells it whether that arrived.
+   */
+  private void announce(Attempt to, Notice notice, Consumer<Boolean> step) {
     outbox.hold();
-    sendNotice(to, notice, unused -> resume(step));
+    sendNotice(to, notice, arrived -> resume(() -> step.accept(arrived)));
   }
 
   private void askAboutEnvelopes() {
@@ -311,12 +302,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     sendNotice(
         to,
         new Notice(Notice.Kind.SEND_ENVELOPES, to.id(), 0, new byte[0]),
-        answer ->
+        arrived ->
             resume(
                 () -> {
-                  if (answer != null) {
+                  if (arrived) {
                     agreed = to;
-                    stampsAhead = StampsAhead.in(answer);
                   }
                 }));
   }
@@ -416,7 +406,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     return new NoticeSender.Route(channel, service, options, headers, context);
   }
 
-  private void sendNotice(Attempt to, Notice notice, Consumer<@Nullable Notice> whenDone) {
+  private void sendNotice(Attempt to, Notice notice, Consumer<Boolean> whenDone) {
     NoticeSender.send(route(), notice, to, whenDone);
   }
 

@@ -10,7 +10,7 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,6 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
   private final @Nullable CallTag tag;
   private final Map<Long, StampedServerCall<?, ?>> openCalls;
   private final Map<Long, byte[]> stampsOfBareRequests = new ConcurrentHashMap<>();
-  private final Demand demand = new Demand();
 
   private @Nullable Metadata waitingHeaders;
   private volatile boolean closed;
@@ -67,20 +66,12 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     } catch (Error e) {
       closeAfterFailure(Status.fromThrowable(e));
       throw e;
-    } finally {
-      demand.handlerStarted();
     }
   }
 
-  /** Returns the answer. */
-  CompletableFuture<Notice> take(Notice notice) {
+  void take(Notice notice) {
     switch (notice.kind()) {
-      case SEND_ENVELOPES -> {
-        return demand
-            .isEndless()
-            .thenApply(endless -> endless ? StampsAhead.OF_EVERY_STEP : StampsAhead.OF_REQUESTS)
-            .thenApply(allowed -> allowed.inAnswerTo(notice));
-      }
+      case SEND_ENVELOPES -> {}
       // Kept for later: the application may still have messages to read first.
       case MESSAGE -> stampsOfBareRequests.put(notice.message(), notice.stamp());
       case HALF_CLOSE -> halfCloseStamp = notice.stamp();
@@ -90,15 +81,6 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
         cancellationIsStamped = true;
       }
     }
-    return CompletableFuture.completedFuture(notice);
-  }
-
-  @Override
-  public void request(int requests) {
-    if (tag != null && tag.streams()) {
-      demand.asked(requests);
-    }
-    wire.request(requests);
   }
 
   @Override
@@ -188,7 +170,6 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
         tag == null ? method.getType().clientSendsOneMessage() : !tag.streams();
     private final SentStamps replayed;
     private long messagesReceived;
-    private byte @Nullable [] stampAhead;
 
     Requests(Listener<Q> application, SentStamps replayed) {
       this.replayed = replayed;
@@ -198,50 +179,36 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     @Override
     @SuppressWarnings("unchecked")
     public void onMessage(Object received) {
+      long step = messagesReceived++;
+      byte[] announced = stampsOfBareRequests.remove(step);
       if (received instanceof Envelope envelope) {
-        stampAhead = envelope.stamp();
-        Object enclosed = envelope.message();
-        if (enclosed == null) {
-          wire.request(1); // The application is still owed a request.
-        } else {
-          onRequest((Q) enclosed);
-        }
-      } else {
-        onRequest((Q) received);
+        probe.accept(envelope.stamp());
+        Q message = (Q) Objects.requireNonNull(envelope.message(), "an envelope with no request");
+        deliver(() -> application.onMessage(message));
+        return;
       }
-    }
-
-    private void onRequest(Q request) {
-      acceptStep(stampsOfBareRequests.remove(messagesReceived));
-      messagesReceived++;
-      deliver(() -> application.onMessage(request));
+      if (!coveredByHeaders) {
+        acceptBare(announced != null ? announced : replayed.of(step));
+      }
+      deliver(() -> application.onMessage((Q) received));
     }
 
     @Override
     public void onHalfClose() {
-      acceptStep(halfCloseStamp);
+      if (!coveredByHeaders) {
+        // Only counted if missing: a graceful shutdown of either end refuses its notice.
+        byte[] announced = halfCloseStamp;
+        probe.accept(announced != null ? announced : replayed.of(messagesReceived));
+      }
       deliver(application::onHalfClose);
     }
 
-    private void acceptStep(byte @Nullable [] announced) {
-      byte[] stamp = stampAhead != null ? stampAhead : announced;
-      stampAhead = null;
-      if (stamp == null && !coveredByHeaders) {
-        stamp = replayed.of(messagesReceived);
-      }
-      if (stamp != null) {
-        probe.accept(stamp);
-      } else if (!coveredByHeaders) {
-        recordMissing();
-      }
-    }
-
-    /** A client with the adapter stamps every step, so a stamp that is not here was lost. */
-    private void recordMissing() {
-      if (tag != null) {
+    /** A client with the adapter stamps every request, so a stamp that is not here was lost. */
+    private void acceptBare(byte @Nullable [] stamp) {
+      if (stamp == null && tag != null) {
         Headers.recordLost(probe);
       } else {
-        Headers.countUnstamped(probe);
+        probe.accept(stamp);
       }
     }
 

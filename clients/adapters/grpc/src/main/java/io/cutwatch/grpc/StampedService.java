@@ -54,19 +54,15 @@ final class StampedService {
     reply.request(1);
     return new ServerCall.Listener<>() {
       @Override
-      @SuppressWarnings("FutureReturnValueIgnored")
       public void onMessage(Notice notice) {
         StampedServerCall<?, ?> call = openCalls.get(notice.call());
         if (call == null) {
           reply.close(Status.NOT_FOUND, new Metadata());
           return;
         }
-        call.take(notice).thenAccept(this::answer);
-      }
-
-      private void answer(Notice answer) {
+        call.take(notice);
         reply.sendHeaders(new Metadata());
-        reply.sendMessage(answer);
+        reply.sendMessage(notice);
         reply.close(Status.OK, new Metadata());
       }
     };

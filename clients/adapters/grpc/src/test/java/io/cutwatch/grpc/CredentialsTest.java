@@ -5,21 +5,31 @@ import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.junit.TestRun;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.CompositeChannelCredentials;
+import io.grpc.ConnectivityState;
 import io.grpc.Context;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server checks a token on every call, and so on every notice. */
 @Timeout(120)
@@ -28,13 +38,16 @@ class CredentialsTest {
       Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER);
 
   private volatile String valid = "alice";
+  private final List<String> tokensSeen = new CopyOnWriteArrayList<>();
 
   private final ServerInterceptor guard =
       new ServerInterceptor() {
         @Override
         public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-          if (valid.equals(headers.get(TOKEN))) {
+          String token = String.valueOf(headers.get(TOKEN));
+          if (token.startsWith(valid)) {
+            tokensSeen.add(token);
             return next.startCall(call, headers);
           }
           call.close(Status.UNAUTHENTICATED, new Metadata());
@@ -44,8 +57,7 @@ class CredentialsTest {
 
   @Test
   void aTokenMayBelongToTheCallersThread() throws Exception {
-    Thread caller = Thread.currentThread();
-    assertHandsOver(() -> caller.equals(Thread.currentThread()) ? valid : "nobody", () -> {});
+    assertHandsOver(onThisThread(() -> valid), () -> {});
   }
 
   @Test
@@ -59,6 +71,61 @@ class CredentialsTest {
     } finally {
       withUser.detach(previous);
     }
+  }
+
+  @Test
+  void aNoticeDoesNotSpendTheCallsOneTimeToken() throws Exception {
+    assertHandsOver(() -> valid + UUID.randomUUID(), () -> {});
+    assertThat(tokensSeen).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first notice leaves from another thread, and so can only repeat the token",
+      withExceptions = AssertionError.class)
+  void aOneTimeTokenMayBelongToTheCallersThread() throws Exception {
+    assertHandsOver(onThisThread(() -> valid + UUID.randomUUID()), () -> {});
+    assertThat(tokensSeen).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "a call cannot see its channel's credentials, so it starts later, on a timer's thread",
+      withExceptions = AssertionError.class)
+  void aChannelsCredentialsAreAskedOnTheCallersThread() throws Exception {
+    BlockingQueue<String> asked = new LinkedBlockingQueue<>();
+    Supplier<String> mine = onThisThread(() -> valid);
+    CallCredentials credentials =
+        credentials(
+            () -> {
+              asked.add(mine.get());
+              return mine.get();
+            });
+    try (TestRun run = TestRun.start(List.of());
+        Loopback link = new Loopback(null, null, BIDI_STREAMING, Script.server((e, call) -> {}))) {
+      ManagedChannel channel =
+          NettyChannelBuilder.forAddress(
+                  link.address(),
+                  CompositeChannelCredentials.create(
+                      InsecureChannelCredentials.create(), credentials))
+              .intercept(GrpcStamps.client(run.probe("client")))
+              .build();
+      try {
+        while (channel.getState(true) != ConnectivityState.READY) {
+          Thread.sleep(5);
+        }
+        Script.start(channel.newCall(link.method(), CallOptions.DEFAULT), event -> {});
+        assertThat(asked.take()).isEqualTo(valid);
+      } finally {
+        channel.shutdownNow();
+      }
+    }
+  }
+
+  private static Supplier<String> onThisThread(Supplier<String> token) {
+    Thread caller = Thread.currentThread();
+    return () -> caller.equals(Thread.currentThread()) ? token.get() : "nobody";
   }
 
   /** The request needs the stream's first notice, and the cancellation one of its own. */

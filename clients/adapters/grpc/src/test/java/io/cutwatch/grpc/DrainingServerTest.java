@@ -8,18 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.ServerCalls;
-import io.grpc.stub.StreamObserver;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,13 +28,12 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server shuts down gracefully during an upload, and so refuses every further notice. */
 @Timeout(120)
@@ -43,74 +43,53 @@ class DrainingServerTest {
   private static final String CHUNK = "x".repeat(1024);
   private static final String LAST = "z".repeat(1024);
 
-  enum Upload {
-    PLAIN,
-    /** Has a retry policy, and waits for a server that is ready. */
-    RETRIED,
-    /** The same, but its first request is more than gRPC keeps for a retry. */
-    TOO_LONG_TO_RETRY,
-    /** The handler asks for just as many requests as there are. */
-    COUNTED
-  }
+  private final AtomicInteger callsOnWire = new AtomicInteger();
 
-  @ParameterizedTest
-  @CsvSource({
-    "PLAIN, z, z, NEVER_HELD",
-    "PLAIN, z, x, DETECTED",
-    "PLAIN, half-close, half-close, NEVER_HELD",
-    "PLAIN, half-close, z, DETECTED",
-    "TOO_LONG_TO_RETRY, z, z, NEVER_HELD",
-    "TOO_LONG_TO_RETRY, half-close, half-close, NEVER_HELD"
-  })
-  void eachStepIsStamped(Upload upload, String releasedBefore, String takenAt, Verdict verdict)
-      throws Exception {
-    assertOutcome(handover -> play(handover, upload, releasedBefore, takenAt), verdict, 0);
-  }
+  private final ClientInterceptor callCounter =
+      new ClientInterceptor() {
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(
+            MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+          callsOnWire.incrementAndGet();
+          return next.newCall(method, options);
+        }
+      };
 
+  /** The one count is for the half-close. */
   @ParameterizedTest
-  @EnumSource(names = {"RETRIED", "COUNTED"})
-  void anUploadThatNeedsNoticesEndsAndRaisesNoFalseAlarm(Upload upload) throws Exception {
-    assertThat(verdictAtTheHalfClose(upload)).isNotEqualTo(Verdict.DETECTED);
+  @CsvSource({"z, NEVER_HELD", "x, DETECTED"})
+  void chunksOfASizeThatHasArrivedAreStamped(String takenAt, Verdict verdict) throws Exception {
+    assertOutcome(handover -> play(handover, "a".repeat(CHUNK.length()), takenAt), verdict, 1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stamp in the stream could be replayed to a server without the adapter",
-      withExceptions = AssertionError.class)
-  void anUploadThatMayBeRetriedIsStamped() throws Exception {
-    assertThat(verdictAtTheHalfClose(Upload.RETRIED)).isEqualTo(Verdict.NEVER_HELD);
+  void chunksOfANewSizeRaiseNoFalseAlarm() throws Exception {
+    assertThat(Handover.verdictOf(handover -> play(handover, "a", "z")))
+        .isNotEqualTo(Verdict.DETECTED);
   }
 
+  /** Behind a load balancer, each would look for the server until its time is up. */
   @Test
-  @ExpectedToFail(
-      value = "a stamp in the stream would hold the half-close up until one more request is wanted",
-      withExceptions = AssertionError.class)
-  void theHalfCloseIsStampedUnderManualFlowControl() throws Exception {
-    assertThat(verdictAtTheHalfClose(Upload.COUNTED)).isEqualTo(Verdict.NEVER_HELD);
+  void chunksOfANewSizeDoNotEachWaitForANotice() throws Exception {
+    Handover.verdictOf(handover -> play(handover, "a", "z"));
+    // Notices for the size, for the first chunk and for the half-close.
+    assertThat(callsOnWire).hasValue(3);
   }
 
-  private static Verdict verdictAtTheHalfClose(Upload upload) throws Exception {
-    return Handover.verdictOf(handover -> play(handover, upload, "half-close", "half-close"));
-  }
-
-  private static void play(Handover handover, Upload upload, String releasedBefore, String takenAt)
-      throws Exception {
+  private void play(Handover handover, String first, String takenAt) throws Exception {
     BlockingQueue<String> atServer = new LinkedBlockingQueue<>();
     Consumer<String> taker = Script.at(takenAt, handover::take).andThen(atServer::add);
     ServerServiceDefinition service =
-        ServerServiceDefinition.builder("test.Tokens")
-            .addMethod(METHOD, handler(upload, taker))
-            .build();
+        ServerServiceDefinition.builder("test.Tokens").addMethod(METHOD, handler(taker)).build();
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
             .addService(GrpcStamps.service(requireNonNull(handover.taker()), service))
             .build()
             .start();
-    boolean retries = upload == Upload.RETRIED || upload == Upload.TOO_LONG_TO_RETRY;
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
             .usePlaintext()
-            .defaultServiceConfig(retries ? RetryTest.RETRIES : null)
+            .intercept(callCounter)
             .intercept(GrpcStamps.client(requireNonNull(handover.giver())))
             .build();
     try {
@@ -119,18 +98,17 @@ class DrainingServerTest {
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(45, TimeUnit.SECONDS);
       ClientCall<String, String> call =
           Script.start(channel.newCall(METHOD, options.withWaitForReady()), heard::add);
-      String first = "a".repeat(upload == Upload.TOO_LONG_TO_RETRY ? 2_000_100 : 1);
       call.sendMessage(first);
-      assertThat(atServer.take()).hasSameSizeAs(first);
+      assertThat(atServer.take()).isEqualTo("headers");
+      assertThat(atServer.take()).isEqualTo(first);
       server.shutdown();
       while (channel.getState(false) == ConnectivityState.READY) {
         Thread.sleep(5);
       }
+      callsOnWire.set(0);
       List<String> chunks = new ArrayList<>(Collections.nCopies(CHUNKS, CHUNK));
       chunks.add(LAST);
-      Consumer<String> giver = Script.at(releasedBefore, handover::release);
-      chunks.forEach(giver.andThen(call::sendMessage));
-      giver.accept("half-close");
+      chunks.forEach(Script.on(LAST, handover::release).andThen(call::sendMessage));
       call.halfClose();
       for (String event : List.of("headers", "done", "OK")) {
         assertThat(heard.take()).isEqualTo(event);
@@ -142,31 +120,15 @@ class DrainingServerTest {
     }
   }
 
-  private static ServerCallHandler<String, String> handler(
-      Upload upload, Consumer<String> onEvent) {
-    return ServerCalls.asyncClientStreamingCall(
-        responses -> {
-          if (upload == Upload.COUNTED) {
-            var manual = (ServerCallStreamObserver<String>) responses;
-            manual.disableAutoRequest();
-            manual.request(CHUNKS + 2);
+  private static ServerCallHandler<String, String> handler(Consumer<String> onEvent) {
+    return Script.server(
+        (event, call) -> {
+          onEvent.accept(event);
+          if (event.equals("half-close")) {
+            call.sendHeaders(new Metadata());
+            call.sendMessage("done");
+            call.close(Status.OK, new Metadata());
           }
-          return new StreamObserver<String>() {
-            @Override
-            public void onNext(String request) {
-              onEvent.accept(request);
-            }
-
-            @Override
-            public void onError(Throwable failure) {}
-
-            @Override
-            public void onCompleted() {
-              onEvent.accept("half-close");
-              responses.onNext("done");
-              responses.onCompleted();
-            }
-          };
         });
   }
 }

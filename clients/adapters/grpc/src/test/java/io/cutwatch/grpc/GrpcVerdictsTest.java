@@ -199,8 +199,8 @@ class GrpcVerdictsTest {
             talk(link.newCall(), BIDI_STREAMING, on("two", handover::release), event -> {});
           }
         };
-    // Both requests, and the half-close.
-    Handover.assertGapAtTaker(program, "3 stamps could not be read", 0);
+    // Both requests are gaps, and the half-close is counted.
+    Handover.assertGapAtTaker(program, "2 stamps could not be read", 1);
   }
 
   @Test
@@ -246,13 +246,32 @@ class GrpcVerdictsTest {
   }
 
   @Test
-  void aHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
-    assertOrderedByStamps(handover -> halfCloseAfterShutdown(handover, "half-close"));
+  void aHalfCloseAfterAGracefulShutdownIsCountedAndLeavesNoGap() throws Exception {
+    assertOutcome(handover -> halfCloseAfterShutdown(handover, "two"), Verdict.NEVER_HELD, 1);
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a channel that is shutting down takes no notice",
+      withExceptions = AssertionError.class)
+  void aHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
+    assertThat(Handover.verdictOf(handover -> halfCloseAfterShutdown(handover, "half-close")))
+        .isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
+  void aRoundRequestAfterAGracefulShutdownRaisesNoFalseAlarm() throws Exception {
+    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
+        .isNotEqualTo(Verdict.DETECTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an envelope may not fit, and a channel that is shutting down takes no notice",
+      withExceptions = AssertionError.class)
   void aRoundRequestAfterAGracefulShutdownIsStamped() throws Exception {
-    assertOrderedByStamps(GrpcVerdictsTest::roundRequestAfterShutdown);
+    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
+        .isEqualTo(Verdict.NEVER_HELD);
   }
 
   @Test

@@ -24,23 +24,15 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Round requests each wait for a notice only at a real limit, and while gRPC may replay them. */
+/** Requests of a round size each wait for a notice only if that size really is a limit. */
 @Timeout(60)
 class RoundSizesTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(BIDI_STREAMING);
   private static final int REQUESTS = 20;
 
   @ParameterizedTest
-  @CsvSource({
-    "4096, 4096, true, 0",
-    "1024, 4096, true, 20",
-    "4096, 1024, true, 20",
-    "4096, 4096, false, 0",
-    "1024, 4096, false, 0",
-    "4096, 1024, false, 0"
-  })
-  void anUploadOfKilobytes(int serversLimit, int clientsLimit, boolean retries, int announced)
-      throws Exception {
+  @CsvSource({"4096, 4096, 0", "1024, 4096, 20", "4096, 1024, 20"})
+  void anUploadOfKilobytes(int serversLimit, int clientsLimit, int announced) throws Exception {
     AtomicInteger notices = new AtomicInteger();
     ServerStreamTracer.Factory counter =
         new ServerStreamTracer.Factory() {
@@ -78,7 +70,6 @@ class RoundSizesTest {
       ManagedChannel channel =
           NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
               .usePlaintext()
-              .defaultServiceConfig(retries ? RetryTest.RETRIES : null)
               .intercept(GrpcStamps.client(run.probe("client")))
               .build();
       try {

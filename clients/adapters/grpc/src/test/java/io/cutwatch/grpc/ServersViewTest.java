@@ -1,0 +1,114 @@
+package io.cutwatch.grpc;
+
+import static io.grpc.MethodDescriptor.MethodType.CLIENT_STREAMING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.junit.TestRun;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An upload has as many requests as its client sent, wherever a server counts them. */
+@Timeout(120)
+class ServersViewTest {
+  private static final int REQUESTS = 3;
+
+  private static final ServerCallHandler<String, String> STORE =
+      ServerCalls.asyncClientStreamingCall(
+          responses ->
+              new StreamObserver<String>() {
+                @Override
+                public void onNext(String request) {}
+
+                @Override
+                public void onError(Throwable failure) {}
+
+                @Override
+                public void onCompleted() {
+                  responses.onNext("stored");
+                  responses.onCompleted();
+                }
+              });
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1024})
+  void aMeterOutsideTheAdapterCountsNoMore(int bytes) throws Exception {
+    AtomicInteger seen = new AtomicInteger();
+    ServerInterceptor meter =
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+              @Override
+              public void onMessage(Q request) {
+                if (call.getMethodDescriptor().getType() == CLIENT_STREAMING) {
+                  seen.incrementAndGet();
+                }
+                super.onMessage(request);
+              }
+            };
+          }
+        };
+    assertUploads(bytes, STORE, meter);
+    assertThat(seen).hasValue(REQUESTS);
+  }
+
+  @Test
+  void aHalfCloseNeedsNoCreditFromAThrottle() throws Exception {
+    AtomicInteger credit = new AtomicInteger(REQUESTS);
+    assertUploads(
+        5,
+        (call, headers) ->
+            STORE.startCall(
+                new SimpleForwardingServerCall<>(call) {
+                  @Override
+                  public void request(int requests) {
+                    if (credit.addAndGet(-requests) >= 0) {
+                      super.request(requests);
+                    }
+                  }
+                },
+                headers));
+  }
+
+  private static void assertUploads(
+      int bytes, ServerCallHandler<String, String> handler, ServerInterceptor... outside)
+      throws Exception {
+    try (TestRun run = TestRun.start(List.of());
+        Loopback link =
+            new Loopback(
+                run.probe("client"), run.probe("server"), CLIENT_STREAMING, handler, 1, outside)) {
+      BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+      CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(30, TimeUnit.SECONDS);
+      ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
+      while (!call.isReady()) {
+        Thread.sleep(5); // Or it might leave as a call with one request does.
+      }
+      for (int i = 0; i < REQUESTS; i++) {
+        call.sendMessage("x".repeat(bytes));
+      }
+      call.halfClose();
+      for (String event : List.of("headers", "stored", Status.Code.OK.name())) {
+        assertThat(heard.take()).isEqualTo(event);
+      }
+    }
+  }
+}

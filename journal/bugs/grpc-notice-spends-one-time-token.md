@@ -1,0 +1,15 @@
+# A notice spent its call's one-time token
+
+Found by the tester of the adapters' newest fixes, a model. [The fix for credentials that lost their caller](grpc-call-credentials-lose-their-caller.md) caused it. No release had it.
+
+**How it showed.** Credentials made a fresh token for each call, and the server refused any that it had seen. In a run, up to a third of the uploads were `UNAUTHENTICATED`.
+
+**Cause.** A notice repeated its call's token, and the server checked both at once. Sometimes the notice won.
+
+**Fix.** A notice asks the credentials for a token of its own. Only if that is `UNAUTHENTICATED` does it repeat the call's.
+
+**Still open.** A token that is both for one use and bound to the caller's thread is still repeated, a round trip later. If the server has not checked the call by then, the call can be refused. Never repeating would make a gap of every stream whose credentials read a thread-local variable.
+
+**Cost.** The credentials are asked once for each notice, as in 0.3.0.
+
+**Test.** `CredentialsTest.aNoticeDoesNotSpendTheCallsOneTimeToken`. `aOneTimeTokenMayBelongToTheCallersThread` is expected to fail.
