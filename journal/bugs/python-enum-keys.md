@@ -6,7 +6,7 @@ Found by the tester of the cases' twins, a model.
 
 **Cause.** `str(key)` gives a member's name.
 
-**Fix.** A member stands for its value.
+**Fix.** A member that equals its value stands for it. At first every member did, so those of two plain enums became one key, as the tester of the newest probes, a model, found.
 
 **Cost.** A watch that named `Shard.EU` must name `eu`.
 

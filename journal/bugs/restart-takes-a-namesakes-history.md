@@ -8,6 +8,8 @@ Found by the tester of the cases' twins, a model.
 
 **Fix.** It takes the one that was last seen alive. To hear every dead namesake would take quadratic time in a pool of workers, and one restart's hold on a history would make another pass it over.
 
-**Limit.** If the second copy outlives the first, it counts as the process, as in a rolling restart.
+That alone was wrong after a rolling restart whose old copy left last, as the tester of the newest probes, a model, found. So a restart also ends and hears the dead copy that was created last.
 
-**Test.** `PythonProbeTest.aRestartContinuesItsOwnHistoryAndNotThatOfASecondCopy`, for both languages.
+**Cost.** A few milliseconds at each restart of a name that has had a second copy. Of three or more dead copies, the rest are not heard.
+
+**Test.** `PythonProbeTest.aRestartContinuesItsOwnHistoryAndNotThatOfASecondCopy` and `aRestartHasHeardTheCopyThatReplacedAnotherThoughThatLeftLast`, for both languages.

@@ -22,6 +22,9 @@ class Life(Protocol):
 
     def close(self) -> None: ...
 
+    def has_true(self, name: str) -> bool:
+        """Whether a flag of this name is true, with any key. It uses no global."""
+
     def give_up(self) -> None:
         """Leaves a gap for a call that could not be made. It uses no global, since those are gone by then."""
 
@@ -46,6 +49,9 @@ class Unrecorded:
 
     def close(self) -> None:
         pass
+
+    def has_true(self, name: str) -> bool:
+        return False
 
     def give_up(self) -> None:
         pass
@@ -98,6 +104,10 @@ class Child:
     def close(self) -> None:
         if self._born:
             self._born.close()
+
+    def has_true(self, name: str) -> bool:
+        own = self._born is not None and self._born.has_true(name)
+        return own or name in [each for each, _ in self._parents_flags]
 
     def give_up(self) -> None:
         if life := self._born or self._bequest.recorder:

@@ -115,11 +115,10 @@ class _Opener:
         """The histories come last alive first, since the newest may be a second copy that came and went."""
         heard = list(inherited)
         for predecessor in (each for each in earlier if not each.forked):
-            # A child that outlived its parent, as a daemon does, was the process too.
-            orphans = [each for each in earlier if each.forked and each.last_alive_micros > predecessor.last_alive_micros]
-            recorder = self._continue(predecessor, inherits=bool(heard or orphans))
+            doubles = _doubles_of(predecessor, earlier)
+            recorder = self._continue(predecessor, inherits=bool(heard or doubles))
             if isinstance(recorder, Recorder):
-                heard += self._end(orphans)
+                heard += self._end(doubles)
                 break
             if recorder is Owner.UNKNOWN and not self._was_seen_since(predecessor):
                 heard.append(UNREADABLE)  # If it has died, this process follows all that it had heard.
@@ -131,12 +130,12 @@ class _Opener:
         recorder.note_birth()
         return recorder
 
-    def _end(self, orphans: list[Predecessor]) -> list[bytes]:
+    def _end(self, doubles: list[Predecessor]) -> list[bytes]:
         """Returns their last stamps."""
         stamps = []
-        for orphan in orphans:
+        for other in doubles:
             with suppress(_Finished):
-                recorder = self._continue(orphan, inherits=True)
+                recorder = self._continue(other, inherits=True)
                 if isinstance(recorder, Recorder):
                     stamps.append(recorder.stamp(None))
                     recorder.close()
@@ -201,6 +200,17 @@ class _Opener:
     def _check_unfinished(self) -> None:
         if _has_finished(self.directory, self.run):
             raise _Finished
+
+
+def _doubles_of(taken: Predecessor, earlier: list[Predecessor]) -> list[Predecessor]:
+    """The others that may have been the process.
+
+    Those are a forked child that outlived it, as a daemon does, and the newest copy, which may have replaced it.
+    """
+    orphans = [each for each in earlier if each.forked and each.last_alive_micros > taken.last_alive_micros]
+    untried = earlier[earlier.index(taken) + 1 :]
+    newer = [each for each in untried if not each.forked and each.opened_millis > taken.opened_millis]
+    return orphans + sorted(newer, key=lambda each: each.opened_millis)[-1:]
 
 
 @contextmanager

@@ -38,34 +38,37 @@ class Probe:
         """Whether a run is configured. If not, stamps are empty."""
         self._open_in_child = open_in_child
         self._on_close = on_close
+        self._flag_type, self._keyed_flag_type = Flag, KeyedFlag
         self._names: dict[str, None] = {}
         # By process, from the one that opened the probe down to its latest descendant that has used it.
         self._lives: dict[object, Life] = {this_process(): recorder or Unrecorded(UNREADABLE if enabled else b"")}
 
+    @survives_teardown(lambda probe, name: probe._flag_type(probe, name))
     def flag(self, name: str) -> "Flag":
         """Declares a flag, false until set."""
         return Flag(self, self._declare(name))
 
+    @survives_teardown(lambda probe, name: probe._keyed_flag_type(probe, name))
     def keyed_flag(self, name: str) -> "KeyedFlag":
         """Declares a family of flags, one for each key."""
         return KeyedFlag(self, self._declare(name))
 
-    @survives_teardown(lambda probe: probe._late_stamp(b"\xff"))
+    @survives_teardown(lambda probe, *_, **__: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
         """The stamp for an outgoing message, or to store beside a value."""
         return self._call(lambda life: life.stamp(None))
 
-    @survives_teardown(lambda probe: probe._late_stamp("_w"))
+    @survives_teardown(lambda probe, *_, **__: probe._late_stamp("_w"))
     def stamp_text(self) -> str:
         """The stamp as URL-safe text."""
         return base64.urlsafe_b64encode(self.stamp()).rstrip(b"=").decode()
 
-    @survives_teardown(lambda probe: probe._give_up())
+    @survives_teardown(lambda probe, *_, **__: probe._give_up())
     def accept(self, stamp: bytes | None) -> None:
         """Takes in an incoming stamp. None, empty or another run's counts as unstamped; a damaged one is a gap."""
         self._accept(stamp, None)
 
-    @survives_teardown(lambda probe: probe._give_up())
+    @survives_teardown(lambda probe, *_, **__: probe._give_up())
     def accept_text(self, stamp: str | None) -> None:
         """As accept, for the text form."""
         text = stamp or ""
@@ -81,7 +84,7 @@ class Probe:
         """A new channel, for this end of one ordered, reliable connection."""
         return Channel(self)
 
-    @survives_teardown(lambda probe: None)
+    @survives_teardown(lambda probe, *_, **__: None)
     def close(self) -> None:
         """Ends the history. Call it after the last change and the last receive, since later ones are gaps."""
         self._call(lambda life: life.close())
@@ -117,6 +120,10 @@ class Probe:
     def _give_up(self) -> None:
         [*self._lives.values()][-1].give_up()
 
+    def _set_late(self, name: str, value: bool) -> None:
+        if value or [*self._lives.values()][-1].has_true(name):
+            self._give_up()
+
     def _late_stamp(self, unreadable: AnyStr) -> AnyStr:
         return unreadable if self.enabled else unreadable[:0]
 
@@ -141,7 +148,7 @@ class Flag:
         self._probe = probe
         self._name = name
 
-    @survives_teardown(lambda flag: flag._probe._give_up())
+    @survives_teardown(lambda flag, value, note=None: flag._probe._set_late(flag._name, value))
     def set(self, value: bool, note: str | None = None) -> None:
         self._probe._set(self._name, None, value, note)
 
@@ -153,10 +160,10 @@ class KeyedFlag:
         self._probe = probe
         self._name = name
 
-    @survives_teardown(lambda flag: flag._probe._give_up())
+    @survives_teardown(lambda flag, key, value, note=None: flag._probe._set_late(flag._name, value))
     def set(self, key: str | int, value: bool, note: str | None = None) -> None:
-        # An enum's member equals its value, though str() gives its name.
-        text = key if isinstance(key, str) else str(key.value if isinstance(key, Enum) else key)
+        # A member of an enum of text or numbers equals its value, though str() gives its name.
+        text = key if isinstance(key, str) else str(key.value if isinstance(key, Enum) and key == key.value else key)
         self._probe._set(self._name, storable(text), value, note)
 
 
@@ -168,11 +175,11 @@ class Channel:
         self._link = Link()
         self._process = this_process()
 
-    @survives_teardown(lambda channel: channel._probe._late_stamp(b"\xff"))
+    @survives_teardown(lambda channel, *_, **__: channel._probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
         # A channel's differences build on the parent's clock, so a child sends whole stamps on it.
         return self._probe._call(lambda life: life.stamp(self._link if self._process is this_process() else None))
 
-    @survives_teardown(lambda channel: channel._probe._give_up())
+    @survives_teardown(lambda channel, *_, **__: channel._probe._give_up())
     def accept(self, stamp: bytes | None) -> None:
         self._probe._accept(stamp, self._link)

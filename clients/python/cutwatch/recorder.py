@@ -175,6 +175,9 @@ class Recorder:
         self._draft(end)
         self._sink.close()
 
+    def has_true(self, name: str) -> bool:
+        return name in [each for each, _ in self._true.copy()]
+
     def give_up(self) -> None:
         self.trace.clock_lost = True
         self._sink.give_up()

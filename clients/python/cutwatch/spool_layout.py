@@ -36,6 +36,7 @@ class Predecessor(NamedTuple):
     history: int
     path: Path
     forked: bool
+    opened_millis: int
 
 
 def write_durably(path: Path, content: bytes) -> None:
@@ -86,13 +87,13 @@ def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:
     header = _header(path, size(direct)) or _header(archived(path), SLOTS_AT)
     if header is None:
         return None
-    magic, version, kind, history, _ = _IDENTITY.unpack_from(header)
+    magic, version, kind, history, opened = _IDENTITY.unpack_from(header)
     if (magic, kind, _text(header, _PROCESS)) != (_MAGIC, direct, process) or not 1 <= version <= VERSION:
         return None
     if not boot.is_this_one(_text(header, _BOOT), *_BOOT_FACTS.unpack_from(header, _BOOT_FACTS_AT)):
         return None
     _, _, wall, _ = STATE.unpack_from(header, STATES + STATE.size * (header[COMMIT] & 1))
-    return Predecessor(max(wall, *_WORD.unpack_from(header, LAST_SEEN)), history, path, bool(header[FORKED]))
+    return Predecessor(max(wall, *_WORD.unpack_from(header, LAST_SEEN)), history, path, bool(header[FORKED]), opened)
 
 
 def _header(path: Path, least_size: int) -> bytes | None:

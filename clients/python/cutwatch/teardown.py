@@ -8,8 +8,8 @@ from typing import Any, TypeVar, cast
 Method = TypeVar("Method", bound=Callable[..., Any])
 
 
-def survives_teardown(instead: Callable[[Any], object]) -> Callable[[Method], Method]:
-    """If the method fails then, `instead` gets its object and gives its result. That must use no global."""
+def survives_teardown(instead: Callable[..., object]) -> Callable[[Method], Method]:
+    """If the method fails then, `instead` gets its arguments and gives its result. That must use no global."""
     is_finalizing, any_error = sys.is_finalizing, Exception
 
     def decorate(method: Method) -> Method:
@@ -20,7 +20,7 @@ def survives_teardown(instead: Callable[[Any], object]) -> Callable[[Method], Me
             except any_error:
                 if not is_finalizing():
                     raise
-                return instead(self)
+                return instead(self, *arguments, **named)
 
         return cast(Method, call)
 

@@ -13,6 +13,7 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 from types import FrameType
+from typing import Any
 from unittest import mock
 
 from cutwatch import Probe, open_probe, spool_layout
@@ -78,6 +79,9 @@ class ProbeTest(unittest.TestCase):
         class Region(str, enum.Enum):
             EU = "eu"
 
+        class Plain(enum.Enum):
+            FIRST = 1
+
         class Shard(int, enum.Enum):
             FIRST = 1
 
@@ -87,23 +91,26 @@ class ProbeTest(unittest.TestCase):
             probe.keyed_flag("leader").set(key, True)
         self.assertEqual(time_of(probe), 2)
 
+        plain: Any = Plain.FIRST
+        probe.keyed_flag("leader").set(plain, True)
+        self.assertEqual(time_of(probe), 3, "a plain member does not equal its value")
+
     def test_a_finalizer_that_runs_after_the_modules_are_gone_leaves_a_gap(self) -> None:
         program = """if True:
             import cutwatch, os, sys
             class Lease:
                 def __init__(self):
                     self.probe, self.write = cutwatch.open_probe("a", run=sys.argv[1], spool=sys.argv[2]), os.write
-                    self.flag = self.probe.keyed_flag("x")
-                    self.flag.set(1, True)
+                    self.probe.keyed_flag("x").set(1, sys.argv[1] == "held")
                 def __del__(self):
-                    self.flag.set(1, False)
+                    self.probe.keyed_flag("x").set(1, value=False)
                     self.write(1, b"released " + self.probe.stamp())
             sys.lease = Lease()
         """
-        for run, stamp in ("", b""), ("r", UNREADABLE):
+        for run, stamp, gaps in ("", b"", 0), ("released", UNREADABLE, 0), ("held", UNREADABLE, 1):
             done = subprocess.run([sys.executable, "-c", program, run, self.root], capture_output=True)
             self.assertEqual(done.stdout, b"released " + stamp)
-        self.assertEqual(self.histories()[0].read_bytes()[UNRECORDED], 1)
+            self.assertEqual(sum(path.read_bytes()[UNRECORDED] for path in self.histories()), gaps)
 
     def test_a_repeat_of_a_plain_flag_is_no_event_however_many_keys_are_true(self) -> None:
         probe = self.open("a")

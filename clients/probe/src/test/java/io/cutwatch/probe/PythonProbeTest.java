@@ -378,7 +378,26 @@ class PythonProbeTest {
       python = restart.start(root);
 
       assertThat(real.shipAll().count("restart")).isOne();
-      assertThat(real.others().get(0).count("restart")).isZero();
+      assertThat(real.shipAll().count("closed")).isZero();
+      assertThat(real.others().get(0).last(2)).containsExactly("restart", "closed");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRestartHasHeardTheCopyThatReplacedAnotherThoughThatLeftLast(Application restart)
+      throws Exception {
+    Probe replaced = Shipment.probe(root, "a", StampKind.DEFAULT).open();
+    try (Shipment continued = new Shipment(root, "a")) {
+      start("", "");
+      tell("busy.set(True)");
+      kill();
+      replaced.close();
+      python = restart.start(root);
+
+      DecodedHistory crashed = continued.others().get(0);
+      assertThat(crashed.last(3)).containsExactly("sealed", "restart", "closed");
+      assertThat(continued.shipAll().heard.values()).containsExactly(crashed.time);
     }
   }
 

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one probe: on its dead predecessor's history if there is one, and else on a new one. */
@@ -25,7 +27,8 @@ final class ProbeOpener {
   /** The count rises by one for so many histories. A group is its top six bits. */
   private static final int GROUP_HISTORIES = 12;
 
-  private record Predecessor(SpoolEntry entry, boolean forked, long lastAliveMicros) {}
+  private record Predecessor(
+      SpoolEntry entry, long openedMillis, boolean forked, long lastAliveMicros) {}
 
   private final SpoolRun run;
   private final String process;
@@ -50,10 +53,10 @@ final class ProbeOpener {
     for (Predecessor predecessor : earlier) {
       if (probe == null && !predecessor.forked()) {
         Acquisition turn = takeOver(predecessor.entry());
-        List<Predecessor> orphans = orphansOf(predecessor, earlier);
-        probe = writeTo(predecessor.entry(), turn, true, inDoubt || !orphans.isEmpty());
+        List<Predecessor> doubles = doublesOf(predecessor, earlier);
+        probe = writeTo(predecessor.entry(), turn, true, inDoubt || !doubles.isEmpty());
         if (probe != null) {
-          end(orphans, probe);
+          end(doubles, probe);
         }
         inDoubt |= turn.owner() == Owner.UNKNOWN && !wasSeenSince(predecessor);
       }
@@ -81,18 +84,27 @@ final class ProbeOpener {
     return probe;
   }
 
-  /** A forked child that outlived its parent, as a daemon does, was the process too. */
-  private static List<Predecessor> orphansOf(Predecessor parent, List<Predecessor> earlier) {
-    return earlier.stream()
-        .filter(child -> child.forked() && child.lastAliveMicros() > parent.lastAliveMicros())
-        .toList();
+  /**
+   * The others that may have been the process: a forked child that outlived it, as a daemon does,
+   * and the newest copy, which may have replaced it in a rolling restart.
+   */
+  private static List<Predecessor> doublesOf(Predecessor taken, List<Predecessor> earlier) {
+    Stream<Predecessor> orphans =
+        earlier.stream()
+            .filter(child -> child.forked() && child.lastAliveMicros() > taken.lastAliveMicros());
+    Optional<Predecessor> newest =
+        earlier.stream()
+            .skip(earlier.indexOf(taken) + 1L)
+            .filter(copy -> !copy.forked() && copy.openedMillis() > taken.openedMillis())
+            .max(Comparator.comparingLong(Predecessor::openedMillis));
+    return Stream.concat(orphans, newest.stream()).toList();
   }
 
-  private void end(List<Predecessor> orphans, Probe successor) {
-    for (Predecessor child : orphans) {
-      try (Probe orphan = writeTo(child.entry(), takeOver(child.entry()), true, true)) {
-        if (orphan != null) {
-          successor.accept(orphan.stamp());
+  private void end(List<Predecessor> doubles, Probe successor) {
+    for (Predecessor other : doubles) {
+      try (Probe ended = writeTo(other.entry(), takeOver(other.entry()), true, true)) {
+        if (ended != null) {
+          successor.accept(ended.stamp());
         }
       } catch (IOException unreadable) {
         successor.accept(IdleProbe.TOO_LATE.stamp());
@@ -137,7 +149,8 @@ final class ProbeOpener {
       try {
         SpoolFile file = openWhereverItIs(entry);
         if (file.isFromThisBoot() && file.kind() == kind && file.process().equals(process)) {
-          found.add(new Predecessor(entry, file.isForked(), file.lastAliveMicros()));
+          found.add(
+              new Predecessor(entry, file.openedMillis(), file.isForked(), file.lastAliveMicros()));
         }
       } catch (IOException unusable) {
         Warnings.warn("not continuing an earlier history of " + process + ": " + unusable);

@@ -163,6 +163,10 @@ class SpoolFile {
     return map.getInt(KIND_AT) == 1 ? StampKind.DIRECT : StampKind.VECTOR;
   }
 
+  long openedMillis() {
+    return map.getLong(OPENED_AT);
+  }
+
   /** An older probe could not find it in the {@link Archive}, nor bear its being moved there. */
   boolean isArchivable() {
     return map.getLong(ARCHIVABLE_AT) == 1;
