@@ -57,6 +57,8 @@ class LauncherIT {
         List.of("home", "java", "flags", "server", "jvm", "pid", "JAVA_TOOL_OPTIONS");
     ProcessBuilder command = Launcher.command("run", "--watches", watches.toString(), "--", "env");
     names.forEach(name -> command.environment().put(name, "mine"));
+    command.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    command.environment().remove("PATH");
     try (Running running = new Running(command, directory)) {
       assertThat(running.outcome().expect(3).out().lines())
           .containsAll(names.stream().map(name -> name + "=mine").toList());

@@ -24,6 +24,11 @@ final class Colours {
     return overwritten(text, "\0");
   }
 
+  /** Whether a match in masked text goes on past a code. One that ends in a code needs none. */
+  static boolean isSteppedOver(String match) {
+    return match.contains("\0") && !match.endsWith("\0");
+  }
+
   private static String overwritten(String text, String filler) {
     return CODE.matcher(text).replaceAll(code -> filler.repeat(code.group().length()));
   }

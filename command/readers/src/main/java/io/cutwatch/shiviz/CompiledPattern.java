@@ -82,9 +82,8 @@ final class CompiledPattern {
     if (inAnyColour.isEmpty()) {
       return find(coloured, host, all);
     }
-    int start = inAnyColour.get(0).start();
-    int length = inAnyColour.get(0).end() - start;
-    if (slip == null && !masked.regionMatches(start, coloured, start, length)) {
+    Regex.Match match = inAnyColour.get(0);
+    if (slip == null && Colours.isSteppedOver(masked.substring(match.start(), match.end()))) {
       slip =
           "colour codes are left out of the text, and it needs the room of one in "
               + Names.excerpt(Colours.removed(coloured))

@@ -86,6 +86,7 @@ final class EventReader {
         scanSwallowed(match, window, regex, unread);
         tryRestOfLine(match, window, event);
         if (match.group("event").isBlank()
+            && !setsAFlag(match)
             && PartedText.readings(regex, window, unreadFrom, match).stream()
                 .anyMatch(joined -> !joined.group("event").isBlank() && setsAFlag(joined))) {
           unread.wasCutOff(event, "a blank line parts this clock from text that sets a flag");

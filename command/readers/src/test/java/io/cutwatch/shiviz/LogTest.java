@@ -126,7 +126,7 @@ class LogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"is .+up", "is \\S+up", "is .{4}up", "is \\W"})
+  @ValueSource(strings = {"is .+up", "is \\S+up", "is .{4}up"})
   void aPatternThatOnlyStepsOverAColourCodeIsRefused(String pattern) {
     String text = log("a {'a':1}|is \033[1mup|b {'b':1}|is \033[1mup");
     String flags = "f: {raise: '" + pattern + "'}";
@@ -134,11 +134,19 @@ class LogTest {
         .hasMessageContaining("remove the wildcard that steps over the code");
   }
 
-  @Test
-  void anExclusionThatNoColouredEventMeetsIsNotRefused() {
-    String text = log("a {'a':1}|is \033[1mdown|b {'b':1}|is \033[1mdown");
-    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: 'is (?!down)'}", BOTH);
+  @ParameterizedTest
+  @ValueSource(strings = {"is (?!down)", "is [^d]", "down.+"})
+  void aPatternThatNoColouredEventMeetsIsNotRefused(String pattern) {
+    String text = log("a {'a':1}|is \033[1mdown\033[m|b {'b':1}|is \033[1mdown\033[m");
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: '" + pattern + "'}", BOTH);
     assertThat(checked.verdict()).isEqualTo("never-held");
+  }
+
+  @Test
+  void anEventWithNoTextMaySetAFlagByAnotherGroup() {
+    String text = log("a {'a':1}||stray|b {'b':1}|x");
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: {host: '[ab]'}}", BOTH);
+    assertThat(checked.verdict()).isEqualTo("detected");
   }
 
   @Test

@@ -43,7 +43,10 @@ public final class UserCommand {
     Stream<File> candidates =
         program.contains("/")
             ? Stream.of(new File(program))
-            : Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
+            : Stream.of(
+                    System.getenv()
+                        .getOrDefault("PATH", "/bin:/usr/bin")
+                        .split(File.pathSeparator, -1))
                 .map(directory -> new File(directory.isEmpty() ? "." : directory, program));
     if (!ExactArguments.isAltered(program)
         && candidates.noneMatch(file -> file.isFile() && file.canExecute())) {
