@@ -3,13 +3,18 @@ package io.cutwatch.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.junit.TestRun;
+import io.cutwatch.probe.Probe;
 import jakarta.servlet.AsyncContext;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JettyTest extends ServletVerdicts {
   JettyTest() {
@@ -26,6 +31,33 @@ class JettyTest extends ServletVerdicts {
           release.run();
           throw new IllegalStateException("a failure that the test planted");
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Jetty ends such a request if it has a listener, and the filter needs one",
+      withExceptions = AssertionError.class)
+  void aWorkerMayAnswerAfterItsServletThrows() throws Exception {
+    try (TestRun run = TestRun.start(List.of())) {
+      assertThat(statusAfterAThrow(run.probe("server"))).isEqualTo(200);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static int statusAfterAThrow(Probe probe) throws Exception {
+    ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor();
+    Container.Servlet servlet =
+        (request, response) -> {
+          AsyncContext async = request.startAsync();
+          async.setTimeout(0);
+          worker.schedule(async::complete, 20, TimeUnit.SECONDS);
+          throw new IllegalStateException("a failure that the test planted");
+        };
+    try (Site site = Container.JETTY.start(probe, servlet)) {
+      return site.get(Site.client(null)).statusCode();
+    } finally {
+      worker.shutdownNow();
+    }
   }
 
   @Test
