@@ -2,7 +2,7 @@ package io.cutwatch.grpc;
 
 import io.grpc.SynchronizationContext;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  */
 final class Outbox {
   private final SynchronizationContext serially;
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
   private final AtomicInteger holds = new AtomicInteger(1);
   private volatile boolean abandoned;
 
@@ -35,6 +35,11 @@ final class Outbox {
             drain();
           }
         });
+  }
+
+  /** Only for a step that was added: the rest of it, which waits if a hold has come meanwhile. */
+  void continueWith(Runnable rest) {
+    waiting.addFirst(rest);
   }
 
   /** Runs a step ahead of those that wait. */

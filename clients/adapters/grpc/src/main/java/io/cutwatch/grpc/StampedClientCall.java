@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,7 +192,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     }
     byte[] stamp = probe.stamp();
     startUnlessCovered(stamp);
-    outbox.add(() -> sendInTurn(contents, stamp));
+    inTurn(stamp, number -> sendInTurn(number, contents, stamp));
   }
 
   private void checkStillSending() {
@@ -200,8 +201,19 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     }
   }
 
-  private void sendInTurn(Outgoing.Contents contents, byte[] stamp) {
-    long number = sent.add(stamp);
+  /**
+   * Gives a step its number. An attempt holds the outbox before it lists the stamps in its headers,
+   * so a step is either in that list, or waits for the attempt's server.
+   */
+  private void inTurn(byte[] stamp, LongConsumer step) {
+    outbox.add(
+        () -> {
+          long number = sent.add(stamp);
+          outbox.continueWith(() -> step.accept(number));
+        });
+  }
+
+  private void sendInTurn(long number, Outgoing.Contents contents, byte[] stamp) {
     Attempt to = agreed;
     if (to == null || !to.isSole()) {
       wire.sendMessage(contents.bare());
@@ -250,7 +262,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     outbox.now(
         () -> {
           if (started) {
-            outbox.add(() -> halfCloseInTurn(stamp));
+            inTurn(stamp, unused -> halfCloseInTurn(stamp));
           } else {
             streams = false;
             leaveWhole();
@@ -270,7 +282,6 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   private void halfCloseInTurn(byte[] stamp) {
-    sent.add(stamp);
     Runnable halfClose =
         () -> {
           halfClosedOnWire = true;
