@@ -6,10 +6,10 @@ Found by the tester of the clients' newest fixes, a model. [The fix for buffers]
 
 **Cause.** Reading a record marked all that the thread had taken since as a copy, from whichever consumer.
 
-**Fix.** A copy is what one thread takes from one consumer and does not tell apart. A later record stays in hand if the program knows something of its origin that it does not know of the one it reads: by `topic()`, `partition()`, `records(topic)` or `records(partition)`. So does a batch's first record that has not left its batch.
+**Fix.** A copy is what one thread takes from one consumer and does not tell apart. A later record stays in hand if the program knows its topic, and does not know that the one it reads has the same: by `topic()`, `records(topic)` or `records(partition)`. So does a batch's first record that has not left its batch.
 
-**Cost.** These are accepted early, as in 0.3.0, which can hide an overlap: one buffer that two consumers fill, buffers that are sorted by topic or partition, and a buffer of whole batches. Each makes the same calls as a correct program that acts on a record unread, and a false alarm is the worse fault.
+**Cost.** These are accepted early, as in 0.3.0, which can hide an overlap: one buffer that two consumers fill, records of several topics that are taken out by topic or partition, and a buffer of whole batches. Each makes the same calls as a correct program that acts on a record unread, and a false alarm is the worse fault.
 
-**What stays open.** A program takes two records that it does not tell apart, reads the first and raises a flag. It may be working through a buffer, or acting on having two. The calls are the same, so one of the two programs gets a wrong answer. The second record is taken to wait. To undo that would hide overlaps in every copied batch, which is far more common.
+**What stays open.** A program takes two records that it does not tell apart, reads the first and raises a flag. It may be working through a buffer, or acting on having two. The calls are the same, so one of the two programs gets a wrong answer. The second record is taken to wait. To undo that would hide overlaps in every copied batch, which is far more common. The same goes for two records that differ [only in their partition](kafka-copy-by-partitions-hides-overlap.md).
 
 **Test.** `UnreadRecordsTest.readingABufferDoesNotPutBackAnotherConsumersRecord`, `anUnreadRecordIsAcceptedThoughAnOlderOneOfItsConsumerIsRead` and `aRecordThatWasToldApartIsNoPartOfACopy`. Expected to fail: `recordsThatAreOnlyCountedAreAcceptedThoughTheFirstIsRead`, `buffersThatAreSortedByTopicDoNotHideAnOverlap` and `aBufferThatTwoConsumersFillDoesNotHideAnOverlap`.

@@ -11,7 +11,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
-/** A batch that tells each record when it is taken out, and whether by its topic or partition. */
+/** A batch that tells each record when it is taken out, and whether its topic was named. */
 @SuppressWarnings({"deprecation", "removal"}) // The one constructor that every version has.
 final class AcceptingBatch<K, V> extends ConsumerRecords<K, V> {
   /** Batches have these since Kafka 4.0, and Kafka Streams commits nothing if they are dropped. */
@@ -22,14 +22,14 @@ final class AcceptingBatch<K, V> extends ConsumerRecords<K, V> {
   private final Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions;
 
   private AcceptingBatch(Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions) {
-    super(taking(partitions, Origin.UNKNOWN));
+    super(taking(partitions, UnreadRecords.ANY_TOPIC));
     this.partitions = partitions;
   }
 
   private AcceptingBatch(
       Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions,
       Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
-    super(taking(partitions, Origin.UNKNOWN), nextOffsets);
+    super(taking(partitions, UnreadRecords.ANY_TOPIC), nextOffsets);
     this.partitions = partitions;
   }
 
@@ -45,16 +45,16 @@ final class AcceptingBatch<K, V> extends ConsumerRecords<K, V> {
     List<AcceptingRecord<K, V>> records = partitions.get(partition);
     return records == null
         ? super.records(partition)
-        : new TakingList<>(records, new Origin(partition.topic(), partition.partition()));
+        : new TakingList<>(records, partition.topic());
   }
 
   @Override
   public Iterable<ConsumerRecord<K, V>> records(String topic) {
-    return new ConsumerRecords<>(taking(partitions, new Origin(topic, null))).records(topic);
+    return new ConsumerRecords<>(taking(partitions, topic)).records(topic);
   }
 
   private static <K, V> Map<TopicPartition, List<ConsumerRecord<K, V>>> taking(
-      Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions, Origin asked) {
+      Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions, String asked) {
     Map<TopicPartition, List<ConsumerRecord<K, V>>> lists = new LinkedHashMap<>();
     partitions.forEach(
         (partition, records) -> lists.put(partition, new TakingList<>(records, asked)));
@@ -65,9 +65,9 @@ final class AcceptingBatch<K, V> extends ConsumerRecords<K, V> {
   private static final class TakingList<K, V> extends AbstractList<ConsumerRecord<K, V>>
       implements RandomAccess {
     private final List<AcceptingRecord<K, V>> records;
-    private final Origin asked;
+    private final String asked;
 
-    TakingList(List<AcceptingRecord<K, V>> records, Origin asked) {
+    TakingList(List<AcceptingRecord<K, V>> records, String asked) {
       this.records = records;
       this.asked = asked;
     }

@@ -37,9 +37,9 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
   }
 
   /**
-   * @param asked the part of the batch that the application asked for
+   * @param asked the topic that the application asked the batch for
    */
-  AcceptingRecord<K, V> leavingBatch(Origin asked) {
+  AcceptingRecord<K, V> leavingBatch(String asked) {
     if (!leftBatch) {
       synchronized (unread) {
         if (!leftBatch) {
@@ -48,15 +48,15 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
         }
       }
     }
-    if (!asked.equals(Origin.UNKNOWN)) {
+    if (!asked.equals(UnreadRecords.ANY_TOPIC)) {
       learn(asked);
     }
     return this;
   }
 
-  private void learn(Origin more) {
+  private void learn(String topic) {
     if (!wasRead) {
-      unread.learn(taken(), more);
+      unread.learn(taken(), topic);
     }
   }
 
@@ -66,13 +66,13 @@ final class AcceptingRecord<K, V> extends ConsumerRecord<K, V> {
 
   @Override
   public String topic() {
-    learn(new Origin(record.topic(), null));
+    learn(record.topic());
     return record.topic();
   }
 
   @Override
   public int partition() {
-    learn(new Origin(null, record.partition()));
+    learn(UnreadRecords.ANY_TOPIC);
     return record.partition();
   }
 

@@ -4,6 +4,7 @@ import io.cutwatch.probe.Probe;
 import java.lang.ref.WeakReference;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -14,10 +15,14 @@ import org.jspecify.annotations.Nullable;
  * The records that a process has taken out of their batches, and may not have read. To be handed a
  * record can itself be the news, so they are accepted before the process next changes a flag or
  * stamps. But a thread that takes several from one consumer and then goes back to read one was only
- * copying them: each is then accepted as it is read. That leaves out any that the application has
- * told apart from that one, since where it came from can be all that it means. Thread-safe.
+ * copying them: each is then accepted as it is read. That leaves out any that the application knows
+ * to be of another topic, since that can be all that a record means. Partitions are taken for
+ * shares of the same work. Thread-safe.
  */
 final class UnreadRecords {
+  /** Stands for a topic that the application has not asked about. No real one is empty. */
+  static final String ANY_TOPIC = "";
+
   private static final int BETWEEN_SWEEPS = 10_000;
   private static final long NO_THREAD = -1;
 
@@ -39,15 +44,15 @@ final class UnreadRecords {
   }
 
   /** Records that may be one copy lie side by side, in the order of their taking. */
-  private record Place(long thread, long consumer, Origin known, long turn) {
+  private record Place(long thread, long consumer, String knownTopic, long turn) {
     static final Comparator<Place> ORDER =
         Comparator.comparingLong(Place::thread)
             .thenComparingLong(Place::consumer)
-            .thenComparing(Place::known, Origin.ORDER)
+            .thenComparing(Place::knownTopic)
             .thenComparingLong(Place::turn);
 
-    Place with(Origin otherKnown, long otherTurn) {
-      return new Place(thread, consumer, otherKnown, otherTurn);
+    Place with(String otherTopic, long otherTurn) {
+      return new Place(thread, consumer, otherTopic, otherTurn);
     }
   }
 
@@ -79,7 +84,7 @@ final class UnreadRecords {
 
   /** For a record that is still in its batch, and so in no thread's copy. */
   synchronized Taken hearOf(Object record, RecordStamp stamp, long consumer) {
-    return hold(new Taken(record, stamp, new Place(NO_THREAD, consumer, Origin.UNKNOWN, turns++)));
+    return hold(new Taken(record, stamp, new Place(NO_THREAD, consumer, ANY_TOPIC, turns++)));
   }
 
   /**
@@ -90,13 +95,13 @@ final class UnreadRecords {
     if (heardOf != null) {
       inHand.remove(heardOf.place);
     }
-    return hold(new Taken(record, stamp, nextPlace(consumer, Origin.UNKNOWN)));
+    return hold(new Taken(record, stamp, nextPlace(consumer, ANY_TOPIC)));
   }
 
   /** A look at where a copy's record came from takes it in hand again. */
-  synchronized void learn(Taken taken, Origin more) {
+  synchronized void learn(Taken taken, String topic) {
     Place place = taken.place;
-    Origin known = place.known().and(more);
+    String known = topic.equals(ANY_TOPIC) ? place.knownTopic() : topic;
     if (taken.copied) {
       taken.copied = false;
       taken.place = nextPlace(place.consumer(), known);
@@ -109,8 +114,8 @@ final class UnreadRecords {
     }
   }
 
-  private Place nextPlace(long consumer, Origin known) {
-    return new Place(Thread.currentThread().getId(), consumer, known, turns++);
+  private Place nextPlace(long consumer, String knownTopic) {
+    return new Place(Thread.currentThread().getId(), consumer, knownTopic, turns++);
   }
 
   private Taken hold(Taken taken) {
@@ -127,7 +132,7 @@ final class UnreadRecords {
     Place place = taken.place;
     inHand.remove(place);
     if (place.thread() == Thread.currentThread().getId() && !inHand.isEmpty()) {
-      for (Origin alike : place.known().andVaguer()) {
+      for (String alike : List.of(place.knownTopic(), ANY_TOPIC)) {
         Map<Place, Taken> later =
             inHand.subMap(place.with(alike, place.turn()), place.with(alike, Long.MAX_VALUE));
         later.values().forEach(each -> each.copied = true);

@@ -149,7 +149,7 @@ class UnreadRecordsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"topic", "partition", "by topic", "by partition", "not empty"})
+  @ValueSource(strings = {"topic", "by topic", "by partition", "not empty"})
   void aRecordThatWasToldApartIsNoPartOfACopy(String how) throws Exception {
     assertOutcome(
         handover -> {
@@ -163,7 +163,6 @@ class UnreadRecordsTest {
           var grants = consumer.onConsume(batchOf(grant));
           switch (how) {
             case "topic" -> grants.forEach(each -> assertThat(each.topic()).isEqualTo("grants"));
-            case "partition" -> grants.forEach(each -> assertThat(each.partition()).isOne());
             case "by topic" -> grants.records("grants").forEach(each -> {});
             case "by partition" ->
                 grants.records(new TopicPartition("grants", 1)).forEach(each -> {});
@@ -194,6 +193,41 @@ class UnreadRecordsTest {
         },
         Verdict.DETECTED,
         0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOfSeveralPartitionsDoesNotHideAnOverlap(boolean byPartition) throws Exception {
+    assertOutcome(handover -> copyTwoPartitions(handover, byPartition), Verdict.DETECTED, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the calls are those of a program that copies two partitions into one buffer",
+      withExceptions = AssertionError.class)
+  void aRecordThatIsKnownOnlyByItsPartitionIsAcceptedThoughAnOlderOneIsRead() throws Exception {
+    assertOutcome(handover -> copyTwoPartitions(handover, false), Verdict.NEVER_HELD, 0);
+  }
+
+  private static void copyTwoPartitions(Handover handover, boolean byPartition) {
+    var consumer = consumer(handover);
+    var first = poll(consumer, handover);
+    handover.release();
+    var other = new ConsumerRecord<>("t", 1, 0, "key", "value");
+    other.headers().add(Probe.STAMP_HEADER, requireNonNull(handover.giver()).stamp());
+    List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+    for (var batch : List.of(first, consumer.onConsume(batchOf(other)))) {
+      if (byPartition) {
+        batch.partitions().forEach(partition -> buffer.addAll(batch.records(partition)));
+      } else {
+        batch.forEach(buffer::add);
+      }
+    }
+    if (!byPartition) {
+      assertThat(buffer).map(ConsumerRecord::partition).containsExactly(0, 1);
+    }
+    read(buffer.get(0));
+    handover.take();
   }
 
   @Test
