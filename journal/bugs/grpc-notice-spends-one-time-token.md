@@ -10,6 +10,8 @@ Found by the tester of the adapters' newest fixes, a model. [The fix for credent
 
 **Still open.** A token that is both for one use and bound to the caller's thread is still repeated, a round trip later. If the server has not checked the call by then, the call can be refused. Never repeating would make a gap of every stream whose credentials read a thread-local variable.
 
+And if a server answers a missing token with `PERMISSION_DENIED`, such credentials do leave a gap, as the same tester showed. A server that authorises by method gives that answer to a good token, and a repeat could then fail any call with a one-time token, which is worse.
+
 **Cost.** The credentials are asked once for each notice, as in 0.3.0.
 
-**Test.** `CredentialsTest.aNoticeDoesNotSpendTheCallsOneTimeToken`. `aOneTimeTokenMayBelongToTheCallersThread` is expected to fail.
+**Test.** `CredentialsTest.aNoticeDoesNotSpendTheCallsOneTimeToken`. `aOneTimeTokenMayBelongToTheCallersThread` and `aTokenMayBelongToTheCallersThreadThoughStrangersAreDenied` are expected to fail.

@@ -38,6 +38,7 @@ class CredentialsTest {
       Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER);
 
   private volatile String valid = "alice";
+  private volatile Status refusal = Status.UNAUTHENTICATED;
   private final List<String> tokensSeen = new CopyOnWriteArrayList<>();
 
   private final ServerInterceptor guard =
@@ -50,13 +51,22 @@ class CredentialsTest {
             tokensSeen.add(token);
             return next.startCall(call, headers);
           }
-          call.close(Status.UNAUTHENTICATED, new Metadata());
+          call.close(refusal, new Metadata());
           return new ServerCall.Listener<>() {};
         }
       };
 
   @Test
   void aTokenMayBelongToTheCallersThread() throws Exception {
+    assertHandsOver(onThisThread(() -> valid), () -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server that allows no notice says the same, and a repeat could spend the token",
+      withExceptions = AssertionError.class)
+  void aTokenMayBelongToTheCallersThreadThoughStrangersAreDenied() throws Exception {
+    refusal = Status.PERMISSION_DENIED;
     assertHandsOver(onThisThread(() -> valid), () -> {});
   }
 
@@ -144,7 +154,7 @@ class CredentialsTest {
             // Until a call has been through, gRPC itself may start one on another thread.
             CallOptions warmUp = CallOptions.DEFAULT.withWaitForReady();
             Script.start(link.newCall(warmUp), heard::add).halfClose();
-            assertThat(heard.take()).isEqualTo("UNAUTHENTICATED");
+            assertThat(heard.take()).isEqualTo(refusal.getCode().name());
             CallOptions options = CallOptions.DEFAULT.withCallCredentials(credentials(token));
             ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
             Thread.sleep(20);
