@@ -60,12 +60,16 @@ final class WriteAheadLog {
 
   /** Replays the files from before a restart. */
   void recover() throws IOException {
+    boolean durable = true;
     for (LogFile file : LogFile.on(disk)) {
+      durable &= file.writeAgain(disk);
       file.replay(disk, stretch -> catalog.stream(stretch.stream()).accept(stretch, true));
       sealed.add(file);
       open = new LogFile(file.number() + 1, 0);
     }
-    catalog.streams().forEach(stream -> stream.synced = stream.next());
+    if (durable) {
+      catalog.streams().forEach(stream -> stream.synced = stream.next());
+    }
     seal();
   }
 
