@@ -41,6 +41,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -55,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 public class LocalDebugger implements Debugger {
   private static final System.Logger LOG = System.getLogger(LocalDebugger.class.getName());
   private static final Duration READ_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration LONGEST_CATCH_UP = Duration.ofMinutes(1);
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
   private static final Duration WAIT_SLICE = Duration.ofMillis(500);
   public static final int STREAM_PAGE = 500;
@@ -220,9 +222,13 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public boolean awaitVerdicts(String run, Duration timeout) {
-    LedgerView view = caughtUp();
+    long startNanos = System.nanoTime();
+    // A caller with time to spare should not be turned away by one slow sync of the ledger.
+    Duration patience = Collections.min(List.of(timeout, LONGEST_CATCH_UP));
+    LedgerView view = caughtUp(Collections.max(List.of(patience, READ_PATIENCE)));
+    Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
     return Slices.await(
-        timeout,
+        left.isNegative() ? Duration.ZERO : left,
         WAIT_SLICE,
         slice -> {
           boolean settled = parts.changes().await(() -> Reports.isSettled(view.run(run)), slice);
@@ -380,7 +386,11 @@ public class LocalDebugger implements Debugger {
   }
 
   public LedgerView caughtUp() {
-    Threads.await(ledger.barrier(), READ_PATIENCE);
+    return caughtUp(READ_PATIENCE);
+  }
+
+  private LedgerView caughtUp(Duration patience) {
+    Threads.await(ledger.barrier(), patience);
     return ledger.view();
   }
 
