@@ -11,6 +11,11 @@ Before it lists or retires, a shipper looks for a mark with no file, and gives t
 
 **Cost.** An empty file for each history until it is first confirmed. Unshipped spools that are deleted while the shipper is away are a gap of a run of that name that starts before it returns.
 
-**Not covered.** Probes of 0.3.0 leave no mark. Nor does a restart, so it goes unnoticed if a history that was already listed as ended is continued, and its file alone is deleted, while the shipper is away.
+**Not covered.** Probes of 0.3.0 leave no mark.
 
-**Tests.** `DeletedUnseenTest`, and `test_it_marks_a_new_history_where_a_shipper_has_asked` for Python.
+**A second way,** found by the tester of the cluster's new code, a model. A history that was listed as ended was continued by a restart, and its file was deleted, all while the shipper was away.
+The stores had a closed history of just the listed length, and the run ended `never-held`. Now a restart leaves a mark too, in Java and Python. It stays until the shipper deletes the spool,
+since removing it sooner would race with the next restart. So deleting by hand the spool of a process that has restarted is a gap of a running run, even if all of it was shipped.
+A restart on a disk that refuses new files records without a mark.
+
+**Tests.** `DeletedUnseenTest`, and `test_it_marks_a_new_history_where_a_shipper_has_asked` and `test_it_marks_a_restart_too` for Python.

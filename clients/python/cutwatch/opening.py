@@ -161,6 +161,7 @@ class _Opener:
             if file.is_empty():
                 recorder.open()
             else:
+                spool_layout.mark_restart(predecessor.path)
                 recorder.restart(inherits or file.was_heard_late())
                 if file.was_heard_late():
                     recorder.accept(UNREADABLE, None)

@@ -2,6 +2,7 @@
 
 import os
 import struct
+from contextlib import suppress
 import tempfile
 import time
 from pathlib import Path
@@ -74,12 +75,18 @@ def create(path: Path, history: int, process: str, direct: bool, forked: bool) -
     _mark_unshipped(path)
 
 
-def _mark_unshipped(path: Path) -> None:
+def mark_restart(path: Path) -> None:
+    """Call it before the first record of a restart. A disk that refuses new files must not cost the records."""
+    with suppress(OSError):
+        _mark_unshipped(path, ".restarted")
+
+
+def _mark_unshipped(path: Path, suffix: str = "") -> None:
     """Lets a shipper that asks for it tell that a history which it never saw has been deleted."""
     marks = path.parent.parent / "unshipped"
     if os.access(marks, os.W_OK):
         (marks / path.parent.stem).mkdir(0o700, exist_ok=True)
-        (marks / path.parent.stem / path.stem).touch(0o600)
+        (marks / path.parent.stem / (path.stem + suffix)).touch(0o600)
 
 
 def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:

@@ -54,6 +54,13 @@ class ProbeTest(unittest.TestCase):
         marks = [mark.relative_to(self.root).parts for mark in self.root.glob("unshipped/*/*")]
         self.assertEqual(marks, [("unshipped", later.parent.stem, later.stem)])
 
+    def test_it_marks_a_restart_too(self) -> None:
+        self.open("a").close()
+        (self.root / "unshipped").mkdir()
+        self.open("a")
+        (history,) = self.histories()
+        self.assertEqual([mark.name for mark in self.root.glob("unshipped/*/*")], [history.stem + ".restarted"])
+
     def test_with_no_run_it_does_nothing(self) -> None:
         with open_probe("a", run="", spool=self.root) as probe:
             probe.flag("x").set(True)

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolRun;
+import io.cutwatch.probe.spool.UnshippedMarks;
 import io.cutwatch.shipper.Shipper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +34,33 @@ class DeletedUnseenTest extends HostFixture {
     finish(RUN);
 
     assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
+  void soIsARestartOfAHistoryThatWasListedAsEnded() throws Exception {
+    start(RUN);
+    liveAndBeListed();
+    live(RUN, "spool", "b", true);
+    for (SpoolEntry history : directory().histories()) {
+      Files.delete(history.file());
+    }
+    ship("h", "spool");
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
+  void aRestartThatIsShippedLeavesNoGapAndNoMark() throws Exception {
+    start(RUN);
+    liveAndBeListed();
+    liveAndBeListed();
+    ship("h", "spool");
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).gaps()).isEmpty();
+    var marks = new UnshippedMarks(root.resolve("spool"));
+    eventually("the run leaves no marks", () -> !hasAny(marks));
   }
 
   @Test
@@ -60,6 +89,21 @@ class DeletedUnseenTest extends HostFixture {
     assertThat(finalWatch(RUN).gaps()).isEmpty();
     cluster.client.deleteRun(RUN);
     eventually("the run leaves no marks", this::hasNoMarks);
+  }
+
+  private void liveAndBeListed() throws InterruptedException {
+    try (Shipper shipper = ship("h", "spool")) {
+      liveHarmlessly(RUN, "spool");
+      assertThat(shipper.retire(PATIENCE)).isTrue();
+    }
+  }
+
+  private static boolean hasAny(UnshippedMarks marks) {
+    try {
+      return marks.hasAny(RUN);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void leadUnseen() throws InterruptedException {

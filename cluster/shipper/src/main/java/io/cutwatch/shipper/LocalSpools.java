@@ -108,6 +108,7 @@ final class LocalSpools implements Spools {
     private final DeliveredFile delivered;
     private final Map<Long, SpoolEntry> entries = new HashMap<>();
     private List<Long> ids = List.of();
+    private boolean archiveUnmarked;
 
     LocalRun(SpoolRun run) {
       this.run = run;
@@ -130,6 +131,7 @@ final class LocalSpools implements Spools {
       remove(Mark.FINISHED);
       remove(Mark.LISTED);
       delivered.delete();
+      marks.removeOfArchived(run);
       run.deleteArchived();
       Claims.withdraw(run.directory());
     }
@@ -167,6 +169,11 @@ final class LocalSpools implements Spools {
     @Override
     public boolean lacksAHistory() throws IOException {
       return !marks.deleted(run).isEmpty();
+    }
+
+    @Override
+    public void forgetRestarts() throws IOException {
+      marks.removeOfRestarts(run);
     }
 
     @Override
@@ -237,7 +244,12 @@ final class LocalSpools implements Spools {
 
     @Override
     public boolean deleteSomeArchived() throws IOException {
-      return run.deleteSomeArchived();
+      if (!archiveUnmarked) {
+        marks.removeOfArchived(run);
+      }
+      boolean gone = run.deleteSomeArchived();
+      archiveUnmarked = !gone;
+      return gone;
     }
 
     @Override
@@ -282,7 +294,7 @@ final class LocalSpools implements Spools {
     @Override
     public void release(long offset) throws IOException {
       if (mayHaveMark) {
-        marks.remove(entry);
+        marks.removeFirst(entry);
         mayHaveMark = false;
       }
       reader.release(offset);

@@ -88,10 +88,13 @@ public interface Spools {
 
     void remove(Mark mark) throws IOException;
 
-    /** Whether a history was deleted before any of it was confirmed. It looks at each such. */
+    /** Whether a history was deleted before any of it was confirmed, or after a restart. */
     default boolean lacksAHistory() throws IOException {
       return false;
     }
+
+    /** Makes the restarts so far of no account to {@link #lacksAHistory}. */
+    default void forgetRestarts() throws IOException {}
 
     /** Makes {@link #lacksAHistory} false. */
     default void forgetDeletedHistories() throws IOException {}

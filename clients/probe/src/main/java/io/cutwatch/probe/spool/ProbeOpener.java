@@ -210,6 +210,9 @@ final class ProbeOpener {
       return tooLate();
     }
     file.markOpened();
+    if (file.length() > 0) {
+      UnshippedMarks.leaveForRestart(entry);
+    }
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(new WallClock());
     if (file.length() == 0) {
