@@ -26,6 +26,9 @@ public interface Disk {
   /** 0 for a missing file. */
   long size(String file) throws IOException;
 
+  /** How much more could be written. */
+  long freeBytes();
+
   /** Fills the start of the array, or throws. */
   void read(String file, long position, byte[] into, int length) throws IOException;
 

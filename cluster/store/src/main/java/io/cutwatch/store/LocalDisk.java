@@ -76,6 +76,11 @@ final class LocalDisk implements Disk, Closeable {
   }
 
   @Override
+  public long freeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  @Override
   public void read(String file, long position, byte[] into, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(root.resolve(file), READ)) {
       for (int done = 0; done < length; ) {

@@ -2,13 +2,14 @@ package io.cutwatch.store;
 
 import io.cutwatch.model.Pieces;
 import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageCursor;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A run as the node that checks it sees it: every confirmed byte, whichever stores keep it. It
- * hands pages to the listener. Of the bytes that do not belong here it holds only the latest, in
- * memory. For the store's thread, except where noted.
+ * hands pages to the listener. Of the bytes that do not belong here it holds the latest in memory,
+ * and those that it had to fetch on disk. For the store's thread, except where noted.
  */
 final class Mirror {
   private static final long MIN_CACHE_BYTES = 32 << 20;
@@ -24,10 +25,15 @@ final class Mirror {
 
   private final String run;
   private final GrowthListener listener;
+  private final FetchedBytes fetched;
+  private final long number;
   private volatile long ageAtMillis;
 
-  Mirror(String run, BlockPool pool, GrowthListener listener) {
+  /** No other mirror of this store has had its {@code number}. */
+  Mirror(String run, long number, BlockPool pool, FetchedBytes fetched, GrowthListener listener) {
     this.run = run;
+    this.number = number;
+    this.fetched = fetched;
     this.listener = listener;
     cache = new RecentBytes(pool, null);
   }
@@ -110,6 +116,20 @@ final class Mirror {
       cache.transpose();
     }
     cache.read(read);
+  }
+
+  /** Keeps what another store has sent for a read. */
+  void keepFetched(Page page) {
+    cache.add(page);
+    for (PageCursor piece = new PageCursor(page); piece.next(); ) {
+      fetched.keep(
+          number, piece.history(), piece.offset(), page.bytes(), piece.start(), piece.length());
+    }
+  }
+
+  /** Fills in what was fetched and is on disk. Any thread may call this. */
+  void readFetched(Read read) {
+    fetched.read(number, read);
   }
 
   /**

@@ -75,7 +75,7 @@ final class Records {
     return body;
   }
 
-  private static int checksum(byte[] bytes, int start, int length) {
+  static int checksum(byte[] bytes, int start, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, start, length);
     return (int) crc.getValue();

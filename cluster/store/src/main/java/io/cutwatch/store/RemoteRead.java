@@ -95,7 +95,7 @@ final class RemoteRead {
     if (!piece.next()) {
       askNext();
     } else if (!result.isDone()) {
-      mirror.cache.add(page);
+      mirror.keepFetched(page);
       result.complete(
           Arrays.copyOfRange(page.bytes(), piece.start(), piece.start() + range.length()));
     }

@@ -115,6 +115,7 @@ final class RunStorage {
     }
     if (reading != null && !read.isDone()) {
       reading.read(read, true);
+      reading.readFetched(read);
     }
     if (!read.isDone()) {
       throw new IOException(

@@ -57,12 +57,14 @@ public final class Store {
   private final WriteAheadLog log;
   private final Worker transposer;
   private final Surplus surplus;
+  private final FetchedBytes fetched;
   private final List<String> unknownRuns = new ArrayList<>();
   private @Nullable ClusterView view;
   private boolean gathering;
   private boolean transposing;
   private long gatherings;
   private long rounds;
+  private long mirrorsMade;
 
   /** Recovers what the disk holds. */
   public Store(
@@ -89,6 +91,7 @@ public final class Store {
     repairer = new Repairer(this, world.dialer(), limits);
     shippers = new Shippers(this);
     surplus = new Surplus(this, limits.surplusMillis());
+    fetched = new FetchedBytes(disk, world.workers().apply("fetched"), clock);
     Recovery.load(disk, catalog, log);
   }
 
@@ -186,7 +189,7 @@ public final class Store {
     }
     shippers.hintsChanged();
     RunStorage run = catalog.findOrMakeRun(name);
-    Mirror mirror = wanted ? new Mirror(name, catalog.pool, growth) : null;
+    Mirror mirror = wanted ? new Mirror(name, mirrorsMade++, catalog.pool, fetched, growth) : null;
     if (mirror != null) {
       kept(name, (same, history, length, alive) -> mirror.coverage.add(history, 0, length, alive));
     }
@@ -212,6 +215,7 @@ public final class Store {
     catalog.recountUnfiled();
     transpose();
     files.step();
+    fetched.tick();
     flush();
   }
 
@@ -373,7 +377,7 @@ public final class Store {
 
   /**
    * Gets up to {@link Message#MAX_FETCH_BYTES} of a mirrored run from another store. They can also
-   * be read here for a few seconds. Any thread may call this.
+   * be read here for a while. Any thread may call this.
    *
    * @return null if no store has said that it has them, or the run is not mirrored
    */
@@ -404,7 +408,9 @@ public final class Store {
 
   public StoreStatus status() {
     long diskBytes =
-        log.diskBytes() + catalog.partitions().stream().mapToLong(Partition::diskBytes).sum();
+        log.diskBytes()
+            + fetched.diskBytes()
+            + catalog.partitions().stream().mapToLong(Partition::diskBytes).sum();
     int histories = catalog.partitions().stream().mapToInt(each -> each.coverage.size()).sum();
     Repairer.Missing missing = repairer.missing();
     String problem = log.problem() != null ? log.problem() : files.problem();

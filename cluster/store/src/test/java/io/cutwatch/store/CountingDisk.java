@@ -15,6 +15,7 @@ final class CountingDisk implements Disk, AutoCloseable {
   long writtenBytes;
   long syncs;
   long opens;
+  long freeBytes = 1L << 30;
   long changesLeft = Long.MAX_VALUE;
   BooleanSupplier full = () -> false;
   BiPredicate<String, Long> unreadable = (file, position) -> false;
@@ -33,6 +34,11 @@ final class CountingDisk implements Disk, AutoCloseable {
   @Override
   public long size(String file) throws IOException {
     return disk.size(file);
+  }
+
+  @Override
+  public long freeBytes() {
+    return freeBytes;
   }
 
   @Override

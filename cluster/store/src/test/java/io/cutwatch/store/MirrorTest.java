@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of five that checks a run, one of whose groups does not belong on it. */
 class MirrorTest {
@@ -112,9 +111,6 @@ class MirrorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "fetched bytes are only cached, so a search that looks back waits for them again",
-      withExceptions = AssertionError.class)
   void aBacklogThatOutgrowsTheCacheIsFetchedOnce() {
     int piece = 200_000;
     long backlog = 48_000_000;
@@ -124,6 +120,21 @@ class MirrorTest {
     }
 
     assertThat(requestsToRead(0, piece)).isZero();
+    node.assertServes(RUN, history, 123, 5_000_000);
+  }
+
+  @Test
+  void whatWasFetchedLeavesTheDiskOnceNobodyReadsIt() {
+    offer(1_000);
+    long before = node.store.status().diskBytes();
+    requestsToRead(0, 1_000);
+    assertThat(node.store.status().diskBytes()).isEqualTo(before + 1_000);
+
+    node.nowMillis += FetchedBytes.IDLE_MILLIS;
+    node.ticks(1);
+
+    assertThat(node.store.status().diskBytes()).isEqualTo(before);
+    assertThat(directory.resolve(FetchedBytes.DIRECTORY)).isEmptyDirectory();
   }
 
   private int requestsToRead(long offset, int length) {

@@ -84,6 +84,11 @@ final class FakeDisk implements Disk {
   }
 
   @Override
+  public long freeBytes() {
+    return full ? 0 : 1L << 30;
+  }
+
+  @Override
   public void read(String file, long position, byte[] into, int length) throws IOException {
     byte[] bytes = existing(file).visible;
     if (position + length > bytes.length) {
