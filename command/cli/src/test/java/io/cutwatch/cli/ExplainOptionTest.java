@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -69,6 +70,30 @@ class ExplainOptionTest {
     String condition = "leader[K]@a AND leader[K]@c WITHIN 10ms".replace("K", key);
     assertThat(check(HANDOVER, condition, "--explain").expect(0).out())
         .containsSubsequence("too far apart for the watch's WITHIN", "98 ms apart");
+  }
+
+  /** The two never talk, so nothing shows that their clocks differ. */
+  @ParameterizedTest
+  @CsvSource({
+    "200, 600, held together for at most 200 ms",
+    "100, 200, held together for at most 100 ms",
+    "700, 900, they were 300 ms apart"
+  })
+  void aNearMissOfForBlamesNoClock(int from, int until, String said) throws IOException {
+    String trace =
+        """
+        {"p":"a","op":"set","flag":"leader","value":true,"t":1}
+        {"p":"b","op":"set","flag":"leader","value":true,"t":FROM}
+        {"p":"a","op":"set","flag":"leader","value":false,"t":400}
+        {"p":"b","op":"set","flag":"leader","value":false,"t":UNTIL}
+        {"p":"a","op":"end"}
+        {"p":"b","op":"end"}
+        """
+            .replace("FROM", Integer.toString(from))
+            .replace("UNTIL", Integer.toString(until));
+    assertThat(check(trace, "leader@a AND leader@b FOR 5s", "--explain").expect(0).out())
+        .contains(said)
+        .doesNotContain("differ");
   }
 
   @Test

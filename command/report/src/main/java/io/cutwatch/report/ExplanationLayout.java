@@ -1,5 +1,6 @@
 package io.cutwatch.report;
 
+import static java.util.Comparator.naturalOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.api.Explanation;
@@ -13,7 +14,9 @@ import io.cutwatch.model.Excerpt.Message;
 import io.cutwatch.model.Excerpt.News;
 import io.cutwatch.model.Insight.PartCount;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an explanation says beyond a report: who had heard what, and how. */
@@ -152,14 +155,36 @@ final class ExplanationLayout {
     }
     page.table(table);
     if (excerpt.heard().isEmpty()) {
-      page.sentence(
-          "On the wall clock they were too far apart for the watch's WITHIN, FOR or WHILE ALIVE.");
+      beyondLimit(earlier, later);
     } else {
       page.sentence(
           second.process() + " had heard that the first was over before it began its own:");
       chain(excerpt, end, start);
+      onWallClock(end.micros(), start.micros());
     }
-    onWallClock(end.micros(), start.micros());
+  }
+
+  /** No message orders the two. Under FOR either may have come first, or they may overlap. */
+  private void beyondLimit(Interval one, Interval other) {
+    Long start = micros(one.start(), other.start()).max(naturalOrder()).orElse(null);
+    Long end = micros(one.end(), other.end()).min(naturalOrder()).orElse(null);
+    if (start != null && end != null && start < end) {
+      page.sentence(
+          "On the wall clock they held together for at most "
+              + Units.duration(end - start)
+              + ", which is too short for the watch's FOR.");
+    } else {
+      page.sentence(
+          "On the wall clock they were too far apart for the watch's WITHIN, FOR or WHILE ALIVE.");
+      onWallClock(end, start);
+    }
+  }
+
+  private static Stream<Long> micros(@Nullable Event one, @Nullable Event other) {
+    return Stream.of(one, other)
+        .filter(Objects::nonNull)
+        .map(Event::micros)
+        .filter(Objects::nonNull);
   }
 
   private void chain(Excerpt excerpt, Event end, Event start) {
