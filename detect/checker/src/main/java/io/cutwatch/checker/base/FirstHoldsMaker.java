@@ -9,7 +9,6 @@ import static io.cutwatch.probe.internal.HistoryFormat.OPEN_FORKED;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
 import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
 
 import io.cutwatch.checker.base.FirstHolds.End;
@@ -36,9 +35,9 @@ final class FirstHoldsMaker {
   /** {@code opening} has just read the history's first record. */
   FirstHoldsMaker(@Nullable FirstHolds earlier, HistoryDecoder opening) {
     wallBefore = opening.wall();
-    if (earlier != null && (opening.argument() & OPEN_FORKED) == 0) {
+    if (earlier != null) {
       known = true;
-      heardNothing = earlier.heardNothing();
+      heardNothing = earlier.heardNothing() && (opening.argument() & OPEN_FORKED) == 0;
       earlier.byFlag().forEach((flag, byKey) -> byFlag.put(flag, new TreeMap<>(byKey)));
     }
   }
@@ -58,8 +57,8 @@ final class FirstHoldsMaker {
         var end = new End(record.position(), wallBefore, true);
         byFlag.values().forEach(byKey -> byKey.replaceAll((key, hold) -> hold.endedAt(end)));
       }
-      // From here on, what held or what was heard is in doubt.
-      case GAP, RESUME, DAMAGE, TAINT -> known = false;
+      // From here on, what held or what was heard is in doubt. A RESUME with no GAP is a birth.
+      case GAP, DAMAGE, TAINT -> known = false;
       default -> {}
     }
     note = type == NOTE ? record.text() : type == HistoryDecoder.HEARD ? note : null;

@@ -2,6 +2,7 @@ package io.cutwatch.checker.base;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.sun.management.ThreadMXBean;
 import io.cutwatch.checker.Checker;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -73,6 +75,72 @@ class AfterABaseTest implements Findings {
     catchUp();
 
     assertThat(detections).flatMap(Detection::cut).map(CutEntry::interval).containsExactly(404L);
+  }
+
+  /** The third life never begins. Each of the others has 100 holds, and one more pause. */
+  @ParameterizedTest
+  @CsvSource({"busy@a, 301", "NOT busy@a, 303"})
+  void aLateWatchCountsTheIntervalsOfLivesThatInherit(String condition, long number) {
+    ScriptedProbe parent = open("parent");
+    ScriptedProbe a = fork("a", parent);
+    a.probe().flag("never");
+    checker.addWatch(new WatchSpec("w", "never@a", null));
+    blink(a, "busy", 100);
+    a.restartAfter(parent.probe().stamp());
+    blink(a, "busy", 100);
+    a.restartAfter(null);
+    a.restartAfter(parent.probe().stamp());
+    blink(a, "busy", 100);
+    blink(a, "other", 20);
+    checker = checkerAt(makeBase());
+
+    checker.addWatch(new WatchSpec("late", condition, 1L));
+    a.setWall(2);
+    a.probe().flag("busy").set(true);
+    catchUp();
+
+    assertThat(detections)
+        .flatMap(Detection::cut)
+        .singleElement()
+        .returns(number, CutEntry::interval)
+        .returns(false, CutEntry::intervalIsBound);
+  }
+
+  @Test
+  void aLatecomerMatchesTheTrimmedFirstIntervalOfAForkedChild() {
+    var watch = new WatchSpec("w", "leader@$x AND leader@$y", null);
+    checker.addWatch(watch);
+    ScriptedProbe parent = open("parent");
+    blink(parent, "busy", 1);
+    blink(fork("idle", parent), "busy", 20);
+    blink(fork("child", parent), "leader", 20);
+    checker = checkerAt(makeBase());
+
+    checker.addWatch(watch);
+    open("late").probe().flag("leader").set(true);
+    catchUp();
+
+    assertThat(detections)
+        .flatMap(Detection::cut)
+        .extracting(CutEntry::process, CutEntry::interval, CutEntry::from)
+        .containsExactly(tuple("child", 1L, 2L), tuple("late", 1L, 1L));
+  }
+
+  @Test
+  void aForkedChildIsNoLatecomer() {
+    var watch = new WatchSpec("w", "leader@$x AND leader@$y", null);
+    checker.addWatch(watch);
+    ScriptedProbe parent = open("parent");
+    blink(parent, "leader", 20);
+    ScriptedProbe child = fork("child", parent);
+    blink(child, "busy", 20);
+    checker = checkerAt(makeBase());
+
+    checker.addWatch(watch);
+    child.probe().flag("leader").set(true);
+    catchUp();
+
+    assertThat(detections).isEmpty();
   }
 
   @ParameterizedTest
@@ -204,6 +272,13 @@ class AfterABaseTest implements Findings {
 
   private ScriptedProbe open(String process) {
     probes.add(ScriptedProbe.open("run", process, probes.size() + 1, StampKind.DIRECT, 0));
+    return probes.get(probes.size() - 1);
+  }
+
+  private ScriptedProbe fork(String process, ScriptedProbe parent) {
+    byte[] stamp = parent.probe().stamp();
+    probes.add(
+        ScriptedProbe.openForked("run", process, probes.size() + 1, StampKind.DIRECT, stamp));
     return probes.get(probes.size() - 1);
   }
 
