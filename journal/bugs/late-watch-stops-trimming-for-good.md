@@ -16,4 +16,5 @@ At first a checker said which processes had ended only for a run with no gap or 
 **Left open.** A run in which nothing at all would be left of the cut still waits.
 
 **Tests.** `TrimmingTest.trimmingGoesOnThoughALateWatchNeedsAnEndedProcessInTheNewestCut`, and `CutGoesBackTest` against the oracle.
+The first takes 21 s, nearly all of it by the clock: half a retention of 8 s until the first base, one until that base is trimmed to, and one more for the base that can be made only then.
 `LateWatchTest.aBaseCanFollowThoughALateWatchNeedsAnIntervalInTheNewestCut` asked for a cut that has all of the newest, which would lose the match. It now requires one that lacks just that interval.

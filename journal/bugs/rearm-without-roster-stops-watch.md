@@ -17,4 +17,8 @@ In the case above, on an overloaded machine, the verdicts took 14 s with variabl
 **Still open.** A base is made with all armings at once. So a run with a retention still refuses a re-arming that does not fit. If it has no roster to size that by,
 the re-arming is accepted and all is checked, but trimming stops while its armings do not fit, and `status` says so.
 
+No small fix is sound. A base needs each arming's `Needs`: the history that it can spare, and the processes that it has vouched for. One that is out of the checker has none.
+Leaving it out would trim history that it may yet match, with no gap. Taking its `Needs` as it goes out means a survey in every turn, kept for a whole round and dropped at each new base or arming.
+That would be a second way to survey, beside the one that the property tests hold to the oracle. It was not built.
+
 **Tests.** `ArmingTurnsTest`, where `underARetentionTrimmingGoesOn` is expected to fail, and `ExpansionLimitTest.withoutARetentionEndedArmingsRefuseNeitherARearmingNorALateRoster`.

@@ -17,4 +17,4 @@ processes by their names. One request has a budget of `Suggestions`. `Join` keep
 **Cost.** With very many flags and misspelt watches, some suggestions come only with a later report. `AT LEAST` beside thousands of terms still takes time quadratic in them,
 now in turns.
 
-**Tests.** `RunGapsTest`, and in `LargeRunsTest` the tests of suggestions and of the long watch.
+**Tests.** `RunGapsTest`, and in `LargeRunsTest` the tests of suggestions and of the long watch. `SlowWatchesTest.soDoTheyBesideACount` counts the quadratic work, and is expected to fail.

@@ -28,6 +28,20 @@ class SlowWatchesTest {
   }
 
   @Test
+  void fourTimesTheTermsTakeLinearWork() {
+    assertThat(effortOfTerms("f0@b", 2_000)).isLessThan(8 * effortOfTerms("f0@b", 500));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each term's rise has all of the terms looked at again",
+      withExceptions = AssertionError.class)
+  void soDoTheyBesideACount() {
+    String count = "AT LEAST 2 f0@*";
+    assertThat(effortOfTerms(count, 2_000)).isLessThan(8 * effortOfTerms(count, 500));
+  }
+
+  @Test
   void twiceTheVariablesTakeAtMostTwentyTimesTheWork() {
     assertThat(effortOfVariables(8)).isLessThan(20 * effortOfVariables(4));
   }
@@ -119,6 +133,23 @@ class SlowWatchesTest {
       }
     }
     return effortToRuleOut(run, all);
+  }
+
+  /** Two processes raise every flag once, which is one match. */
+  private static long effortOfTerms(String first, int terms) {
+    var run =
+        new ScriptedRun(
+            MEMORY_BYTES,
+            IntStream.range(1, terms)
+                .mapToObj(i -> "f" + i + "@a")
+                .collect(joining(" AND ", first + " AND ", "")));
+    ScriptedProbe[] both = {run.open("a"), run.open("b")};
+    for (ScriptedProbe probe : both) {
+      IntStream.range(0, terms).forEach(i -> probe.probe().flag("f" + i).set(true));
+    }
+    run.conclude(both);
+    requireDetections(run, 1);
+    return run.checker.effort();
   }
 
   private static ScriptedProbe[] open(ScriptedRun run, int processes) {
