@@ -19,6 +19,7 @@ final class Attempts extends ClientStreamTracer.Factory {
   private final List<Attempt> open = new CopyOnWriteArrayList<>();
   private final BiConsumer<Attempt, Metadata> onBegin;
   private final Runnable onEnd;
+  private volatile byte @Nullable [] cancellationStamp;
 
   /**
    * @param onBegin may change the attempt's headers. It runs before any message is replayed
@@ -43,8 +44,12 @@ final class Attempts extends ClientStreamTracer.Factory {
     return now.size() == 1 ? now.get(0) : null;
   }
 
-  /** The open attempts that a server may know of. */
-  List<Attempt> connected() {
+  /**
+   * Returns the open attempts that a server may know of. Any other may still connect before the
+   * cancellation takes effect, and then has the cancellation's stamp in its headers.
+   */
+  List<Attempt> beforeCancellation(byte[] stamp) {
+    cancellationStamp = stamp;
     return open.stream().filter(attempt -> attempt.connected).toList();
   }
 
@@ -86,6 +91,10 @@ final class Attempts extends ClientStreamTracer.Factory {
     public void streamCreated(Attributes transport, Metadata headers) {
       authorised = hasCredentials ? Headers.copy(headers) : null;
       connected = true;
+      byte[] stamp = cancellationStamp;
+      if (stamp != null) {
+        Headers.putStamp(headers, stamp);
+      }
     }
 
     @Override

@@ -23,9 +23,13 @@ final class Headers {
   /** Returns a copy, because an application may share the metadata of its errors between calls. */
   static Metadata stamped(Metadata metadata, byte[] stamp) {
     Metadata copy = copy(metadata);
-    copy.discardAll(STAMP);
-    copy.put(STAMP, stamp);
+    putStamp(copy, stamp);
     return copy;
+  }
+
+  static void putStamp(Metadata metadata, byte[] stamp) {
+    metadata.discardAll(STAMP);
+    metadata.put(STAMP, stamp);
   }
 
   /** Removes the stamp, so that an application that forwards metadata does not pass it on. */

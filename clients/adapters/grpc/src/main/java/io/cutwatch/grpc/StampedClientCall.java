@@ -359,7 +359,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
           if (streamStartStamp != null) {
             startOnWire(); // The stamp in its headers is too old to cover the cancellation.
           }
-          List<Attempt> reached = attempts.connected();
+          List<Attempt> reached = attempts.beforeCancellation(stamp);
           if (!reached.isEmpty()) {
             announceCancellation(reached, stamp, cancelOnWire);
             return;

@@ -2,19 +2,26 @@ package io.cutwatch.grpc;
 
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
 import io.cutwatch.junit.TestRun;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
 import io.grpc.CompositeChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.Context;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -23,10 +30,13 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -131,6 +141,68 @@ class CredentialsTest {
         channel.shutdownNow();
       }
     }
+  }
+
+  /** No notice is sent for it, so the server counts the cancellation. */
+  @Test
+  void aCallWhoseTokenComesAsItIsCancelledRaisesNoFalseAlarm() throws Exception {
+    assertOutcome(
+        handover -> {
+          CountDownLatch arrived = new CountDownLatch(1);
+          var server =
+              Script.server(
+                  (event, call) ->
+                      Script.on("headers", arrived::countDown)
+                          .andThen(Script.on("cancel", handover::take))
+                          .accept(event));
+          CompletableFuture<CallCredentials.MetadataApplier> asked = new CompletableFuture<>();
+          CallCredentials slow =
+              new CallCredentials() {
+                @Override
+                public void applyRequestMetadata(
+                    RequestInfo info, Executor executor, MetadataApplier to) {
+                  if (!asked.complete(to)) {
+                    to.apply(new Metadata()); // For the question about envelopes.
+                  }
+                }
+              };
+          ClientInterceptor race =
+              beforeCancel(
+                  () -> {
+                    asked.join().apply(new Metadata());
+                    Handover.await(arrived);
+                  });
+          try (Loopback link = new Loopback(null, handover.taker(), BIDI_STREAMING, server)) {
+            Channel channel =
+                ClientInterceptors.intercept(
+                    link.channel(), race, GrpcStamps.client(requireNonNull(handover.giver())));
+            ClientCall<String, String> call =
+                channel.newCall(link.method(), CallOptions.DEFAULT.withCallCredentials(slow));
+            Script.start(call, event -> {});
+            asked.join();
+            handover.release();
+            call.cancel("enough", null);
+            handover.awaitTaken();
+          }
+        },
+        Verdict.NEVER_HELD,
+        1);
+  }
+
+  private static ClientInterceptor beforeCancel(Runnable action) {
+    return new ClientInterceptor() {
+      @Override
+      public <Q, R> ClientCall<Q, R> interceptCall(
+          MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+        return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+          @Override
+          public void cancel(@Nullable String message, @Nullable Throwable cause) {
+            action.run();
+            super.cancel(message, cause);
+          }
+        };
+      }
+    };
   }
 
   private static Supplier<String> onThisThread(Supplier<String> token) {
