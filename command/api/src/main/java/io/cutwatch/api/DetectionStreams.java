@@ -53,7 +53,23 @@ final class DetectionStreams {
     }
   }
 
+  /** A restored cluster gives the sequence numbers of what it has lost to new detections. */
+  private void checkNothingWasTakenBack(HttpNode node) throws IOException {
+    Reported last = delivery.last();
+    if (last != null) {
+      String target =
+          HttpNode.target("/api/detections", "run", run, "after", last.sequence() - 1, "limit", 1);
+      if (!node.detections(target, SILENCE).contains(last)) {
+        delivery.fail(
+            new DebuggerException(
+                "run %s no longer has detection %d as it was delivered, as in a new or restored cluster; follow it from the start"
+                    .formatted(run, last.sequence())));
+      }
+    }
+  }
+
   private void read(HttpNode node) throws IOException {
+    checkNothingWasTakenBack(node);
     String target = HttpNode.target("/api/stream", "run", run, "after", delivery.lastSequence());
     try (InputStream body = node.stream(target, PackedDetections.MEDIA_TYPE, SILENCE)) {
       var reader = new PackedDetections.Reader(body);

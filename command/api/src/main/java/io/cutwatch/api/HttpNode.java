@@ -155,7 +155,8 @@ public final class HttpNode {
       return http.getInputStream();
     }
     String problem = problem(http);
-    if (status == HttpURLConnection.HTTP_UNAVAILABLE) {
+    // A server that is stopping answers with a page of its own.
+    if (status == HttpURLConnection.HTTP_UNAVAILABLE || (status / 100 == 5 && !isJson(http))) {
       throw new IOException(problem);
     }
     if (status == HttpURLConnection.HTTP_CONFLICT) {
@@ -167,9 +168,13 @@ public final class HttpNode {
     throw new DebuggerException(address + ": " + problem);
   }
 
+  private static boolean isJson(HttpURLConnection http) {
+    return String.valueOf(http.getContentType()).startsWith("application/json");
+  }
+
   private static String problem(HttpURLConnection http) throws IOException {
     try (InputStream body = http.getErrorStream()) {
-      if (body == null || !String.valueOf(http.getContentType()).startsWith("application/json")) {
+      if (body == null || !isJson(http)) {
         return "HTTP " + http.getResponseCode() + " " + http.getResponseMessage();
       }
       return Json.MAPPER.readValue(body, Problem.class).error();

@@ -2,12 +2,14 @@ package io.cutwatch.api;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The subscriber's end of a subscription. Any number of threads may feed it the same flow. */
 public final class OrderedDelivery implements Subscription {
   private final Consumer<Reported> subscriber;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile long lastSequence;
+  private volatile @Nullable Reported last;
 
   public OrderedDelivery(long afterSequence, Consumer<Reported> subscriber) {
     this.lastSequence = afterSequence;
@@ -21,10 +23,15 @@ public final class OrderedDelivery implements Subscription {
     }
     try {
       subscriber.accept(detection);
+      last = detection;
       lastSequence = detection.sequence();
     } catch (RuntimeException | Error e) {
       fail(e);
     }
+  }
+
+  @Nullable Reported last() {
+    return last;
   }
 
   public void fail(Throwable cause) {

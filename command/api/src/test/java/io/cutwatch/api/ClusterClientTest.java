@@ -25,9 +25,13 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client's failover, against servers that fail in scripted ways. */
 @Timeout(60)
@@ -77,8 +81,11 @@ class ClusterClientTest {
     int count = 20;
     HttpHandler breaksInTheFourthEvent =
         request -> {
-          int after =
-              Integer.parseInt(request.getRequestURI().getQuery().replaceAll(".*after=", ""));
+          int after = after(request);
+          if (isPage(request)) {
+            answerPacked(request, List.of(reported(after + 1L)));
+            return;
+          }
           request.sendResponseHeaders(200, 0);
           try (var events = new DataOutputStream(request.getResponseBody())) {
             for (int id = after + 1; id <= Math.min(count, after + 3); id++) {
@@ -99,6 +106,52 @@ class ClusterClientTest {
       }
     }
     assertThat(seen).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsASubscriptionOnceARestoreHasTakenADeliveredDetectionBack(boolean replaced)
+      throws IOException {
+    var other =
+        new Reported(
+            1,
+            new Detection(
+                "other", "i", Map.of(), reported(1).detection().cut(), null, true, List.of()));
+    List<Reported> restored = replaced ? List.of(other, reported(2)) : List.of();
+    var hasDelivered = new AtomicBoolean();
+    Address node =
+        node(
+            request ->
+                answerPacked(
+                    request, hasDelivered.getAndSet(true) ? restored : List.of(reported(1))));
+    List<Reported> seen = new CopyOnWriteArrayList<>();
+    try (var client = new ClusterClient(List.of(node))) {
+      assertThat(client.follow("r", 0, seen::add).ended())
+          .failsWithin(Duration.ofSeconds(20))
+          .withThrowableThat()
+          .withMessageContaining("restored");
+    }
+    assertThat(seen).containsExactly(reported(1));
+  }
+
+  @Test
+  void triesAgainAfterTheErrorPageOfAServerThatIsStopping() throws IOException {
+    var asked = new AtomicInteger();
+    Address stopping =
+        node(
+            request -> {
+              if (request.getRequestURI().getPath().equals("/api/runs")
+                  && asked.getAndIncrement() == 0) {
+                request.sendResponseHeaders(500, -1);
+                request.close();
+              } else {
+                answer(request, 200, "[]");
+              }
+            });
+    try (var client = new ClusterClient(List.of(stopping))) {
+      assertThat(client.runs()).isEmpty();
+    }
+    assertThat(asked).hasValue(2);
   }
 
   @Test
@@ -149,6 +202,24 @@ class ClusterClientTest {
     var socket = new ServerSocket(0, 50, InetAddress.getByName(Address.LOOPBACK));
     servers.add(socket);
     return new Address(Address.LOOPBACK, socket.getLocalPort());
+  }
+
+  private static int after(HttpExchange request) {
+    return Integer.parseInt(request.getRequestURI().getQuery().replaceAll(".*after=|&.*", ""));
+  }
+
+  private static boolean isPage(HttpExchange request) {
+    return request.getRequestURI().getPath().equals("/api/detections");
+  }
+
+  private static void answerPacked(HttpExchange request, List<Reported> detections)
+      throws IOException {
+    request.sendResponseHeaders(200, 0);
+    try (var out = new DataOutputStream(request.getResponseBody())) {
+      for (Reported each : detections) {
+        PackedDetections.write(out, each.sequence(), "i", DetectionCodec.encode(each.detection()));
+      }
+    }
   }
 
   private static void answer(HttpExchange request, int status, String body) throws IOException {
