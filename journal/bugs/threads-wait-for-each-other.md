@@ -14,4 +14,7 @@ On 3 cores they went from 0.4 to 0.2.
 **Still open on 32 cores.** On a nearly idle machine the case failed three plays of three: 5.2 to 5.7 million calls of 12, with 10 in 1,000 over 1 ms. So the fix is only a part, and the figures above were helped by the load.
 Also, vector stamps, and rare work with direct ones, take a lock.
 
+**Tried since, and not kept.** On 27 cores of a busy machine, one run each: losers that sleep made 7 to 15 calls in 1,000 slow. An advisory right of way, taken before an attempt and stolen from a holder
+that makes no progress, kept up the whole rate with 0.9 to 1.3 in 1,000, against 5 without it. It needs tuning on an idle machine.
+
 **Test.** None in the build, since it is a matter of speed. `measuring/benchmarks/run crowd` measures it. Expected to fail: `LockedWriterTest`.

@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -61,7 +62,7 @@ final class DetectionStreams {
           HttpNode.target("/api/detections", "run", run, "after", last.sequence() - 1, "limit", 1);
       if (!node.detections(target, SILENCE).contains(last)) {
         delivery.fail(
-            new DebuggerException(
+            new BadInputException(
                 "run %s no longer has detection %d as it was delivered, as in a new or restored cluster; follow it from the start"
                     .formatted(run, last.sequence())));
       }
