@@ -204,9 +204,12 @@ public final class Breaks {
 
   /** Whether the flags are unknown just after this time, or the process is unborn or gone. */
   public boolean isInGap(long time) {
-    return lastSplitIs(HistoryFormat.GAP, time)
-        || lastSplitIs(UNBORN_RESTART, time)
-        || (forked && lastSplit(time) == 0);
+    return lastSplitIs(HistoryFormat.GAP, time) || isUnborn(time);
+  }
+
+  /** Whether, just after this time, the process has yet to accept what it inherits. */
+  public boolean isUnborn(long time) {
+    return lastSplitIs(UNBORN_RESTART, time) || (forked && lastSplit(time) == 0);
   }
 
   /** Whether, just after this time, a key that seems false may be true. */

@@ -47,7 +47,7 @@ public final class Timeline extends IndexedRecords {
   /** While the history has ended: its process closed it. */
   private boolean closed;
 
-  /** While the history has ended: the index's age when that was read. */
+  /** While the history has ended: the index's age when the end of its last real life was read. */
   private long endedAtNanos;
 
   private long unstamped;
@@ -96,7 +96,10 @@ public final class Timeline extends IndexedRecords {
         if (record.argument() != MARK_ALIVE) {
           setEnded(true);
           deadBy = record.deadBy();
-          endedAtNanos = run.ageNanos();
+          // A restart ends its dead doubles by a life that never begins. That is no return.
+          if (breaks.lastSplit(record.time()) == 0 || !breaks.isUnborn(record.time())) {
+            endedAtNanos = run.ageNanos();
+          }
           closed = record.argument() == MARK_CLOSED;
         }
       }
@@ -127,6 +130,7 @@ public final class Timeline extends IndexedRecords {
   private void split(int type, HistoryDecoder record) {
     addEvent(type, record);
     if (type == RESTART) {
+      endedAtNanos = ended ? endedAtNanos : run.ageNanos();
       noteDeath(record);
       breaks.restarted(record.time(), ended && closed);
     }

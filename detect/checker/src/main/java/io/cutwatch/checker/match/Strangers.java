@@ -4,6 +4,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -197,7 +198,7 @@ final class Strangers {
       return NO_START;
     }
     if (participants.holdsUnraised(process)) {
-      return Math.max(0, after);
+      return nextBirth(process, after);
     }
     List<Integer> flags = new ArrayList<>(participants.raisedFlags(process));
     flags.removeIf(flag -> latecomers.hasWhole(process, flag));
@@ -215,5 +216,20 @@ final class Strangers {
       }
     }
     return NO_START;
+  }
+
+  /** The time itself, unless the process's next life inherits: that one starts at its birth. */
+  private static long nextBirth(Timeline process, long after) {
+    Breaks breaks = process.breaks();
+    long start = after == NO_START ? 0 : breaks.nextSplit(after);
+    if (start == Breaks.NEVER
+        || !breaks.isUnborn(start)
+        || (after != NO_START && process.positionAt(start - 1) > process.positionAt(after))) {
+      return Math.max(0, after);
+    }
+    while (start != Breaks.NEVER && breaks.isUnborn(start)) {
+      start = breaks.nextSplit(start);
+    }
+    return start == Breaks.NEVER ? NO_START : start;
   }
 }

@@ -30,14 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a checker makes of the plain flags in a base's cut. */
-class AfterABaseTest implements Findings {
-  private final List<ScriptedProbe> probes = new ArrayList<>();
-  private final Map<Long, byte[]> histories = new HashMap<>();
-  private final Map<Long, Long> lengths = new HashMap<>();
-  private final List<Detection> detections = new ArrayList<>();
-  private Checker checker = checkerAt(Base.START);
-  private long nowNanos;
-
+class AfterABaseTest extends ScriptedBases {
   @Test
   void aLateWatchCountsTheIntervalsOfEveryLife() {
     ScriptedProbe a = open("a");
@@ -211,12 +204,6 @@ class AfterABaseTest implements Findings {
     process.restart();
   }
 
-  private static void blink(ScriptedProbe process, String flag, int times) {
-    for (int change = 0; change < 2 * times; change++) {
-      process.probe().flag(flag).set(change % 2 == 0);
-    }
-  }
-
   @Test
   void aLatecomerOfAKeyMatchesThoughPartOfItsOwnHistoryWasTrimmed() {
     var watch = new WatchSpec("w", "lock[$k]@$x AND lock[$k]@$y", null);
@@ -263,69 +250,5 @@ class AfterABaseTest implements Findings {
 
   private static long allocatedBytes() {
     return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
-  }
-
-  private Checker checkerAt(Base base) {
-    return Checker.at(
-        base, new Checker.Resources(this::read, new MemoryPageFile(), 32 << 20), this);
-  }
-
-  private ScriptedProbe open(String process) {
-    probes.add(ScriptedProbe.open("run", process, probes.size() + 1, StampKind.DIRECT, 0));
-    return probes.get(probes.size() - 1);
-  }
-
-  private ScriptedProbe fork(String process, ScriptedProbe parent) {
-    byte[] stamp = parent.probe().stamp();
-    probes.add(
-        ScriptedProbe.openForked("run", process, probes.size() + 1, StampKind.DIRECT, stamp));
-    return probes.get(probes.size() - 1);
-  }
-
-  private Base makeBase() {
-    catchUp();
-    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
-    Needs needs = survey.step();
-    while (needs == null) {
-      needs = survey.step();
-    }
-    var maker = new BaseMaker(Base.START, this::read, lengths, RunFacts.NONE, List.of(needs));
-    return MemoryBase.START.next(maker, Map.of("w", 0L)).base();
-  }
-
-  private void catchUp() {
-    for (ScriptedProbe probe : probes) {
-      histories.put(probe.id(), redeclared(probe.bytes()));
-      lengths.put(probe.id(), probe.length());
-      checker.historyGrew(probe.id(), probe.length(), 0);
-    }
-    for (int quiet = 0; quiet < 10; ) {
-      nowNanos += 100_000_000;
-      quiet = checker.step(nowNanos) ? 0 : quiet + 1;
-    }
-  }
-
-  /** A scripted restart keeps its flags' numbers. A real one declares the same name again. */
-  private static byte[] redeclared(byte[] history) {
-    return new String(history, ISO_8859_1).replaceAll("again\\d", "again0").getBytes(ISO_8859_1);
-  }
-
-  private void read(long history, long offset, byte[] into, int length) {
-    System.arraycopy(histories.get(history), (int) offset, into, 0, length);
-  }
-
-  @Override
-  public boolean hasRoom() {
-    return true;
-  }
-
-  @Override
-  public void detected(Detection detection) {
-    detections.add(detection);
-  }
-
-  @Override
-  public void concluded(Conclusion conclusion) {
-    throw new AssertionError("the run is not finished");
   }
 }
