@@ -131,26 +131,30 @@ class _Opener:
         return recorder
 
     def _end(self, doubles: list[Predecessor]) -> list[bytes]:
-        """Returns their last stamps."""
+        """Returns their last stamps. It holds each as a sealer does, so that a sibling waits to continue it."""
         stamps = []
         for other in doubles:
-            with suppress(_Finished):
-                recorder = self._continue(other, inherits=True)
+            try:
+                recorder = self._continue(other, inherits=True, show_alive=False)
                 if isinstance(recorder, Recorder):
-                    stamps.append(recorder.stamp(None))
+                    stamp = recorder.stamp(None)
                     recorder.close()
+                    self._check_unfinished()  # The shipper may have listed it without that last event.
+                    stamps.append(stamp)
+            except _Finished:
+                stamps.append(UNREADABLE)
         return stamps
 
     def _was_seen_since(self, predecessor: Predecessor) -> bool:
         now = spool_layout.continuable(predecessor.path, self.process, self.direct)
         return now is not None and now.last_alive_micros > predecessor.last_alive_micros
 
-    def _continue(self, predecessor: Predecessor, inherits: bool) -> Recorder | Owner:
+    def _continue(self, predecessor: Predecessor, inherits: bool, show_alive: bool = True) -> Recorder | Owner:
         """Returns the owner if the history cannot be had. One that inherits has no interval until note_birth."""
         lock = WriterLock.acquire(predecessor.path, show_alive=False)
         if isinstance(lock, WriterLock):
             self._seal(predecessor, lock)
-            lock = WriterLock.acquire(predecessor.path)
+            lock = WriterLock.acquire(predecessor.path, show_alive=show_alive)
         if isinstance(lock, Owner):
             return lock
         with _closed_on_failure(lock):

@@ -52,7 +52,7 @@ final class ProbeOpener {
     Probe probe = null;
     for (Predecessor predecessor : earlier) {
       if (probe == null && !predecessor.forked()) {
-        Acquisition turn = takeOver(predecessor.entry());
+        Acquisition turn = takeOver(predecessor.entry(), true);
         List<Predecessor> doubles = doublesOf(predecessor, earlier);
         probe = writeTo(predecessor.entry(), turn, true, inDoubt || !doubles.isEmpty());
         if (probe != null) {
@@ -100,11 +100,13 @@ final class ProbeOpener {
     return Stream.concat(orphans, newest.stream()).toList();
   }
 
+  /** It holds each as a sealer does, so that a sibling waits to continue it. */
   private void end(List<Predecessor> doubles, Probe successor) {
     for (Predecessor other : doubles) {
-      try (Probe ended = writeTo(other.entry(), takeOver(other.entry()), true, true)) {
+      try (Probe ended = writeTo(other.entry(), takeOver(other.entry(), false), true, true)) {
         if (ended != null) {
-          successor.accept(ended.stamp());
+          // At a finish, the shipper may have listed it without its last event.
+          successor.accept((run.turnsProbeAway() ? IdleProbe.TOO_LATE : ended).stamp());
         }
       } catch (IOException unreadable) {
         successor.accept(IdleProbe.TOO_LATE.stamp());
@@ -116,9 +118,9 @@ final class ProbeOpener {
     return openWhereverItIs(predecessor.entry()).lastAliveMicros() > predecessor.lastAliveMicros();
   }
 
-  private static Acquisition takeOver(SpoolEntry entry) throws IOException {
+  private static Acquisition takeOver(SpoolEntry entry, boolean showAlive) throws IOException {
     sealIfDead(entry);
-    return Acquisition.of(entry, true);
+    return Acquisition.of(entry, showAlive);
   }
 
   /** Until the seal, a shipper would take this probe's lock for a sign that the dead one lives. */
