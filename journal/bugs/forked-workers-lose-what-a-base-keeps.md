@@ -8,7 +8,8 @@ A late watch numbered a worker's 21st interval 2, and marked that as a bound.
 **Cause.** `FirstHoldsMaker` kept no first intervals of a forked history, or after any RESUME. That had suited a RESUME that ends a gap, but such a worker now has both.
 
 **Fix.** Only the GAP puts them in doubt. A birth does not, since no flag changes before it. A forked history counts as having heard something.
+After a gap the number of a `NOT` term is still a bound, and for a forked child that bound could be 0. It is now at least 1.
 
 **Cost.** None.
 
-**Tests.** In `AfterABaseTest`: `aLatecomerMatchesTheTrimmedFirstIntervalOfAForkedChild`, `aLateWatchCountsTheIntervalsOfLivesThatInherit` and `aForkedChildIsNoLatecomer`.
+**Tests.** In `AfterABaseTest`: `aLatecomerMatchesTheTrimmedFirstIntervalOfAForkedChild`, `aLateWatchCountsTheIntervalsOfLivesThatInherit`, `aForkedChildIsNoLatecomer` and `aBoundOnAForkedChildsNumberIsAtLeastOne`.

@@ -45,7 +45,7 @@ public final class DetectionAdjuster {
     return new CutEntry(
         entry.process(),
         entry.history(),
-        number,
+        Math.max(1, number), // A bound may have counted not even a forked child's birth.
         mayBeNumberedTooLow(entry, part),
         from,
         entry.until(),

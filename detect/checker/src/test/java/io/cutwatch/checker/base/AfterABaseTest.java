@@ -88,6 +88,21 @@ class AfterABaseTest extends ScriptedBases {
   }
 
   @Test
+  void aBoundOnAForkedChildsNumberIsAtLeastOne() {
+    ScriptedProbe a = fork("a", open("parent"));
+    a.probe().flag("never");
+    checker.addWatch(new WatchSpec("w", "never@a", null));
+    dropRecords(a);
+    blink(a, "busy", 100);
+    checker = checkerAt(makeBase());
+
+    checker.addWatch(new WatchSpec("late", "NOT busy@a", null));
+    catchUp();
+
+    assertThat(detections).flatMap(Detection::cut).map(CutEntry::interval).containsExactly(1L);
+  }
+
+  @Test
   void aLatecomerMatchesTheTrimmedFirstIntervalOfAForkedChild() {
     var watch = new WatchSpec("w", "leader@$x AND leader@$y", null);
     checker.addWatch(watch);
