@@ -5,9 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads what a disk holds as its store starts: the starts and segments, and then the log. */
 final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
   private Recovery() {}
 
   static void load(Disk disk, StoreCatalog catalog, WriteAheadLog log) throws IOException {
@@ -31,13 +35,7 @@ final class Recovery {
       throws IOException {
     // After a crash of the process alone, what is visible may not be on the disk yet.
     disk.syncDirectory(directory);
-    Records.readAll(
-        disk,
-        directory + RunStorage.STARTS_FILE,
-        Records.VERSION,
-        0,
-        record ->
-            catalog.setStarts(catalog.findOrMakeRun(record.text()), RunStorage.readStarts(record)));
+    loadStarts(disk, directory, catalog);
     String run = null;
     Map<Integer, List<Segment>> byGroup = new TreeMap<>();
     List<String> names = disk.list(directory);
@@ -59,6 +57,22 @@ final class Recovery {
       for (Map.Entry<Integer, List<Segment>> group : byGroup.entrySet()) {
         catalog.partition(run, group.getKey()).files.load(group.getValue());
       }
+    }
+  }
+
+  private static void loadStarts(Disk disk, String directory, StoreCatalog catalog)
+      throws IOException {
+    try {
+      Records.readAll(
+          disk,
+          directory + RunStorage.STARTS_FILE,
+          Records.VERSION,
+          0,
+          record ->
+              catalog.setStarts(
+                  catalog.findOrMakeRun(record.text()), RunStorage.readStarts(record)));
+    } catch (DamageException e) {
+      LOG.warn("{}. The ledger has the starts too", e.getMessage());
     }
   }
 }

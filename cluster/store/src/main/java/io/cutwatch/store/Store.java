@@ -414,11 +414,10 @@ public final class Store {
     int histories = catalog.partitions().stream().mapToInt(each -> each.coverage.size()).sum();
     Repairer.Missing missing = repairer.missing();
     String problem = log.problem() != null ? log.problem() : files.problem();
-    List<String> unreadable =
-        catalog.setAside.files().stream()
-            .filter(DamagedFile::isUnreadable)
-            .map(file -> file.name)
-            .toList();
+    List<String> unreadable = new ArrayList<>(log.unreadable());
+    catalog.setAside.files().stream()
+        .filter(DamagedFile::isUnreadable)
+        .forEach(file -> unreadable.add(file.name));
     var doubts = new StoreStatus.Doubts(repairer.unheard(), unreadable);
     return new StoreStatus(
         diskBytes,

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the new pages of all streams safe with one sync.
@@ -21,6 +23,8 @@ final class WriteAheadLog {
   /** A full file that is no longer needed. */
   static final String SPARE = "spare-pages";
 
+  private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
+
   private record Pending(Stream stream, long end) {}
 
   private final Disk disk;
@@ -31,6 +35,7 @@ final class WriteAheadLog {
   private final Encoder encoder = new Encoder();
   private final List<LogFile> sealed = new ArrayList<>();
   private final List<LogFile> spent = new ArrayList<>();
+  private final List<String> unreadable = new ArrayList<>();
   private final List<Stream> waiting = new ArrayList<>();
   private LogFile open = new LogFile(0, 0);
 
@@ -63,8 +68,14 @@ final class WriteAheadLog {
     boolean durable = true;
     for (LogFile file : LogFile.on(disk)) {
       durable &= file.writeAgain(disk);
-      file.replay(disk, stretch -> catalog.stream(stretch.stream()).accept(stretch, true));
-      sealed.add(file);
+      try {
+        file.replay(disk, stretch -> catalog.stream(stretch.stream()).accept(stretch, true));
+        sealed.add(file);
+      } catch (DamageException e) {
+        // The error may pass, so the file is never spent, and the next start tries it again.
+        LOG.warn("{}. The store keeps it, and will fetch what it lacks", e.getMessage());
+        unreadable.add(file.name());
+      }
       open = new LogFile(file.number() + 1, 0);
     }
     if (durable) {
@@ -229,6 +240,11 @@ final class WriteAheadLog {
     return open.bytes()
         + sealed.stream().mapToLong(LogFile::bytes).sum()
         + spent.stream().mapToLong(LogFile::bytes).sum();
+  }
+
+  /** The files that could not be read to their end at the start. */
+  List<String> unreadable() {
+    return unreadable;
   }
 
   @Nullable String problem() {
