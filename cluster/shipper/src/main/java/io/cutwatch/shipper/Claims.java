@@ -15,8 +15,8 @@ final class Claims {
   private Claims() {}
 
   static Owner owner(Path directory, RunId run) throws IOException {
-    if (Files.exists(directory.resolve(claimOf(run)))
-        || Files.exists(directory.resolve(undatedClaimOf(run)))) {
+    if (EmptyFiles.exists(directory.resolve(claimOf(run)))
+        || EmptyFiles.exists(directory.resolve(undatedClaimOf(run)))) {
       return Owner.THIS_RUN;
     }
     if (run.startedMicros() == ClusterView.Run.UNKNOWN_START

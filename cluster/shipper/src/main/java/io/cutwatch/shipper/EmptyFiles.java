@@ -4,13 +4,25 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.os.OwnerOnly;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
 
 /** A shipper keeps its notes as the names of empty files, which cannot be half written. */
 final class EmptyFiles {
   private EmptyFiles() {}
+
+  /** Unlike {@link Files#exists}, it does not take an error for absence. */
+  static boolean exists(Path file) throws IOException {
+    try {
+      Files.readAttributes(file, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException absent) {
+      return false;
+    }
+  }
 
   /** It is on disk when this returns. */
   static void create(Path file) throws IOException {

@@ -58,8 +58,8 @@ final class LocalSpools implements Spools {
   }
 
   @Override
-  public boolean remembers(RunId run) {
-    return Files.exists(Claims.memento(root.path, run));
+  public boolean remembers(RunId run) throws IOException {
+    return EmptyFiles.exists(Claims.memento(root.path, run));
   }
 
   @Override
@@ -137,8 +137,8 @@ final class LocalSpools implements Spools {
     }
 
     @Override
-    public boolean has(Mark mark) {
-      return Files.exists(fileOf(mark));
+    public boolean has(Mark mark) throws IOException {
+      return EmptyFiles.exists(fileOf(mark));
     }
 
     @Override

@@ -33,7 +33,7 @@ public interface Spools {
   boolean wasRemoved();
 
   /** Whether histories of this run were ever expected here, though its directory may be gone. */
-  boolean remembers(RunId run);
+  boolean remembers(RunId run) throws IOException;
 
   /** Makes {@link #remembers} true, for good. */
   void remember(RunId run) throws IOException;
@@ -82,7 +82,7 @@ public interface Spools {
     /** Readies a directory without histories for another run. Probes may open meanwhile. */
     void disown() throws IOException;
 
-    boolean has(Mark mark);
+    boolean has(Mark mark) throws IOException;
 
     void put(Mark mark) throws IOException;
 
