@@ -13,4 +13,4 @@ Found by the tester of `operator`, a model.
 **What it does not mend.** Placement does not measure load. In two plays of the case, the full nodes dropped all moved copies within 90 s, but their own groups filled them again, and only 1 and 5 of the 10 runs got their last detection.
 Those need a larger disk, or a run to be deleted.
 
-**Test.** `SurplusTest`.
+**Tests.** `SurplusTest`. `JoiningFullNodesTest.everyRunGoesOn` is expected to fail.

@@ -16,3 +16,5 @@ Rewriting the log needs room, and a store that was waiting for that deleted no r
 **Cost.** Two more commits at each start of a node, and a small synced file at each start of a run. After such a restore: the node serves a moment later, and what that run had only in the store's log is not kept.
 
 **Tests.** `NamesakeRunsTest.aStoreThatIsNewerThanTheRestoredLedgerGivesANamesakeNothing` and `theLostRunsHistoriesStayOut`, `LostRunsTest`.
+
+`NamesakeRunsTest`'s `thosePagesStayOut` is expected to fail: a store that is backed up before its node has heard of the run has no time of start for its pages.

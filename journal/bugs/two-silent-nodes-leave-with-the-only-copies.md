@@ -17,4 +17,4 @@ that is not given up. Otherwise it is refused, and names the nodes, the run and 
 **A second way,** found by the tester of `observers`, a model. The lists do not bound what is confirmed if a process outlives the finish, if a host was abandoned, or for a history that was given up.
 Both leaves then succeeded, and history was lost. Now the lists are proof only if no history or host of the run is lost, and some watch has a final conclusion, which shows that every history ended where it was listed.
 So a run with such a loss, or with no watch, also keeps two silent nodes in until one is started or the run is deleted. One dead node can always be removed.
-The tests are `theyStayThoughTheHostWasAbandoned` and `theyStayIfAProcessOutlivedTheFinish`.
+The tests are `theyStayThoughTheHostWasAbandoned` and `theyStayIfAProcessOutlivedTheFinish`. `theyCanLeave`, for a run with no watch, is expected to fail.

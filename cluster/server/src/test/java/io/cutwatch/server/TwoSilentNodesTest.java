@@ -2,6 +2,7 @@ package io.cutwatch.server;
 
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Abandon;
@@ -26,12 +27,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of a history's three stores are stopped, and are then told to leave a cluster of five. */
 @Tag("slow")
@@ -161,6 +164,28 @@ class TwoSilentNodesTest {
     leave(1);
 
     assertThat(cluster.client.histories(RUN)).hasSize(2).isEqualTo(confirmed);
+  }
+
+  @Nested
+  class WithAFinishedRunThatHasNoWatch {
+    @BeforeEach
+    void stopTwoOnceTheOthersHaveAll() {
+      endProcesses();
+      cluster.client.removeWatch(RUN, "w");
+      finish();
+      eventually("no copy is missing", TwoSilentNodesTest.this::noCopyIsMissing);
+      cluster.stop(holders.get(0));
+      cluster.stop(holders.get(1));
+      cluster.client.runs();
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "only a final verdict shows that no history has grown past its listed length",
+        withExceptions = AssertionError.class)
+    void theyCanLeave() {
+      assertThatCode(() -> leave(0)).doesNotThrowAnyException();
+    }
   }
 
   private long storedBytes() {
