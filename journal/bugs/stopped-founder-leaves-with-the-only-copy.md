@@ -12,8 +12,11 @@ The leave of any silent node also waits until the others have what is listed, in
 The test showed a twin. A node that is started again for its leave does not know which pages of its log were confirmed, so it reported none of them, and left at once.
 A store's copies now include what its log held at the start (`RecoveredBytes`).
 
-**What is left.** If the second copy's disk was replaced, and the history is not yet listed, nothing shows that the silent node has the only copy. That is the loss of two disks, one of them given up by the user.
+**A replaced disk.** If the second copy's disk was replaced and the history was not yet listed, no length showed that the silent node had the only copy. Now a member whose store starts empty keeps a file (`Refill`)
+until it has heard from every store and lacks nothing that they offer. Meanwhile it counts as a second silent node. So when one node is dead for good and another's disk is replaced, the dead one leaves only once the runs have their verdicts, or an empty node is started at its address.
+
+**What is left.** A store that is put back from an old copy is not known to be behind. And `StoreCensus` still takes a refilling store's answer, or a silent founder's absence, to hide nothing. Both are by reading only.
 
 **Cost.** The ledger does not learn when the copying is done. So a dead founder cannot leave while a run from before the growth is unfinished or has no watch, unless an empty node is started at its address.
 
-**Tests.** `LeaveTest.aStoppedFounderStaysWhileItMayHaveTheOnlyCopy` and `aStoppedNodeStaysIfTheOtherCopyWasOnADiskThatHasBeenReplaced`.
+**Tests.** `LeaveTest.aStoppedFounderStaysWhileItMayHaveTheOnlyCopy` and `aStoppedNodeStaysIfTheOtherCopyWasOnADiskThatHasBeenReplaced`, `itStaysTooIfTheRunGoesOn` and `aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled`.

@@ -70,7 +70,8 @@ public final class LocalPeer implements Peer {
         jvm.availableProcessors(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
-        new NodeHealth.Store(store.diskBytes(), missing, store.problem()),
+        new NodeHealth.Store(
+            store.diskBytes(), missing, store.problem(), new Refill(data.store()).isUnderWay()),
         checkers.health());
   }
 
@@ -78,11 +79,12 @@ public final class LocalPeer implements Peer {
   public Inventory inventory() {
     StoreStatus store = histories.status();
     var missing = new MissingCopies(ledger, store);
+    List<StoreStatus.Lack> shorter = missing.shorterThanListed(histories);
     return new Inventory(
         store.hosts(),
         store.doubts(),
-        missing.all(histories),
-        missing.unfillable(),
+        missing.knownToStore() + shorter.size(),
+        missing.unfillable(shorter),
         data.checkerBytes(),
         disk.secondsUntilFull());
   }

@@ -8,6 +8,7 @@ import io.cutwatch.node.histories.Histories;
 import io.cutwatch.store.Copy;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Placement;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Counts the histories of which this node should hold more. A store knows only of its holes and of
@@ -42,40 +44,41 @@ final class MissingCopies {
   }
 
   /** Those that are not yet lost, though no other store has the bytes that are missing here. */
-  List<StoreStatus.Lack> unfillable() {
-    return store.share().lacks().stream()
+  List<StoreStatus.Lack> unfillable(List<StoreStatus.Lack> shorterThanListed) {
+    return Stream.concat(store.share().lacks().stream(), shorterThanListed.stream())
         .filter(lack -> !lack.offered() && !isLost(lack.run(), lack.history()))
         .sorted(Comparator.comparingLong(StoreStatus.Lack::history))
         .limit(MAX_NAMED)
         .toList();
   }
 
-  /** With those that are shorter here than they were listed. It looks at every history. */
-  int all(Histories histories) {
+  /** Those that only the lists show to be missing. It looks at every history. */
+  List<StoreStatus.Lack> shorterThanListed(Histories histories) {
     Map<String, Set<Long>> counted = new HashMap<>();
     store.share().lacks().forEach(lack -> of(counted, lack.run()).add(lack.history()));
-    int missing = knownToStore();
+    List<StoreStatus.Lack> missing = new ArrayList<>();
     for (Run run : ledger.runs()) {
       // A retention lets stores give up bytes that the lists still count.
       if (run.retention() == null && !run.facts().listed().isEmpty()) {
-        missing += shorterThanListed(run, histories, of(counted, run.name()));
+        missing.addAll(shorterThanListed(run, histories, of(counted, run.name())));
       }
     }
     return missing;
   }
 
-  private int shorterThanListed(Run run, Histories histories, Set<Long> counted) {
+  private List<StoreStatus.Lack> shorterThanListed(
+      Run run, Histories histories, Set<Long> counted) {
     Map<Long, Long> lengths = new HashMap<>();
     for (Copy copy : histories.copies(run.name())) {
       lengths.put(copy.history(), copy.length());
     }
-    return (int)
-        run.facts().listed().stream()
-            .filter(listed -> lengths.getOrDefault(listed.history(), 0L) < listed.length())
-            .map(RunFacts.Listed::history)
-            .filter(history -> store.share().groups().contains(Placement.groupOf(history)))
-            .filter(history -> !counted.contains(history) && !isLost(run.name(), history))
-            .count();
+    return run.facts().listed().stream()
+        .filter(listed -> lengths.getOrDefault(listed.history(), 0L) < listed.length())
+        .map(RunFacts.Listed::history)
+        .filter(history -> store.share().groups().contains(Placement.groupOf(history)))
+        .filter(history -> !counted.contains(history) && !isLost(run.name(), history))
+        .map(history -> new StoreStatus.Lack(run.name(), history, false))
+        .toList();
   }
 
   private static Set<Long> of(Map<String, Set<Long>> byRun, String run) {

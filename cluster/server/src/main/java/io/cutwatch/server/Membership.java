@@ -3,6 +3,7 @@ package io.cutwatch.server;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.Refill;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.server.raft.RaftLedger;
@@ -21,9 +22,11 @@ final class Membership {
   private final NodeConfig config;
   private final RaftLedger ledger;
   private final StoreOwner owner;
+  private final Refill refill;
   private final Map<String, Address> parsed = new ConcurrentHashMap<>();
 
-  Membership(NodeConfig config, RaftLedger ledger, StoreOwner owner) {
+  Membership(NodeConfig config, RaftLedger ledger, StoreOwner owner, Refill refill) {
+    this.refill = refill;
     this.owner = owner;
     this.config = config;
     this.ledger = ledger;
@@ -86,6 +89,9 @@ final class Membership {
     catchUp();
     owner.refuseOtherThan(ledger.view().clusterId());
     boolean unused = ledger.view().runs().isEmpty() && ledger.view().deletedRuns().isEmpty();
+    if (unused || !isMember()) {
+      refill.end(); // It can have had no copies.
+    }
     if (config.start() == NodeConfig.Start.INITIALISE && unused) {
       add(config.peers());
     } else if (config.start() == NodeConfig.Start.JOIN || unused) {

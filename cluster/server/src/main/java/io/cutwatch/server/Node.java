@@ -5,6 +5,7 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.LocalPeer;
+import io.cutwatch.node.Refill;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
@@ -49,6 +50,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,6 +69,7 @@ public final class Node implements AutoCloseable {
   private final RaftLedger ledger;
   private final Membership membership;
   private final StoredHistories store;
+  private final Refill refill;
   private final ReplicaSets holders = new ReplicaSets();
   private final CheckerHost host;
   private final Retainer retainer;
@@ -83,7 +86,9 @@ public final class Node implements AutoCloseable {
     Address self = config.self();
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
     ledger = resources.add(startLedger(config, data));
-    Membership cluster = new Membership(config, ledger, new StoreOwner(data.store()));
+    var owner = new StoreOwner(data.store());
+    refill = new Refill(data.store());
+    Membership cluster = new Membership(config, ledger, owner, refill);
     membership = cluster;
 
     var checkers = new Checkers();
@@ -93,6 +98,9 @@ public final class Node implements AutoCloseable {
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> cluster.stores()));
 
+    if (owner.isUnclaimed()) {
+      refill.begin();
+    }
     var plans = new Plans(self, ledger.view(), cluster::members);
     var scheduler = resources.add(new ThreadScheduler());
     Executor background = task -> Daemons.start("snapshots", task);
@@ -267,6 +275,7 @@ public final class Node implements AutoCloseable {
         updateHolders();
         standby.review(peers, System.nanoTime());
         host.clusterChanged();
+        reviewRefill();
       } else {
         LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.self());
         serving.set(false);
@@ -274,6 +283,16 @@ public final class Node implements AutoCloseable {
       }
     } catch (UnavailableException e) {
       LOG.log(Level.DEBUG, "The ledger has not caught up", e);
+    }
+  }
+
+  private void reviewRefill() {
+    try {
+      if (refill.isUnderWay()) {
+        refill.endIfComplete(store.status());
+      }
+    } catch (CompletionException e) {
+      LOG.log(Level.DEBUG, "The store is too busy to answer", e);
     }
   }
 

@@ -27,10 +27,7 @@ final class StoreOwner {
   void refuseOtherThan(long cluster) {
     try {
       if (Directories.list(store).stream()
-          .anyMatch(
-              file ->
-                  file.getFileName().toString().startsWith(PREFIX)
-                      && !file.equals(mark(cluster)))) {
+          .anyMatch(file -> isMark(file) && !file.equals(mark(cluster)))) {
         throw new BadInputException(
             store
                 + " holds the histories of another cluster. Move it away, and start the node again");
@@ -38,6 +35,19 @@ final class StoreOwner {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether the store has never been a part of a cluster. */
+  boolean isUnclaimed() {
+    try {
+      return Directories.list(store).stream().noneMatch(StoreOwner::isMark);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isMark(Path file) {
+    return file.getFileName().toString().startsWith(PREFIX);
   }
 
   /** A node starts on a full disk too, and then tries again at its next start. */

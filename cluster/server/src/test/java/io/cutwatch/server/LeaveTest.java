@@ -32,6 +32,7 @@ import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -148,6 +149,68 @@ class LeaveTest {
     eventually("it is back", () -> cluster.ledger(0).status().leader() != null);
     cluster.client.removeMember(cluster.addresses.get(0));
     assertThat(cluster.client.histories(RUN)).isEqualTo(confirmed);
+  }
+
+  /** Nothing is listed, so only the new disk's own doubt shows what may be missing. */
+  @Test
+  @Tag("slow")
+  void itStaysTooIfTheRunGoesOn() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    long confirmed = replaceTheDiskWithTheSecondCopy(cluster);
+    cluster.stop(1);
+    cluster.start(1, Start.RESTART);
+    eventually("it is back", () -> cluster.ledger(1).status().leader() != null);
+    cluster.client.runs();
+
+    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)))
+        .hasMessageContainingAll("only copies", "has been replaced", RUN);
+
+    cluster.start(0, Start.RESTART);
+    eventually("it is back", () -> cluster.ledger(0).status().leader() != null);
+    cluster.client.removeMember(cluster.addresses.get(0));
+    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+  }
+
+  @Test
+  @Tag("slow")
+  void aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    long confirmed = replaceTheDiskWithTheSecondCopy(cluster);
+    cluster.start(0, Start.RESTART);
+    awaitClean(cluster.client, 3);
+    Path mark = cluster.directory(1).resolve("store/refilling");
+    eventually("it knows that it is filled", () -> Files.notExists(mark));
+    cluster.stop(0);
+
+    cluster.client.removeMember(cluster.addresses.get(0));
+
+    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+  }
+
+  /** Leaves node 0 stopped, with the only copy of a run that goes on. */
+  private static long replaceTheDiskWithTheSecondCopy(TestCluster cluster) throws Exception {
+    awaitClean(cluster.client, 3);
+    cluster.stop(2);
+    cluster.startShipper();
+    cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
+    long confirmed;
+    try (Probe probe = cluster.probe(RUN, "a")) {
+      probe.flag("f").set(true);
+      eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
+      cluster.stopShipper();
+      confirmed = storedBytes(cluster);
+    }
+    cluster.stop(0);
+    cluster.stop(1);
+    Directories.deleteTree(cluster.directory(1).resolve("store"));
+    cluster.start(1, Start.RESTART);
+    cluster.start(2, Start.RESTART);
+    cluster.client.runs();
+    return confirmed;
+  }
+
+  private static long storedBytes(TestCluster cluster) {
+    return cluster.client.histories(RUN).stream().mapToLong(StoredHistory::length).sum();
   }
 
   @Test

@@ -179,6 +179,35 @@ class NamesakeRunsTest extends HostFixture {
   @Test
   void theLostRunsHistoriesStayOut() throws Exception {
     loseARunButNotItsStore();
+    returnOnceTheNameIsUsedAgain();
+
+    assertOnlyTheNamesakesHistoriesCount();
+  }
+
+  /** Its backup has the lost run's first pages, but not yet the run's time of start. */
+  @Nested
+  class WithAStoreThatHadNotHeardOfTheLostRun {
+    @BeforeEach
+    void repeatTheRun() throws IOException, InterruptedException {
+      loseARunButNotItsStore();
+      Files.delete(root.resolve("backup/store/runs-started"));
+      returnOnceTheNameIsUsedAgain();
+      ship("other", "other");
+      liveHarmlessly(RUN, "other");
+      finish(RUN);
+      cluster.finalReport(RUN);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "pages name their run, but not its time of start",
+        withExceptions = AssertionError.class)
+    void thosePagesStayOut() {
+      assertThat(cluster.client.histories(RUN)).hasSize(2);
+    }
+  }
+
+  private void returnOnceTheNameIsUsedAgain() throws IOException, InterruptedException {
     Files.move(root.resolve("backup/store"), root.resolve("newer"));
     restore();
     start(RUN);
@@ -186,8 +215,6 @@ class NamesakeRunsTest extends HostFixture {
     Directories.deleteTree(cluster.directory(0).resolve("store"));
     copy(root.resolve("newer"), cluster.directory(0).resolve("store"));
     cluster.start(0, NodeConfig.Start.RESTART);
-
-    assertOnlyTheNamesakesHistoriesCount();
   }
 
   private void assertOnlyTheNamesakesHistoriesCount() throws InterruptedException {
@@ -343,6 +370,8 @@ class NamesakeRunsTest extends HostFixture {
     assertThat(cluster.client.runs()).hasSize(1);
 
     eventually("both are missing", () -> missingCopies() == 2);
+    eventually(
+        "the status says what to do", () -> problems().toString().contains("cutwatch abandon"));
     cluster.client.deleteRun(RUN);
     assertThat(missingCopies()).isZero();
   }

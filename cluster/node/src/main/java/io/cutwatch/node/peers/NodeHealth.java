@@ -21,8 +21,13 @@ public record NodeHealth(
    */
   public record Quorum(boolean inTouch, boolean leader, String waitingFor) {}
 
-  /** As in {@link StoreStatus}. */
-  public record Store(long diskBytes, int missingCopies, @Nullable String problem) {}
+  /**
+   * As in {@link StoreStatus}.
+   *
+   * @param refilling its disk has been replaced, and it has yet to get all that the others have
+   */
+  public record Store(
+      long diskBytes, int missingCopies, @Nullable String problem, boolean refilling) {}
 
   /**
    * One of its checkers.

@@ -5,6 +5,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
@@ -74,26 +75,27 @@ public final class CopyHandover {
             .formatted(leaver, cause));
   }
 
-  private Set<Address> liveNodes() {
+  private Map<Address, NodeHealth> liveNodes() {
     Set<Address> silent = new HashSet<>(peers.addresses());
-    Set<Address> live = new HashSet<>();
+    Map<Address, NodeHealth> live = new HashMap<>();
     for (int call = 0; call < CALLS_TO_BE_DEAD && !silent.isEmpty(); call++) {
       Threads.sleep(LOOK.multipliedBy(call));
-      live.addAll(peers.ask(silent, Peer::health, ANSWER_PATIENCE).keySet());
-      silent.removeAll(live);
+      live.putAll(peers.ask(silent, Peer::health, ANSWER_PATIENCE));
+      silent.removeAll(live.keySet());
     }
     // Whoever asked for the leave has not said that this node is gone for good.
-    if (leaverHasAnswered && !live.contains(leaver)) {
+    if (leaverHasAnswered && !live.containsKey(leaver)) {
       throw refusal("it has stopped answering");
     }
-    leaverHasAnswered = live.contains(leaver);
+    leaverHasAnswered = live.containsKey(leaver);
     return live;
   }
 
   /** A proof that holds only while the members, and those of them that answer, stay the same. */
   private final class Attempt {
     private final Placement placement = placements.get();
-    private final Set<Address> live = liveNodes();
+    private final Map<Address, NodeHealth> healthAtStart = liveNodes();
+    private final Set<Address> live = healthAtStart.keySet();
     private final Set<Address> heirs = new HashSet<>();
     private final Map<Address, Address> liveByStore =
         live.stream().collect(Collectors.toMap(Address::store, node -> node));
@@ -132,6 +134,7 @@ public final class CopyHandover {
                     .formatted(run));
             continue;
           }
+          requireNoLostSecondCopy(run, joint);
           targets = targets(copies.get(leaver), joint);
         }
         Map<String, Long> lacking = lacking(targets, copies);
@@ -170,7 +173,7 @@ public final class CopyHandover {
       if (live.contains(leaver) || (silent.size() < 2 && !wasAlone) || run == null) {
         return;
       }
-      if (!listsCoverAllBytes(run) || !covers(joint, run.facts().listed())) {
+      if (!liveNodesHaveAll(run, joint)) {
         throw refusal(
             ("the silent nodes %s may have the only copies of some history of run %s (start %s,"
                     + " with an empty directory if its disk is lost, or %s the run)")
@@ -180,6 +183,28 @@ public final class CopyHandover {
                     wasAlone ? leaver : "all but one of them",
                     run.facts().finished() ? "delete" : "finish"));
       }
+    }
+
+    /** A store that is still refilling vouches for no more than a silent one does. */
+    private void requireNoLostSecondCopy(String name, Map<Long, Long> joint) {
+      Run run = ledger.findRun(name).orElse(null);
+      if (live.contains(leaver) || run == null || liveNodesHaveAll(run, joint)) {
+        return;
+      }
+      healthAtStart.forEach(
+          (node, health) -> {
+            if (health.store().refilling()) {
+              throw refusal(
+                  ("it is silent and the disk of %s has been replaced, so it may have the only"
+                          + " copies of some history of run %s (start it, with an empty directory"
+                          + " if its disk is lost, or %s the run)")
+                      .formatted(node, name, run.facts().finished() ? "delete" : "finish"));
+            }
+          });
+    }
+
+    private static boolean liveNodesHaveAll(Run run, Map<Long, Long> joint) {
+      return listsCoverAllBytes(run) && covers(joint, run.facts().listed());
     }
 
     /**

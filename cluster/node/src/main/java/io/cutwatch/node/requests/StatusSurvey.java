@@ -136,8 +136,9 @@ final class StatusSurvey {
         .findFirst()
         .map(
             hole ->
-                ("no node has a part of history %s, as after a restore or lost disks. Checking"
-                        + " waits there until `cutwatch abandon %s --history %1$s`")
+                ("no node has a part of history %s, as after a restore or lost disks. Unless its"
+                        + " host has yet to ship it, checking waits there until"
+                        + " `cutwatch abandon %s --history %1$s`")
                     .formatted(HistoryIds.format(hole.history()), hole.run()));
   }
 

@@ -237,7 +237,7 @@ class JobPlacementTest {
         1,
         0,
         0,
-        new NodeHealth.Store(0, 0, null),
+        new NodeHealth.Store(0, 0, null, false),
         jobs(node).stream()
             .map(job -> new NodeHealth.Checking(job, behind.test(node, job), null, 0))
             .toList());
