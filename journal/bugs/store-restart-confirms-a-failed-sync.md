@@ -6,9 +6,9 @@ Found by the tester of `twins`, a model. It is the twin of the ledger's loss aft
 
 **Cause.** After a failed sync Linux keeps the pages readable but clean. The start synced the log, which wrote nothing and succeeded, read it from the cache, and counted it as synced.
 
-**Fix.** The start writes each log over itself and syncs it (`LogFile.writeAgain`). If that fails, pages that are not known to be confirmed count as synced only once a new log has them.
-Always waiting for the new log would be simpler, but on a disk that is merely full it would hide the last confirmed pages until there is room.
+**Fix.** The start writes the pages that are not known to be confirmed to a new log, and they count as synced only once that has succeeded.
+A first fix wrote each log over itself. The simulation showed that a loss of power during that write could garble confirmed bytes.
 
-**Cost.** A start writes the logs once more: up to 64 MiB each.
+**Cost.** If a store restarts on a full disk with over 1 MiB of such pages, they cannot be read there until it has room, though some may have been confirmed.
 
 **Tests.** `FailedSyncTest`.

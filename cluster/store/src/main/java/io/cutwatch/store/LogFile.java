@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One file of the write-ahead log. Each record is a series of {@link Stretch}es, and its salt is
@@ -18,7 +16,6 @@ record LogFile(long number, long bytes) {
   /** A record ends once it is this large. */
   static final int RECORD_BYTES = 1 << 20;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final String PREFIX = "pages-";
 
   /** Those that are on a disk, oldest first. */
@@ -60,29 +57,9 @@ record LogFile(long number, long bytes) {
     return new LogFile(number, position + record.size());
   }
 
-  /**
-   * Writes the file over itself, and returns whether what can be read of it is then durable. A sync
-   * alone would not do: after one has failed, Linux keeps the bytes readable, and never writes
-   * them.
-   */
-  boolean writeAgain(Disk disk) {
-    byte[] part = new byte[(int) Math.min(bytes, RECORD_BYTES)];
-    try (Disk.OpenFile file = disk.open(name())) {
-      for (long position = 0; position < bytes; position += part.length) {
-        int length = (int) Math.min(part.length, bytes - position);
-        disk.read(name(), position, part, length);
-        file.write(position, part, length);
-      }
-      file.sync();
-      return true;
-    } catch (IOException e) {
-      LOG.warn(
-          "Cannot make {} durable, so its pages wait for the next log: {}", name(), e.toString());
-      return false;
-    }
-  }
-
   void replay(Disk disk, Consumer<Stretch> stretches) throws IOException {
+    // After a crash of the process alone, what is visible may not be on the disk yet.
+    disk.sync(name());
     Records.readAll(
         disk,
         name(),

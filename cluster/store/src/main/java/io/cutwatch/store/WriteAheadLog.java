@@ -65,9 +65,7 @@ final class WriteAheadLog {
 
   /** Replays the files from before a restart. */
   void recover() throws IOException {
-    boolean durable = true;
     for (LogFile file : LogFile.on(disk)) {
-      durable &= file.writeAgain(disk);
       try {
         file.replay(disk, stretch -> catalog.stream(stretch.stream()).accept(stretch, true));
         sealed.add(file);
@@ -78,10 +76,35 @@ final class WriteAheadLog {
       }
       open = new LogFile(file.number() + 1, 0);
     }
-    if (durable) {
-      catalog.streams().forEach(stream -> stream.synced = stream.next());
-    }
+    syncUnconfirmedAgain();
     seal();
+  }
+
+  /**
+   * After a failed sync, Linux keeps the bytes readable and never writes them. So a replayed page
+   * counts as synced only once another file has it.
+   */
+  private void syncUnconfirmedAgain() {
+    List<Stretch> stretches = new ArrayList<>();
+    for (Stream stream : catalog.streams()) {
+      for (long at = stream.handed(); at < stream.next(); ) {
+        Stretch stretch = stream.stretch(at, stream.next(), LogFile.RECORD_BYTES);
+        stretches.add(stretch);
+        at = stretch.end();
+      }
+    }
+    if (stretches.isEmpty()) {
+      return;
+    }
+    // They may have been confirmed, so a few may use the ledger's room rather than stay unread.
+    boolean few = stretches.stream().mapToLong(Stretch::bytes).sum() <= LogFile.RECORD_BYTES;
+    try (Disk.OpenFile file = (few ? disk.forFreeing() : disk).open(open.name())) {
+      sealed.add(open.append(disk, file, stretches, encoder));
+      open = new LogFile(open.number() + 1, 0);
+      catalog.streams().forEach(stream -> stream.synced = stream.next());
+    } catch (IOException e) {
+      LOG.warn("The last pages of the log wait until the disk takes them: {}", e.toString());
+    }
   }
 
   /** Call when a stream may have pages to keep that the log has not had. */

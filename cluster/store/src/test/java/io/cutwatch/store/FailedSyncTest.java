@@ -50,7 +50,7 @@ class FailedSyncTest {
   }
 
   @Test
-  void aDiskThatOnlyLacksRoomForANewFileServesIt() throws IOException {
+  void aDiskThatTakesItAtTheStartServesItAtOnce() throws IOException {
     var disk = new CountingDisk(directory);
     try (var node = new SteppedStore(disk, StoreLimits.DEFAULT)) {
       disk.full = () -> true;
