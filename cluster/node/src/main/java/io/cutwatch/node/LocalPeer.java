@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalPeer implements Peer {
   private final DiskForecast disk = new DiskForecast();
   private final DataDirectory data;
+  private final Refill refill;
   private final Histories histories;
   private final LedgerView ledger;
   private final Checkers checkers;
@@ -49,6 +50,7 @@ public final class LocalPeer implements Peer {
     this.snapshots = snapshots;
     this.insights = insights;
     this.data = data;
+    refill = new Refill(data.store());
     this.histories = histories;
     names = new ProcessNames(histories, ledger);
     this.checkers = checkers;
@@ -70,8 +72,7 @@ public final class LocalPeer implements Peer {
         jvm.availableProcessors(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
-        new NodeHealth.Store(
-            store.diskBytes(), missing, store.problem(), new Refill(data.store()).isUnderWay()),
+        new NodeHealth.Store(store.diskBytes(), missing, store.problem(), refill.isUnderWay()),
         checkers.health());
   }
 
