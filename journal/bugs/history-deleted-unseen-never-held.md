@@ -19,3 +19,6 @@ since removing it sooner would race with the next restart. So deleting by hand t
 A restart on a disk that refuses new files records without a mark.
 
 **Tests.** `DeletedUnseenTest`, and `test_it_marks_a_new_history_where_a_shipper_has_asked` and `test_it_marks_a_restart_too` for Python.
+
+**A cost of marking restarts,** found by the tester of the newest fixes, a model: the mark outlives its shipping and knows only the run's name. If an unfinished run's directory is deleted, a namesake on a new cluster gets a needless gap
+(`aShippedRestartOfAnEarlierClustersRunLeavesNoGap`, expected to fail). The marks stay, since a false `never-held` is worse.

@@ -4,6 +4,7 @@ import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolRun;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A history is written and deleted while its host's shipper is away, which so never sees it. */
 class DeletedUnseenTest extends HostFixture {
@@ -61,6 +63,24 @@ class DeletedUnseenTest extends HostFixture {
     assertThat(finalWatch(RUN).gaps()).isEmpty();
     var marks = new UnshippedMarks(root.resolve("spool"));
     eventually("the run leaves no marks", () -> !hasAny(marks));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restart's mark outlives its shipping, and knows only the run's name",
+      withExceptions = AssertionError.class)
+  void aShippedRestartOfAnEarlierClustersRunLeavesNoGap() throws Exception {
+    start(RUN);
+    liveAndBeListed();
+    liveAndBeListed();
+    replaceCluster();
+    Directories.deleteTree(directory().directory());
+    start(RUN);
+    ship("h", "spool");
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).gaps()).isEmpty();
   }
 
   @Test
