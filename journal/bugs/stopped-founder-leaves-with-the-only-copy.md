@@ -20,3 +20,6 @@ until it has heard from every store and lacks nothing that they offer. Meanwhile
 **Cost.** The ledger does not learn when the copying is done. So a dead founder cannot leave while a run from before the growth is unfinished or has no watch, unless an empty node is started at its address.
 
 **Tests.** `LeaveTest.aStoppedFounderStaysWhileItMayHaveTheOnlyCopy` and `aStoppedNodeStaysIfTheOtherCopyWasOnADiskThatHasBeenReplaced`, `itStaysTooIfTheRunGoesOn` and `aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled`.
+
+**Two more ways,** found by the tester of the newest fixes, a model. Once a node could start with a log that it cannot read, a silent node could leave with the only readable copy: such a store now counts as refilling.
+And the refilling node could leave first, which took the doubt with it: it now stays while a node is silent. The tests are `RefillTest` and `LeaveTest.aReplacedDiskCannotTakeItsDoubtAwayWithIt`.

@@ -72,7 +72,8 @@ public final class LocalPeer implements Peer {
         jvm.availableProcessors(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
-        new NodeHealth.Store(store.diskBytes(), missing, store.problem(), refill.isUnderWay()),
+        new NodeHealth.Store(
+            store.diskBytes(), missing, store.problem(), refill.mayLackCopies(store)),
         checkers.health());
   }
 

@@ -37,11 +37,20 @@ public final class Refill {
     return !Files.notExists(mark);
   }
 
+  /** A file that cannot be read leaves the same doubt as an empty start. */
+  public boolean mayLackCopies(StoreStatus status) {
+    return isUnderWay() || (!status.doubts().unreadable().isEmpty() && !isComplete(status));
+  }
+
   public void endIfComplete(StoreStatus status) {
-    boolean knowsItsShare = !status.share().groups().isEmpty();
-    if (knowsItsShare && status.doubts().unheard().isEmpty() && status.missingBytes() == 0) {
+    if (isComplete(status)) {
       end();
     }
+  }
+
+  private static boolean isComplete(StoreStatus status) {
+    boolean knowsItsShare = !status.share().groups().isEmpty();
+    return knowsItsShare && status.doubts().unheard().isEmpty() && status.missingBytes() == 0;
   }
 
   public void end() {

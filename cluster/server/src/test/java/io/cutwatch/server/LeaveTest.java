@@ -187,6 +187,23 @@ class LeaveTest {
     assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
   }
 
+  @Test
+  @Tag("slow")
+  void aReplacedDiskCannotTakeItsDoubtAwayWithIt() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 5, null));
+    awaitClean(cluster.client, 5);
+    cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
+    cluster.stop(4);
+    Directories.deleteTree(cluster.directory(4).resolve("store"));
+    cluster.stop(3);
+    cluster.start(4, Start.RESTART);
+    eventually("it is back", () -> cluster.ledger(4).status().leader() != null);
+    cluster.client.runs();
+
+    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(4)))
+        .hasMessageContainingAll("only copies", "has been replaced", RUN);
+  }
+
   /** Leaves node 0 stopped, with the only copy of a run that goes on. */
   private static long replaceTheDiskWithTheSecondCopy(TestCluster cluster) throws Exception {
     awaitClean(cluster.client, 3);

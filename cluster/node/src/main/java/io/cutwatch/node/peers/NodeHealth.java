@@ -24,7 +24,8 @@ public record NodeHealth(
   /**
    * As in {@link StoreStatus}.
    *
-   * @param refilling its disk has been replaced, and it has yet to get all that the others have
+   * @param refilling its disk has been replaced or cannot be read, and it has yet to get all that
+   *     the others have
    */
   public record Store(
       long diskBytes, int missingCopies, @Nullable String problem, boolean refilling) {}

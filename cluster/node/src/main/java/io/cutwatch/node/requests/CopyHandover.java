@@ -167,7 +167,7 @@ public final class CopyHandover {
 
     /** Confirmed bytes are on two stores, or on the one that a cluster had then. */
     private void requireLiveCopies(String name, Map<Long, Long> joint) {
-      List<Address> silent = peers.addresses().stream().filter(n -> !live.contains(n)).toList();
+      List<Address> silent = silentNodes();
       Run run = ledger.findRun(name).orElse(null);
       boolean wasAlone = ledger.wasAloneWith(leaver.toString(), name);
       if (live.contains(leaver) || (silent.size() < 2 && !wasAlone) || run == null) {
@@ -185,22 +185,30 @@ public final class CopyHandover {
       }
     }
 
-    /** A store that is still refilling vouches for no more than a silent one does. */
+    /**
+     * A store that is still refilling vouches for no more than a silent one does. It must stay too,
+     * since it alone knows of that doubt.
+     */
     private void requireNoLostSecondCopy(String name, Map<Long, Long> joint) {
       Run run = ledger.findRun(name).orElse(null);
-      if (live.contains(leaver) || run == null || liveNodesHaveAll(run, joint)) {
+      List<Address> silent = silentNodes();
+      if (silent.isEmpty() || run == null || liveNodesHaveAll(run, joint)) {
         return;
       }
       healthAtStart.forEach(
           (node, health) -> {
-            if (health.store().refilling()) {
+            if (health.store().refilling() && (silent.contains(leaver) || node.equals(leaver))) {
               throw refusal(
-                  ("it is silent and the disk of %s has been replaced, so it may have the only"
-                          + " copies of some history of run %s (start it, with an empty directory"
-                          + " if its disk is lost, or %s the run)")
-                      .formatted(node, name, run.facts().finished() ? "delete" : "finish"));
+                  ("the disk of %s has been replaced or cannot be read, so the silent %s may have"
+                          + " the only copies of some history of run %s (start what is silent, with an"
+                          + " empty directory if its disk is lost, or %s the run)")
+                      .formatted(node, silent, name, run.facts().finished() ? "delete" : "finish"));
             }
           });
+    }
+
+    private List<Address> silentNodes() {
+      return peers.addresses().stream().filter(node -> !live.contains(node)).toList();
     }
 
     private static boolean liveNodesHaveAll(Run run, Map<Long, Long> joint) {
