@@ -12,4 +12,6 @@ Found by the tester of `adapters`, a model.
 
 **Not taken.** Having the server hold a cancellation back until its notice is read. A handler sees the cancellation in its context, which the transport cancels, so every call would need a context of the adapter's, and every lost connection would be heard late. A notice that a balancer sent elsewhere would still be lost.
 
+Nor can the server make a gap of it. If the listener is closed at once and the client exits, a paused server may wake to find only a closed connection, just as after a kill. So the wait is all that separates this from a false alarm. It ends at the call's deadline, if that is sooner.
+
 **Test.** `WaitingTest.aCancellationIsReportedWhileItsNoticeIsStillOut`, which is expected to fail.

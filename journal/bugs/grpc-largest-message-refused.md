@@ -10,6 +10,6 @@ Found by the tester of `adapters`, a model.
 
 **Not taken.** A message of its own for requests too: a retry would replay it to a server without the adapter.
 
-**Cost.** Such a request takes a round trip, unless the server [has shown that it has room](grpc-kilobyte-messages-crawl.md). A limit that is no such multiple can still be passed.
+**Cost.** Such a request takes a round trip, unless the server [has shown that it has room](grpc-kilobyte-messages-crawl.md). A limit that is no such multiple can still be passed, unless it is [one that the server tells](grpc-graceful-shutdown-makes-upload-a-gap.md).
 
 **Test.** `LargeMessageTest`.

@@ -35,6 +35,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
   private volatile boolean closed;
   private volatile boolean cancellationIsStamped;
   private volatile byte @Nullable [] halfCloseStamp;
+  private volatile @Nullable LostHalfClose lostHalfClose;
 
   StampedServerCall(
       Probe probe,
@@ -69,9 +70,14 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     }
   }
 
-  void take(Notice notice) {
+  /** Returns the answer. */
+  Notice take(Notice notice) {
     switch (notice.kind()) {
-      case SEND_ENVELOPES -> {}
+      case SEND_ENVELOPES -> {
+        if (notice.stamp().length == 0) {
+          return new Notice(notice.kind(), notice.call(), 0, ServersLimit.of(wire));
+        }
+      }
       // Kept for later: the application may still have messages to read first.
       case MESSAGE -> stampsOfBareRequests.put(notice.message(), notice.stamp());
       case HALF_CLOSE -> halfCloseStamp = notice.stamp();
@@ -81,6 +87,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
         cancellationIsStamped = true;
       }
     }
+    return notice;
   }
 
   @Override
@@ -109,7 +116,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
       wire.sendMessage(message);
       return;
     }
-    byte[] stamp = probe.stamp();
+    byte[] stamp = stamp();
     Outgoing.Contents contents;
     try {
       contents = Outgoing.Contents.of(method.getResponseMarshaller(), message);
@@ -137,14 +144,19 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
   public void close(Status status, Metadata trailers) {
     sendWaitingHeaders();
     closed = true;
-    wire.close(status, Headers.stamped(trailers, probe.stamp()));
+    wire.close(status, Headers.stamped(trailers, stamp()));
+  }
+
+  private byte[] stamp() {
+    LostHalfClose lost = lostHalfClose;
+    return lost == null ? probe.stamp() : lost.stampForAnswer();
   }
 
   private void sendWaitingHeaders() {
     Metadata headers = waitingHeaders;
     if (headers != null) {
       waitingHeaders = null;
-      Metadata stamped = Headers.stamped(headers, probe.stamp());
+      Metadata stamped = Headers.stamped(headers, stamp());
       if (tag != null) {
         SoleResponse.announce(wire, stamped);
       }
@@ -196,11 +208,21 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     @Override
     public void onHalfClose() {
       if (!coveredByHeaders) {
-        // Only counted if missing: a graceful shutdown of either end refuses its notice.
         byte[] announced = halfCloseStamp;
-        probe.accept(announced != null ? announced : replayed.of(messagesReceived));
+        byte[] stamp = announced != null ? announced : replayed.of(messagesReceived);
+        probe.accept(stamp);
+        if (stamp == null && tag != null) {
+          deliverLostHalfClose();
+          return;
+        }
       }
       deliver(application::onHalfClose);
+    }
+
+    private void deliverLostHalfClose() {
+      LostHalfClose lost = new LostHalfClose(probe, () -> closed);
+      lostHalfClose = lost;
+      lost.deliver(() -> deliver(application::onHalfClose));
     }
 
     /** A client with the adapter stamps every request, so a stamp that is not here was lost. */

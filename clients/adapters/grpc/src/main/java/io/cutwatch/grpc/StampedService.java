@@ -60,9 +60,9 @@ final class StampedService {
           reply.close(Status.NOT_FOUND, new Metadata());
           return;
         }
-        call.take(notice);
+        Notice answer = call.take(notice);
         reply.sendHeaders(new Metadata());
-        reply.sendMessage(notice);
+        reply.sendMessage(answer);
         reply.close(Status.OK, new Metadata());
       }
     };

@@ -39,6 +39,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server checks a token on every call, and so on every notice. */
@@ -47,6 +50,17 @@ class CredentialsTest {
   private static final Metadata.Key<String> TOKEN =
       Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER);
 
+  /** Which of a call and its first notice, that travel side by side, the server gets to first. */
+  private enum Order {
+    ANY,
+    CALL_FIRST,
+    NOTICES_FIRST
+  }
+
+  private volatile Order order = Order.ANY;
+  private volatile CountDownLatch callStarted = new CountDownLatch(0);
+  private volatile CountDownLatch notices = new CountDownLatch(0);
+  private final List<String> tokensOfCalls = new CopyOnWriteArrayList<>();
   private volatile String valid = "alice";
   private volatile Status refusal = Status.UNAUTHENTICATED;
   private final List<String> tokensSeen = new CopyOnWriteArrayList<>();
@@ -59,24 +73,26 @@ class CredentialsTest {
           String token = String.valueOf(headers.get(TOKEN));
           if (token.startsWith(valid)) {
             tokensSeen.add(token);
-            return next.startCall(call, headers);
+            if (call.getMethodDescriptor().getFullMethodName().contains("Notice")) {
+              awaitIf(Order.CALL_FIRST, callStarted);
+              notices.countDown();
+              return next.startCall(call, headers);
+            }
+            awaitIf(Order.NOTICES_FIRST, notices);
+            tokensOfCalls.add(token);
+            ServerCall.Listener<Q> listener = next.startCall(call, headers);
+            callStarted.countDown();
+            return listener;
           }
           call.close(refusal, new Metadata());
           return new ServerCall.Listener<>() {};
         }
       };
 
-  @Test
-  void aTokenMayBelongToTheCallersThread() throws Exception {
-    assertHandsOver(onThisThread(() -> valid), () -> {});
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a server that allows no notice says the same, and a repeat could spend the token",
-      withExceptions = AssertionError.class)
-  void aTokenMayBelongToTheCallersThreadThoughStrangersAreDenied() throws Exception {
-    refusal = Status.PERMISSION_DENIED;
+  @ParameterizedTest
+  @EnumSource(names = {"UNAUTHENTICATED", "PERMISSION_DENIED"})
+  void aTokenMayBelongToTheCallersThread(Status.Code strangersGet) throws Exception {
+    refusal = strangersGet.toStatus();
     assertHandsOver(onThisThread(() -> valid), () -> {});
   }
 
@@ -93,19 +109,20 @@ class CredentialsTest {
     }
   }
 
-  @Test
-  void aNoticeDoesNotSpendTheCallsOneTimeToken() throws Exception {
-    assertHandsOver(() -> valid + UUID.randomUUID(), () -> {});
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noOneTimeTokenIsUsedTwice(boolean belongsToTheCallersThread) throws Exception {
+    Supplier<String> token = () -> valid + UUID.randomUUID();
+    order = Order.CALL_FIRST;
+    assertHandsOver(belongsToTheCallersThread ? onThisThread(token) : token, () -> {});
     assertThat(tokensSeen).doesNotHaveDuplicates();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first notice leaves from another thread, and so can only repeat the token",
-      withExceptions = AssertionError.class)
-  void aOneTimeTokenMayBelongToTheCallersThread() throws Exception {
+  void aNoticeThatOvertakesItsCallLeavesItsTokenAlone() throws Exception {
+    order = Order.NOTICES_FIRST;
     assertHandsOver(onThisThread(() -> valid + UUID.randomUUID()), () -> {});
-    assertThat(tokensSeen).doesNotHaveDuplicates();
+    assertThat(tokensSeen).containsOnlyOnceElementsOf(tokensOfCalls);
   }
 
   @Test
@@ -189,6 +206,12 @@ class CredentialsTest {
         1);
   }
 
+  private void awaitIf(Order wanted, CountDownLatch turn) {
+    if (order == wanted) {
+      Handover.await(turn);
+    }
+  }
+
   private static ClientInterceptor beforeCancel(Runnable action) {
     return new ClientInterceptor() {
       @Override
@@ -227,6 +250,8 @@ class CredentialsTest {
             CallOptions warmUp = CallOptions.DEFAULT.withWaitForReady();
             Script.start(link.newCall(warmUp), heard::add).halfClose();
             assertThat(heard.take()).isEqualTo(refusal.getCode().name());
+            callStarted = new CountDownLatch(1);
+            notices = new CountDownLatch(2);
             CallOptions options = CallOptions.DEFAULT.withCallCredentials(credentials(token));
             ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
             Thread.sleep(20);

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server shuts down gracefully during an upload, and so refuses every further notice. */
 @Timeout(120)
@@ -44,6 +46,9 @@ class DrainingServerTest {
   private static final String LAST = "z".repeat(1024);
 
   private final AtomicInteger callsOnWire = new AtomicInteger();
+
+  private int limit = 4 << 20;
+  private Executor finisher = Runnable::run;
 
   private final ClientInterceptor callCounter =
       new ClientInterceptor() {
@@ -57,38 +62,64 @@ class DrainingServerTest {
 
   /** The one count is for the half-close. */
   @ParameterizedTest
-  @CsvSource({"z, NEVER_HELD", "x, DETECTED"})
-  void chunksOfASizeThatHasArrivedAreStamped(String takenAt, Verdict verdict) throws Exception {
-    assertOutcome(handover -> play(handover, "a".repeat(CHUNK.length()), takenAt), verdict, 1);
+  @CsvSource({
+    "1024, z, NEVER_HELD",
+    "1024, x, DETECTED",
+    "1, z, NEVER_HELD",
+    "1, x, DETECTED",
+    "2000100, z, NEVER_HELD"
+  })
+  void eachChunkIsStamped(int firstSize, String takenAt, Verdict verdict) throws Exception {
+    assertOutcome(handover -> play(handover, firstSize, "z", takenAt), verdict, 1);
   }
 
   @Test
-  void chunksOfANewSizeRaiseNoFalseAlarm() throws Exception {
-    assertThat(Handover.verdictOf(handover -> play(handover, "a", "z")))
-        .isNotEqualTo(Verdict.DETECTED);
+  void chunksThatFillTheServersLimitArriveAndRaiseNoFalseAlarm() throws Exception {
+    limit = CHUNK.length();
+    Handover.assertGapAtTaker(
+        handover -> play(handover, 1, "z", "z"), (CHUNKS + 1) + " stamps could not be read", 1);
+    // Behind a load balancer, each further notice would look for the server until its time is up.
+    assertThat(callsOnWire).as("notices for the first chunk and the half-close").hasValue(2);
   }
 
-  /** Behind a load balancer, each would look for the server until its time is up. */
   @Test
   void chunksOfANewSizeDoNotEachWaitForANotice() throws Exception {
-    Handover.verdictOf(handover -> play(handover, "a", "z"));
+    Handover.verdictOf(handover -> play(handover, 1, "z", "z"));
     // Notices for the size, for the first chunk and for the half-close.
     assertThat(callsOnWire).hasValue(3);
   }
 
-  private void play(Handover handover, String first, String takenAt) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatFollowsTheHalfCloseIsAGap(boolean inAWorker) throws Exception {
+    // As a handler that returns at once, and leaves the rest of the call to a pool.
+    finisher = inAWorker ? work -> new Thread(work).start() : Runnable::run;
+    Handover.assertGapAtTaker(
+        handover -> play(handover, 1, "half-close", "half-close"), "a stamp could not be read", 1);
+  }
+
+  @Test
+  void aReleaseBeforeTheHalfCloseHidesNoOverlapWithTheLastChunk() throws Exception {
+    assertOutcome(handover -> play(handover, 1, "half-close", "z"), Verdict.DETECTED, 1);
+  }
+
+  private void play(Handover handover, int firstSize, String releasedBefore, String takenAt)
+      throws Exception {
+    String first = "a".repeat(firstSize);
     BlockingQueue<String> atServer = new LinkedBlockingQueue<>();
     Consumer<String> taker = Script.at(takenAt, handover::take).andThen(atServer::add);
     ServerServiceDefinition service =
         ServerServiceDefinition.builder("test.Tokens").addMethod(METHOD, handler(taker)).build();
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .maxInboundMessageSize(limit)
             .addService(GrpcStamps.service(requireNonNull(handover.taker()), service))
             .build()
             .start();
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
             .usePlaintext()
+            .defaultServiceConfig(RetryTest.RETRIES)
             .intercept(callCounter)
             .intercept(GrpcStamps.client(requireNonNull(handover.giver())))
             .build();
@@ -108,7 +139,9 @@ class DrainingServerTest {
       callsOnWire.set(0);
       List<String> chunks = new ArrayList<>(Collections.nCopies(CHUNKS, CHUNK));
       chunks.add(LAST);
-      chunks.forEach(Script.on(LAST, handover::release).andThen(call::sendMessage));
+      Consumer<String> giver = Script.at(releasedBefore, handover::release);
+      chunks.forEach(giver.andThen(call::sendMessage));
+      giver.accept("half-close");
       call.halfClose();
       for (String event : List.of("headers", "done", "OK")) {
         assertThat(heard.take()).isEqualTo(event);
@@ -120,15 +153,20 @@ class DrainingServerTest {
     }
   }
 
-  private static ServerCallHandler<String, String> handler(Consumer<String> onEvent) {
+  private ServerCallHandler<String, String> handler(Consumer<String> onEvent) {
     return Script.server(
         (event, call) -> {
-          onEvent.accept(event);
-          if (event.equals("half-close")) {
-            call.sendHeaders(new Metadata());
-            call.sendMessage("done");
-            call.close(Status.OK, new Metadata());
+          if (!event.equals("half-close")) {
+            onEvent.accept(event);
+            return;
           }
+          finisher.execute(
+              () -> {
+                onEvent.accept(event);
+                call.sendHeaders(new Metadata());
+                call.sendMessage("done");
+                call.close(Status.OK, new Metadata());
+              });
         });
   }
 }

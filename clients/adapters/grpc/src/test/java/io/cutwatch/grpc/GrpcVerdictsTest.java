@@ -246,7 +246,13 @@ class GrpcVerdictsTest {
   }
 
   @Test
-  void aHalfCloseAfterAGracefulShutdownIsCountedAndLeavesNoGap() throws Exception {
+  void whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap() throws Exception {
+    Handover.assertGapAtTaker(
+        handover -> halfCloseAfterShutdown(handover, "half-close"), "a stamp could not be read", 1);
+  }
+
+  @Test
+  void aHalfCloseAfterAGracefulShutdownThatIsOnlyAnsweredLeavesNoGap() throws Exception {
     assertOutcome(handover -> halfCloseAfterShutdown(handover, "two"), Verdict.NEVER_HELD, 1);
   }
 
@@ -260,15 +266,6 @@ class GrpcVerdictsTest {
   }
 
   @Test
-  void aRoundRequestAfterAGracefulShutdownRaisesNoFalseAlarm() throws Exception {
-    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
-        .isNotEqualTo(Verdict.DETECTED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an envelope may not fit, and a channel that is shutting down takes no notice",
-      withExceptions = AssertionError.class)
   void aRoundRequestAfterAGracefulShutdownIsStamped() throws Exception {
     assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
         .isEqualTo(Verdict.NEVER_HELD);
@@ -318,18 +315,17 @@ class GrpcVerdictsTest {
     }
   }
 
-  private static void halfCloseAfterShutdown(Handover handover, String releasedBefore)
-      throws Exception {
+  private static void halfCloseAfterShutdown(Handover handover, String step) throws Exception {
     CountDownLatch heardBoth = new CountDownLatch(1);
     ServerCallHandler<String, String> server =
-        closingServer(on("two", heardBoth::countDown).andThen(on("half-close", handover::take)));
+        closingServer(on(step, handover::take).andThen(on("two", heardBoth::countDown)));
     try (Loopback link = new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
       Runnable shutDown =
           () -> {
             Handover.await(heardBoth);
             link.channel().shutdown();
           };
-      Consumer<String> steps = on(releasedBefore, handover::release);
+      Consumer<String> steps = on(step, handover::release);
       talk(link.newCall(), BIDI_STREAMING, steps.andThen(on("half-close", shutDown)), event -> {});
     }
   }

@@ -40,7 +40,7 @@ class RetryTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(CLIENT_STREAMING);
   private static final String ROUND_FILLER = "x".repeat(1024);
 
-  private static final Map<String, ?> RETRIES =
+  static final Map<String, ?> RETRIES =
       Map.of(
           "methodConfig",
           List.of(

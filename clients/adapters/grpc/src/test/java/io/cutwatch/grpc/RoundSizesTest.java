@@ -31,8 +31,14 @@ class RoundSizesTest {
   private static final int REQUESTS = 20;
 
   @ParameterizedTest
-  @CsvSource({"4096, 4096, 0", "1024, 4096, 20", "4096, 1024, 20"})
-  void anUploadOfKilobytes(int serversLimit, int clientsLimit, int announced) throws Exception {
+  @CsvSource({
+    "1024, 4096, 4096, 0",
+    "1024, 1024, 4096, 20",
+    "1024, 4096, 1024, 20",
+    "1500, 1500, 4096, 20",
+    "1500, 4096, 1500, 20"
+  })
+  void anUpload(int size, int serversLimit, int clientsLimit, int announced) throws Exception {
     AtomicInteger notices = new AtomicInteger();
     ServerStreamTracer.Factory counter =
         new ServerStreamTracer.Factory() {
@@ -80,7 +86,7 @@ class RoundSizesTest {
                     METHOD, CallOptions.DEFAULT.withMaxOutboundMessageSize(clientsLimit)),
                 heard::add);
         assertThat(atServer.take()).isEqualTo("headers");
-        String request = "x".repeat(1024);
+        String request = "x".repeat(size);
         for (int i = 0; i < REQUESTS; i++) {
           call.sendMessage(request);
         }
