@@ -6,11 +6,9 @@ Found by the tester of `operator`, a model.
 
 **Cause.** A store dropped a group once all three of its stores had it in segments. Each group kept one of the full stores, which could file nothing until it had dropped something itself.
 
-**Fix.** A store that cannot write drops a group once two of its stores have it in segments, and after 10 s, not two minutes. It does so even while it waits to retry a write.
+**Tried, and [undone](surplus-dropped-at-two-copies.md).** A store that could not write dropped a group once two of its stores had it, which left too few copies.
 
-**Cost.** Such a group has two copies until its third store has room.
-
-**What it does not mend.** Placement does not measure load. In two plays of the case, the full nodes dropped all moved copies within 90 s, but their own groups filled them again, and only 1 and 5 of the 10 runs got their last detection.
+**That did not mend it either.** Placement does not measure load. In two plays of the case, the full nodes dropped all moved copies within 90 s, but their own groups filled them again, and only 1 and 5 of the 10 runs got their last detection.
 Those need a larger disk, or a run to be deleted.
 
-**Tests.** `SurplusTest`. `JoiningFullNodesTest.everyRunGoesOn` is expected to fail.
+**Tests.** `JoiningFullNodesTest.everyRunGoesOn` is expected to fail.

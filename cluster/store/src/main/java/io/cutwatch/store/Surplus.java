@@ -13,14 +13,9 @@ import java.util.TreeSet;
  * Finds the partitions that do not belong here, and gives each up once its three stores have had
  * all of it in segments for a while. Those stores must go by the same members as this one, so none
  * of them can be giving up its own copy on the strength of ours.
- *
- * <p>On a full disk two of them are enough. The third may be full too, and waiting for this one.
  */
 final class Surplus {
   private static final long SURVEY_MILLIS = 1_000;
-
-  /** Full stores make room for each other in rounds, so each waits this much less. */
-  private static final int HASTE = 12;
 
   private final Store store;
   private final long graceMillis;
@@ -53,35 +48,34 @@ final class Surplus {
         groups.add(stream.partition.group);
       }
     }
-    List<Partition> surplus =
-        store.catalog.partitions().stream()
-            .filter(partition -> !partition.belongsHere && !partition.segments.all().isEmpty())
-            .toList();
-    boolean full = !surplus.isEmpty() && store.status().problem() != null;
     Map<Partition, Long> needless = new LinkedHashMap<>();
-    for (Partition partition : surplus) {
-      groups.add(partition.group);
-      if (ownersThatFiled(partition) >= Placement.COPIES - (full ? 1 : 0)) {
-        needless.put(partition, needlessSinceMillis.getOrDefault(partition, now));
+    for (Partition partition : store.catalog.partitions()) {
+      if (!partition.belongsHere && !partition.segments.all().isEmpty()) {
+        groups.add(partition.group);
+        if (isFiledByAll(partition)) {
+          needless.put(partition, needlessSinceMillis.getOrDefault(partition, now));
+        }
       }
     }
     needlessSinceMillis = needless;
     store.repairer.followGroups(List.copyOf(groups));
     store.files.dropIfIdle(
         needless.entrySet().stream()
-            .filter(each -> now - each.getValue() >= (full ? graceMillis / HASTE : graceMillis))
+            .filter(each -> now - each.getValue() >= graceMillis)
             .map(Map.Entry::getKey)
             .toList());
   }
 
-  private long ownersThatFiled(Partition partition) {
+  private boolean isFiledByAll(Partition partition) {
     List<Address> owners = store.catalog.placement().storesOfGroup(partition.group);
     return store.repairer.peers().stream()
-        .filter(peer -> owners.contains(peer.address))
-        .filter(
-            peer -> store.followers.stream().anyMatch(each -> each.agreesOnMembers(peer.address)))
-        .filter(peer -> partition.segments.endsBy(history -> filedBy(peer, partition, history)))
-        .count();
+            .filter(peer -> owners.contains(peer.address))
+            .filter(
+                peer ->
+                    store.followers.stream().anyMatch(each -> each.agreesOnMembers(peer.address)))
+            .filter(peer -> partition.segments.endsBy(history -> filedBy(peer, partition, history)))
+            .count()
+        == Placement.COPIES;
   }
 
   private static long filedBy(FollowedStore peer, Partition partition, long history) {

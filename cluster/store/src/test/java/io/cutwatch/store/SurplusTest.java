@@ -21,8 +21,8 @@ class SurplusTest {
   private static final int LENGTH = 100;
 
   @ParameterizedTest
-  @CsvSource({"false, 3, true", "false, 2, false", "true, 2, true", "true, 1, false"})
-  void itIsDroppedOnceAllHaveItOrTwoIfThisDiskIsFull(
+  @CsvSource({"false, 3, true", "false, 2, false", "true, 3, true", "true, 2, false"})
+  void itIsDroppedOnlyOnceAllHaveItThoughThisDiskIsFull(
       boolean full, int ownersWithIt, boolean dropped, @TempDir Path directory) throws IOException {
     try (var node =
         new SteppedStore(new CountingDisk(directory), StoreLimits.DEFAULT, "b", "c", "d", "e")) {
