@@ -72,7 +72,7 @@ final class FetchedBytes {
   private final Worker writer;
   private final Clock clock;
 
-  /** No two overlap. Only the writer changes it. */
+  /** No two overlap. Only the writer adds to it. */
   private final NavigableMap<Key, Piece> pieces = new ConcurrentSkipListMap<>(Key.ORDER);
 
   // These three are the writer's. The oldest file is first.
@@ -168,7 +168,7 @@ final class FetchedBytes {
 
   private void drop(CacheFile file) throws IOException {
     disk.delete(file.name);
-    file.keys.forEach(pieces::remove);
+    file.keys.forEach(key -> pieces.computeIfPresent(key, (k, at) -> at.file == file ? null : at));
     files.remove(file);
     heapBytes -= file.heapBytes;
     diskBytes.addAndGet(-file.bytes);
@@ -209,6 +209,7 @@ final class FetchedBytes {
         read(piece, from, read);
       } catch (IOException e) {
         LOG.debug("Cannot read fetched history", e);
+        pieces.remove(new Key(mirror, read.history, piece.from), piece); // The next fetch is kept.
         return;
       }
     }

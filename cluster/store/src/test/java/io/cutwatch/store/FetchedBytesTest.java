@@ -77,6 +77,17 @@ class FetchedBytesTest {
   }
 
   @Test
+  void damagedBytesAreKeptAnewOnceTheyAreFetchedAgain() throws IOException {
+    keep(0, 10_000);
+    Files.write(directory.resolve(FetchedBytes.DIRECTORY).resolve("0"), new byte[10_000]);
+    assertThat(serves(0, 100)).isFalse();
+
+    keep(0, 10_000);
+
+    assertThat(serves(0, 10_000)).isTrue();
+  }
+
+  @Test
   void aWriteThatFailsLosesOnlyItsOwnBytes() {
     world.disk.full = () -> true;
     keep(0, 100);
