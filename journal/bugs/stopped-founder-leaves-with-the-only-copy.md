@@ -15,11 +15,11 @@ A store's copies now include what its log held at the start (`RecoveredBytes`).
 **A replaced disk.** If the second copy's disk was replaced and the history was not yet listed, no length showed that the silent node had the only copy. Now a member whose store starts empty keeps a file (`Refill`)
 until it has heard from every store and lacks nothing that they offer. Meanwhile it counts as a second silent node. So when one node is dead for good and another's disk is replaced, the dead one leaves only once the runs have their verdicts, or an empty node is started at its address.
 
-**What is left.** A store that is put back from an old copy is not known to be behind. And `StoreCensus` still takes a refilling store's answer, or a silent founder's absence, to hide nothing. Both are by reading only.
+That file has since given way to [a wider rule](leave-beside-an-old-backup-loses-history.md).
 
 **Cost.** The ledger does not learn when the copying is done. So a dead founder cannot leave while a run from before the growth is unfinished or has no watch, unless an empty node is started at its address.
 
-**Tests.** `LeaveTest.aStoppedFounderStaysWhileItMayHaveTheOnlyCopy` and `aStoppedNodeStaysIfTheOtherCopyWasOnADiskThatHasBeenReplaced`, `itStaysTooIfTheRunGoesOn` and `aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled`.
+**Tests.** `LeaveTest.aStoppedFounderStaysWhileItMayHaveTheOnlyCopy` and `aStoppedNodeStaysIfTheOtherCopyHasGone`, `aStoppedNodeStaysIfTheOthersLackListedHistory` and `aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled`.
 
 **Two more ways,** found by the tester of the newest fixes, a model. Once a node could start with a log that it cannot read, a silent node could leave with the only readable copy: such a store now counts as refilling.
 And the refilling node could leave first, which took the doubt with it: it now stays while a node is silent. The tests are `RefillTest` and `LeaveTest.aReplacedDiskCannotTakeItsDoubtAwayWithIt`.

@@ -152,6 +152,7 @@ public final class EmbeddedNode extends LocalDebugger {
         new LocalPeer(
             data,
             histories,
+            status -> false,
             checkers,
             saved,
             new Insights(ledger, checkers, saved),

@@ -19,6 +19,7 @@ import io.cutwatch.store.StoreStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalPeer implements Peer {
   private final DiskForecast disk = new DiskForecast();
   private final DataDirectory data;
-  private final Refill refill;
+  private final Predicate<StoreStatus> mayLackCopies;
   private final Histories histories;
   private final LedgerView ledger;
   private final Checkers checkers;
@@ -39,6 +40,7 @@ public final class LocalPeer implements Peer {
   public LocalPeer(
       DataDirectory data,
       Histories histories,
+      Predicate<StoreStatus> mayLackCopies,
       Checkers checkers,
       JobSnapshots snapshots,
       Insights insights,
@@ -50,7 +52,7 @@ public final class LocalPeer implements Peer {
     this.snapshots = snapshots;
     this.insights = insights;
     this.data = data;
-    refill = new Refill(data.store());
+    this.mayLackCopies = mayLackCopies;
     this.histories = histories;
     names = new ProcessNames(histories, ledger);
     this.checkers = checkers;
@@ -73,7 +75,7 @@ public final class LocalPeer implements Peer {
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
         new NodeHealth.Store(
-            store.diskBytes(), missing, store.problem(), refill.mayLackCopies(store)),
+            store.diskBytes(), missing, store.problem(), mayLackCopies.test(store)),
         checkers.health());
   }
 

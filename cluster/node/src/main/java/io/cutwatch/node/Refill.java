@@ -1,47 +1,36 @@
 package io.cutwatch.node;
 
-import io.cutwatch.os.Directories;
-import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.store.StoreStatus;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * An empty file that says that a member's store has started empty, and has not yet got all that the
- * others have. Until then, bytes that it had helped to confirm may have only one copy.
+ * Whether a store may have lost bytes that it had helped to confirm. No disk can tell that it is an
+ * old copy, so every start brings that doubt, but for one that finds its {@link StopMark}. It lasts
+ * until the store has all that every other has. Close this after the store. Thread-safe.
  */
-public final class Refill {
-  private static final System.Logger LOG = System.getLogger(Refill.class.getName());
-
-  private final Path store;
-  private final Path mark;
+public final class Refill implements AutoCloseable {
+  private final StopMark mark;
+  private volatile boolean underWay;
 
   public Refill(Path store) {
-    this.store = store;
-    mark = store.resolve("refilling");
+    mark = new StopMark(store);
+    underWay = !mark.take();
   }
 
   public void begin() {
-    try {
-      if (Files.notExists(mark)) {
-        Files.createFile(mark, OwnerOnly.FILE);
-        Directories.sync(store);
-      }
-    } catch (IOException e) {
-      LOG.log(System.Logger.Level.WARNING, "Cannot create {0}: {1}", mark, e);
-    }
+    underWay = true;
   }
 
   public boolean isUnderWay() {
-    return !Files.notExists(mark);
+    return underWay;
   }
 
-  /** A file that cannot be read leaves the same doubt as an empty start. */
+  /** A file that cannot be read leaves the same doubt. */
   public boolean mayLackCopies(StoreStatus status) {
-    return isUnderWay() || (!status.doubts().unreadable().isEmpty() && !isComplete(status));
+    return underWay || (!status.doubts().unreadable().isEmpty() && !isComplete(status));
   }
 
+  /** The store must know the members by now. */
   public void endIfComplete(StoreStatus status) {
     if (isComplete(status)) {
       end();
@@ -49,15 +38,17 @@ public final class Refill {
   }
 
   private static boolean isComplete(StoreStatus status) {
-    boolean knowsItsShare = !status.share().groups().isEmpty();
-    return knowsItsShare && status.doubts().unheard().isEmpty() && status.missingBytes() == 0;
+    return status.doubts().unheard().isEmpty() && status.missingBytes() == 0;
   }
 
   public void end() {
-    try {
-      Files.deleteIfExists(mark);
-    } catch (IOException e) {
-      LOG.log(System.Logger.Level.DEBUG, "The refill's mark stays for now", e);
+    underWay = false;
+  }
+
+  @Override
+  public void close() {
+    if (!underWay) {
+      mark.leave();
     }
   }
 }

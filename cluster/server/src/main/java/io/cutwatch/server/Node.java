@@ -87,7 +87,7 @@ public final class Node implements AutoCloseable {
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
     ledger = resources.add(startLedger(config, data));
     var owner = new StoreOwner(data.store());
-    refill = new Refill(data.store());
+    refill = resources.add(new Refill(data.store()));
     Membership cluster = new Membership(config, ledger, owner, refill);
     membership = cluster;
 
@@ -118,6 +118,7 @@ public final class Node implements AutoCloseable {
         new LocalPeer(
             data,
             store,
+            refill::mayLackCopies,
             checkers,
             saved,
             new Insights(ledger, checkers, saved),
@@ -136,7 +137,7 @@ public final class Node implements AutoCloseable {
             store,
             saved,
             MemoryAccount.ofNode(),
-            run -> StoreCensus.take(peers, holders, run));
+            run -> StoreCensus.take(peers, holders, ledger.view(), run));
     host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
     retainer =
         resources.add(
@@ -288,7 +289,8 @@ public final class Node implements AutoCloseable {
 
   private void reviewRefill() {
     try {
-      if (refill.isUnderWay()) {
+      // Nothing belongs on a leaving store, so it would never miss anything.
+      if (refill.isUnderWay() && !membership.isLeaving()) {
         refill.endIfComplete(store.status());
       }
     } catch (CompletionException e) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
@@ -16,6 +17,7 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Resources;
+import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.server.NodeConfig.Start;
@@ -32,7 +34,6 @@ import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes of members, by an operator who does not wait for a clean status. */
 @Timeout(240)
@@ -128,46 +131,61 @@ class LeaveTest {
     move.client.removeMember(move.oldName);
   }
 
+  /** What may have become of a store while its node was down. */
+  enum Disk {
+    KEPT,
+    REPLACED,
+    SET_BACK
+  }
+
+  /** Nothing is listed of a run that goes on, so only the disk's own doubt shows the danger. */
+  @ParameterizedTest
+  @CsvSource({"REPLACED, true", "REPLACED, false", "SET_BACK, false"})
+  @Tag("slow")
+  void aStoppedNodeStaysIfTheOtherCopyHasGone(Disk disk, boolean finished) throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    long confirmed = stopTheTwoWithCopies(cluster, disk, finished);
+    cluster.stop(1); // The doubt outlasts a restart.
+    restart(cluster, 1);
+
+    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)))
+        .hasMessageContainingAll("only copies", cluster.addresses.get(1).toString(), RUN);
+
+    restart(cluster, 0);
+    cluster.client.removeMember(cluster.addresses.get(0));
+    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+  }
+
+  /** The store cannot tell that it has lost files, but the host's list shows it. */
   @Test
   @Tag("slow")
-  void aStoppedNodeStaysIfTheOtherCopyWasOnADiskThatHasBeenReplaced() throws Exception {
+  void aStoppedNodeStaysIfTheOthersLackListedHistory() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
-    awaitClean(cluster.client, 3);
+    stopTheTwoWithCopies(cluster, Disk.KEPT, true);
     cluster.stop(2);
-    List<StoredHistory> confirmed = playRun(cluster.client, cluster.addresses);
-    cluster.stop(0);
     cluster.stop(1);
-    Directories.deleteTree(cluster.directory(1).resolve("store"));
+    for (int node = 1; node <= 2; node++) {
+      for (Path file : Directories.list(cluster.directory(node).resolve("store"))) {
+        if (file.getFileName().toString().matches("(pages|run)-.*")) {
+          Directories.deleteTree(file);
+        }
+      }
+    }
     cluster.start(1, Start.RESTART);
-    cluster.start(2, Start.RESTART);
-    cluster.client.runs();
+    restart(cluster, 2);
 
     assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)))
         .hasMessageContaining("the others lack listed history");
-
-    cluster.start(0, Start.RESTART);
-    eventually("it is back", () -> cluster.ledger(0).status().leader() != null);
-    cluster.client.removeMember(cluster.addresses.get(0));
-    assertThat(cluster.client.histories(RUN)).isEqualTo(confirmed);
   }
 
-  /** Nothing is listed, so only the new disk's own doubt shows what may be missing. */
   @Test
   @Tag("slow")
-  void itStaysTooIfTheRunGoesOn() throws Exception {
+  void aDeadNodeCanGoThoughTheOthersHaveBeenRestartedSince() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
-    long confirmed = replaceTheDiskWithTheSecondCopy(cluster);
-    cluster.stop(1);
-    cluster.start(1, Start.RESTART);
-    eventually("it is back", () -> cluster.ledger(1).status().leader() != null);
-    cluster.client.runs();
+    long confirmed = stopTheTwoWithCopies(cluster, Disk.KEPT, false);
 
-    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)))
-        .hasMessageContainingAll("only copies", "has been replaced", RUN);
-
-    cluster.start(0, Start.RESTART);
-    eventually("it is back", () -> cluster.ledger(0).status().leader() != null);
     cluster.client.removeMember(cluster.addresses.get(0));
+
     assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
   }
 
@@ -175,11 +193,10 @@ class LeaveTest {
   @Tag("slow")
   void aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
-    long confirmed = replaceTheDiskWithTheSecondCopy(cluster);
+    long confirmed = stopTheTwoWithCopies(cluster, Disk.REPLACED, false);
     cluster.start(0, Start.RESTART);
     awaitClean(cluster.client, 3);
-    Path mark = cluster.directory(1).resolve("store/refilling");
-    eventually("it knows that it is filled", () -> Files.notExists(mark));
+    awaitNoDoubt(cluster);
     cluster.stop(0);
 
     cluster.client.removeMember(cluster.addresses.get(0));
@@ -196,34 +213,60 @@ class LeaveTest {
     cluster.stop(4);
     Directories.deleteTree(cluster.directory(4).resolve("store"));
     cluster.stop(3);
-    cluster.start(4, Start.RESTART);
-    eventually("it is back", () -> cluster.ledger(4).status().leader() != null);
-    cluster.client.runs();
+    restart(cluster, 4);
 
     assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(4)))
-        .hasMessageContainingAll("only copies", "has been replaced", RUN);
+        .hasMessageContainingAll("only copies", "may have lost", RUN);
   }
 
-  /** Leaves node 0 stopped, with the only copy of a run that goes on. */
-  private static long replaceTheDiskWithTheSecondCopy(TestCluster cluster) throws Exception {
+  /** Only nodes 0 and 1 get a history. Then 0 stays down, and 1 returns with such a disk. */
+  private long stopTheTwoWithCopies(TestCluster cluster, Disk disk, boolean finished)
+      throws Exception {
     awaitClean(cluster.client, 3);
-    cluster.stop(2);
     cluster.startShipper();
     cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
+    Path store = cluster.directory(1).resolve("store");
+    cluster.stop(1);
+    HostFixture.copy(store, root.resolve("backup"));
+    restart(cluster, 1);
+    awaitNoDoubt(cluster);
+    cluster.stop(2);
     long confirmed;
     try (Probe probe = cluster.probe(RUN, "a")) {
       probe.flag("f").set(true);
       eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
+      if (finished) {
+        probe.close();
+        cluster.client.finishRun(RUN, RunFinish.of(List.of("a")));
+        cluster.finalReport(RUN);
+      }
       cluster.stopShipper();
       confirmed = storedBytes(cluster);
     }
     cluster.stop(0);
     cluster.stop(1);
-    Directories.deleteTree(cluster.directory(1).resolve("store"));
+    if (disk != Disk.KEPT) {
+      Directories.deleteTree(store);
+    }
+    if (disk == Disk.SET_BACK) {
+      HostFixture.copy(root.resolve("backup"), store);
+    }
     cluster.start(1, Start.RESTART);
-    cluster.start(2, Start.RESTART);
-    cluster.client.runs();
+    restart(cluster, 2);
     return confirmed;
+  }
+
+  private static void restart(TestCluster cluster, int node) {
+    cluster.start(node, Start.RESTART);
+    eventually("it is back", () -> cluster.ledger(node).status().leader() != null);
+    cluster.client.runs();
+  }
+
+  private static void awaitNoDoubt(TestCluster cluster) {
+    for (Address node : cluster.addresses) {
+      var peer = new RemotePeer(new HttpNode(node, null));
+      eventually("it has all that the others have", () -> !peer.health().store().refilling());
+    }
   }
 
   private static long storedBytes(TestCluster cluster) {

@@ -1,47 +1,60 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.StoredLengths;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.peers.Witnesses;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 
 /** Asks every node how much it holds of a run's histories. */
 public final class StoreCensus {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
   private StoreCensus() {}
 
+  record Answer(NodeHealth.Store store, List<Peer.Held> histories) {}
+
   public static CompletableFuture<StoredLengths> take(
-      Peers peers, ReplicaSets holders, String run) {
+      Peers peers, ReplicaSets holders, LedgerView ledger, String run) {
     return CompletableFuture.supplyAsync(
         () -> {
           List<Address> nodes = peers.addresses();
-          var answers = peers.ask(nodes, peer -> peer.histories(run));
-          return of(answers, nodes.size(), holders::of);
+          // In this order, so that a store vouches for no lengths from before its refill ended.
+          var answers =
+              peers.ask(
+                  nodes, peer -> new Answer(peer.health().store(), peer.histories(run)), PATIENCE);
+          return of(answers, nodes.size(), holders::of, node -> ledger.wasAloneWith(node, run));
         },
         task -> Daemons.named("census").newThread(task).start());
   }
 
-  /** Confirmed bytes are on two stores, so one silent holder hides nothing. */
   static StoredLengths of(
-      Map<Address, List<Peer.Held>> answers, int nodes, LongFunction<List<String>> holders) {
+      Map<Address, Answer> answers,
+      int nodes,
+      LongFunction<List<String>> holders,
+      Predicate<String> wasAlone) {
     if (2 * answers.size() <= nodes) {
       return StoredLengths.UNKNOWN;
     }
     Map<Long, Long> lengths = new HashMap<>();
-    for (List<Peer.Held> answer : answers.values()) {
-      answer.forEach(held -> lengths.merge(held.history(), held.length(), Math::max));
-    }
-    Set<String> heard =
-        answers.keySet().stream().map(Address::toString).collect(Collectors.toSet());
+    Map<String, NodeHealth.Store> stores = new HashMap<>();
+    answers.forEach(
+        (node, answer) -> {
+          stores.put(node.toString(), answer.store());
+          answer.histories().forEach(h -> lengths.merge(h.history(), h.length(), Math::max));
+        });
+    var witnesses = new Witnesses(stores, wasAlone);
     return new StoredLengths(
-        lengths,
-        history -> holders.apply(history).stream().filter(at -> !heard.contains(at)).count() <= 1);
+        lengths, history -> !witnesses.mayMissCopiesAmong(holders.apply(history)));
   }
 }

@@ -24,8 +24,7 @@ public record NodeHealth(
   /**
    * As in {@link StoreStatus}.
    *
-   * @param refilling its disk has been replaced or cannot be read, and it has yet to get all that
-   *     the others have
+   * @param refilling it may have lost bytes, and has yet to get all that every other store has
    */
   public record Store(
       long diskBytes, int missingCopies, @Nullable String problem, boolean refilling) {}

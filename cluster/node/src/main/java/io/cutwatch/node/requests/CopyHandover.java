@@ -1,5 +1,7 @@
 package io.cutwatch.node.requests;
 
+import static java.util.function.Predicate.not;
+
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
@@ -8,6 +10,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.peers.Witnesses;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.store.Copy;
 import io.cutwatch.wire.Address;
@@ -134,7 +137,6 @@ public final class CopyHandover {
                     .formatted(run));
             continue;
           }
-          requireNoLostSecondCopy(run, joint);
           targets = targets(copies.get(leaver), joint);
         }
         Map<String, Long> lacking = lacking(targets, copies);
@@ -151,7 +153,7 @@ public final class CopyHandover {
       return stands();
     }
 
-    /** What the stores must have. The other copy's disk may have just been replaced. */
+    /** What the stores must have, even if they know of no loss. */
     private List<RunFacts.Listed> owed(String name) {
       return ledger
           .findRun(name)
@@ -165,50 +167,31 @@ public final class CopyHandover {
           .allMatch(each -> joint.getOrDefault(each.history(), 0L) >= each.length());
     }
 
-    /** Confirmed bytes are on two stores, or on the one that a cluster had then. */
+    /** A node that may have lost bytes stays too, since it alone knows of that doubt. */
     private void requireLiveCopies(String name, Map<Long, Long> joint) {
-      List<Address> silent = silentNodes();
+      Map<String, NodeHealth.Store> stores = new HashMap<>();
+      healthAtStart.forEach((node, health) -> stores.put(node.toString(), health.store()));
+      var witnesses = new Witnesses(stores, node -> ledger.wasAloneWith(node, name));
+      List<String> nodes = peers.addresses().stream().map(Address::toString).toList();
       Run run = ledger.findRun(name).orElse(null);
-      boolean wasAlone = ledger.wasAloneWith(leaver.toString(), name);
-      if (live.contains(leaver) || (silent.size() < 2 && !wasAlone) || run == null) {
+      if (run == null
+          || witnesses.vouches(leaver.toString())
+          || !witnesses.mayMissCopiesAmong(nodes)
+          || liveNodesHaveAll(run, joint)) {
         return;
       }
-      if (!liveNodesHaveAll(run, joint)) {
-        throw refusal(
-            ("the silent nodes %s may have the only copies of some history of run %s (start %s,"
-                    + " with an empty directory if its disk is lost, or %s the run)")
-                .formatted(
-                    silent,
-                    name,
-                    wasAlone ? leaver : "all but one of them",
-                    run.facts().finished() ? "delete" : "finish"));
-      }
-    }
-
-    /**
-     * A store that is still refilling vouches for no more than a silent one does. It must stay too,
-     * since it alone knows of that doubt.
-     */
-    private void requireNoLostSecondCopy(String name, Map<Long, Long> joint) {
-      Run run = ledger.findRun(name).orElse(null);
-      List<Address> silent = silentNodes();
-      if (silent.isEmpty() || run == null || liveNodesHaveAll(run, joint)) {
-        return;
-      }
-      healthAtStart.forEach(
-          (node, health) -> {
-            if (health.store().refilling() && (silent.contains(leaver) || node.equals(leaver))) {
-              throw refusal(
-                  ("the disk of %s has been replaced or cannot be read, so the silent %s may have"
-                          + " the only copies of some history of run %s (start what is silent, with an"
-                          + " empty directory if its disk is lost, or %s the run)")
-                      .formatted(node, silent, name, run.facts().finished() ? "delete" : "finish"));
-            }
-          });
-    }
-
-    private List<Address> silentNodes() {
-      return peers.addresses().stream().filter(node -> !live.contains(node)).toList();
+      List<String> unsure =
+          nodes.stream().filter(stores::containsKey).filter(not(witnesses::vouches)).toList();
+      throw refusal(
+          ("%sthe silent nodes %s may have the only copies of some history of run %s (start what is"
+                  + " silent, with an empty directory if its disk is lost, or %s the run)")
+              .formatted(
+                  unsure.isEmpty()
+                      ? ""
+                      : unsure + " may have lost bytes in a crash, a restore or a disk fault, so ",
+                  nodes.stream().filter(not(stores::containsKey)).toList(),
+                  name,
+                  run.facts().finished() ? "delete" : "finish"));
     }
 
     private static boolean liveNodesHaveAll(Run run, Map<Long, Long> joint) {

@@ -10,6 +10,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.wire.Address;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a checker learns what the cluster has of a lost history. */
 class StoreCensusTest implements Findings {
@@ -28,16 +31,32 @@ class StoreCensusTest implements Findings {
   void takesTheLongestCopyAndDoubtsAHistoryWithTwoSilentHolders() {
     StoredLengths lengths =
         StoreCensus.of(
-            Map.of(NODES.get(0), held(10), NODES.get(1), held(30), NODES.get(2), List.of()),
+            Map.of(NODES.get(0), held(10), NODES.get(1), held(30), NODES.get(2), holding(false)),
             NODES.size(),
-            StoreCensusTest::holders);
+            StoreCensusTest::holders,
+            node -> false);
     assertThat(lengths.byHistory()).isEqualTo(Map.of(1L, 30L));
     assertThat(lengths.isCertain()).accepts(0, 1).rejects(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void oneSilentHolderIsADoubtBesideARefillOrIfItWasAlone(boolean refilling, boolean alone) {
+    StoredLengths lengths =
+        StoreCensus.of(
+            Map.of(
+                NODES.get(0), held(10), NODES.get(1), held(10), NODES.get(2), holding(refilling)),
+            NODES.size(),
+            StoreCensusTest::holders,
+            node -> alone);
+    assertThat(lengths.isCertain()).accepts(0).rejects(1);
+  }
+
   @Test
   void aNodeThatIsCutOffKnowsNothing() {
-    assertThat(StoreCensus.of(Map.of(NODES.get(0), held(10)), 3, StoreCensusTest::holders))
+    assertThat(
+            StoreCensus.of(
+                Map.of(NODES.get(0), held(10)), 3, StoreCensusTest::holders, node -> false))
         .isEqualTo(StoredLengths.UNKNOWN);
   }
 
@@ -76,8 +95,12 @@ class StoreCensusTest implements Findings {
     assertThat(survey.isOpen()).isFalse();
   }
 
-  private static List<Peer.Held> held(long length) {
-    return List.of(new Peer.Held(1, "a", length, 0));
+  private static StoreCensus.Answer held(long length) {
+    return holding(false, new Peer.Held(1, "a", length, 0));
+  }
+
+  private static StoreCensus.Answer holding(boolean refilling, Peer.Held... histories) {
+    return new StoreCensus.Answer(new NodeHealth.Store(0, 0, null, refilling), List.of(histories));
   }
 
   private static List<String> holders(long history) {
