@@ -12,4 +12,6 @@ Found by the tester of the clients' newest fixes, a model. [The fix for buffers]
 
 **What stays open.** A program takes two records that it does not tell apart, reads the first and raises a flag. It may be working through a buffer, or acting on having two. The calls are the same, so one of the two programs gets a wrong answer. The second record is taken to wait. To undo that would hide overlaps in every copied batch, which is far more common. The same goes for two records that differ [only in their partition](kafka-copy-by-partitions-hides-overlap.md).
 
+**Not taken.** A gap wherever a flag changes while copied records wait. Every program that copies a batch would lose `never-held`, and most of its detections, even of overlaps in real time, which 0.3.0 finds.
+
 **Test.** `UnreadRecordsTest.readingABufferDoesNotPutBackAnotherConsumersRecord`, `anUnreadRecordIsAcceptedThoughAnOlderOneOfItsConsumerIsRead` and `aRecordThatWasToldApartIsNoPartOfACopy`. Expected to fail: `recordsThatAreOnlyCountedAreAcceptedThoughTheFirstIsRead`, `buffersThatAreSortedByTopicDoNotHideAnOverlap` and `aBufferThatTwoConsumersFillDoesNotHideAnOverlap`.

@@ -57,7 +57,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   }
 
   private RecordStamp stampOf(ConsumerRecord<K, V> record) {
-    return new RecordStamp(probe, record.headers(), waitsForCommits);
+    return new RecordStamp(probe, record.headers(), waitsForCommits ? unread.commits() : null);
   }
 
   @Override

@@ -21,6 +21,12 @@ import org.apache.kafka.common.config.ConfigException;
  * }</pre>
  */
 public final class KafkaStamps {
+  /**
+   * Set this to true for a producer whose consumers rely on nothing that it does or hears between a
+   * {@code send} and the commit of that transaction. Otherwise the commit leaves a gap.
+   */
+  public static final String SEND_COVERS_COMMIT = "cutwatch.send.covers.commit";
+
   /** The setting through which the interceptors, which Kafka makes, are given their probe. */
   private static final String PROBE = "cutwatch.probe";
 

@@ -9,15 +9,17 @@ import org.jspecify.annotations.Nullable;
 final class RecordStamp {
   private final Probe probe;
   private final byte @Nullable [] bytes;
-  private final boolean followsCommit;
+  private final @Nullable UnstampedCommits commit;
   private boolean accepted;
 
-  RecordStamp(Probe probe, Headers headers, boolean waitsForCommits) {
+  /**
+   * @param awaited null unless the consumer waits for commits
+   */
+  RecordStamp(Probe probe, Headers headers, @Nullable UnstampedCommits awaited) {
     Header stamp = headers.lastHeader(Probe.STAMP_HEADER);
     this.probe = probe;
     this.bytes = stamp == null ? null : stamp.value();
-    this.followsCommit =
-        waitsForCommits && headers.lastHeader(StampingInterceptor.IN_TRANSACTION) != null;
+    this.commit = headers.lastHeader(StampingInterceptor.IN_TRANSACTION) == null ? null : awaited;
   }
 
   /** No thread gets past this while another is still accepting the stamp. */
@@ -25,8 +27,8 @@ final class RecordStamp {
     if (!accepted) {
       accepted = true;
       probe.accept(bytes);
-      if (followsCommit) {
-        probe.acceptText(null); // The commit, which let this record through, had no stamp.
+      if (commit != null) {
+        commit.hear();
       }
     }
   }

@@ -44,7 +44,7 @@ final class ReleaseStamps {
   private static final String AFTER_LOSS = "lost:";
 
   /** No stamp is one byte long, so the probe records a gap for this. */
-  private static final String UNREADABLE = "AA";
+  static final String UNREADABLE = "AA";
 
   /** How a consumer came to give up partitions. */
   enum Release {

@@ -6,6 +6,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.config.ConfigDef;
 
 /** Stamps each record inside {@code send}. Public only for Kafka: use {@link KafkaStamps}. */
 public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V> {
@@ -15,12 +16,17 @@ public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V
   @SuppressWarnings("NullAway.Init")
   private Probe probe;
 
-  private boolean transactional;
+  private boolean commitLacksStamp;
 
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
-    transactional = settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null;
+    Object covered = settings.get(KafkaStamps.SEND_COVERS_COMMIT);
+    commitLacksStamp =
+        settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null
+            && !Boolean.TRUE.equals(
+                ConfigDef.parseType(
+                    KafkaStamps.SEND_COVERS_COMMIT, covered, ConfigDef.Type.BOOLEAN));
   }
 
   @Override
@@ -36,7 +42,7 @@ public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V
             record.headers());
     stamped.headers().remove(Probe.STAMP_HEADER).add(Probe.STAMP_HEADER, probe.stamp());
     stamped.headers().remove(IN_TRANSACTION);
-    if (transactional) {
+    if (commitLacksStamp) {
       stamped.headers().add(IN_TRANSACTION, new byte[0]);
     }
     return stamped;

@@ -57,24 +57,31 @@ final class UnreadRecords {
   }
 
   private final NavigableMap<Place, Taken> inHand = new TreeMap<>(Place.ORDER);
+  private final UnstampedCommits commits;
   private long consumers;
   private long turns;
   private int sweepAt = BETWEEN_SWEEPS;
   private volatile boolean any;
 
-  private UnreadRecords() {}
+  private UnreadRecords(Probe probe) {
+    commits = new UnstampedCommits(probe);
+  }
 
   static UnreadRecords of(Probe probe) {
     synchronized (OF_PROBE) {
       WeakReference<UnreadRecords> known = OF_PROBE.get(probe);
       UnreadRecords unread = known == null ? null : known.get();
       if (unread == null) {
-        unread = new UnreadRecords();
-        probe.beforeEachUse(unread::acceptAll);
+        unread = new UnreadRecords(probe);
+        probe.beforeEachUse(unread::beforeUse);
         OF_PROBE.put(probe, new WeakReference<>(unread));
       }
       return unread;
     }
+  }
+
+  UnstampedCommits commits() {
+    return commits;
   }
 
   /** A number that tells one consumer's records from another's. */
@@ -152,6 +159,11 @@ final class UnreadRecords {
       }
     }
     sweepAt = inHand.size() + BETWEEN_SWEEPS;
+  }
+
+  private void beforeUse() {
+    acceptAll();
+    commits.recordAnyGap();
   }
 
   private void acceptAll() {

@@ -9,9 +9,11 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
 import io.cutwatch.harness.Library;
 import io.cutwatch.junit.TestRun;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -201,8 +203,28 @@ class KafkaStampsTest {
   }
 
   @Test
-  void aCommitThatAConsumerWaitedForIsCounted() throws Exception {
-    assertOutcome(this::releaseBeforeCommit, Verdict.DETECTED, 1);
+  void whatFollowsACommitIsAGap() throws Exception {
+    Handover.assertGapAtTaker(this::releaseBeforeCommit, "a stamp could not be read", 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, read_committed", "false, read_uncommitted"})
+  void aCommitThatNobodyReliesOnLeavesNoGap(boolean covered, String isolation) throws Exception {
+    assertOrderedByStamps(handover -> transact(handover, false, covered, isolation));
+  }
+
+  @Test
+  void aCommitThatNothingFollowsLeavesNoGap() throws Exception {
+    try (TestRun run = TestRun.start(List.of(new WatchSpec("any", "unused@sink", null)))) {
+      Probe sink = run.probe("sink");
+      sink.flag("unused");
+      TopicPartition partition = commitAGrant(run.probe("source"), false, () -> {});
+      try (var consumer =
+          broker.consumer(sink, partition, Map.of("isolation.level", "read_committed"))) {
+        assertThat(poll(consumer)).extracting(ConsumerRecord::value).containsExactly("grant");
+      }
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
   }
 
   @Test
@@ -212,19 +234,36 @@ class KafkaStampsTest {
   }
 
   private void releaseBeforeCommit(Handover handover) throws Exception {
+    transact(handover, true, false, "read_committed");
+  }
+
+  private void transact(Handover handover, boolean releasesLate, boolean covered, String isolation)
+      throws Exception {
+    if (!releasesLate) {
+      handover.release();
+    }
+    TopicPartition partition = commitAGrant(handover.giver(), covered, handover::release);
+    try (var consumer =
+        broker.consumer(handover.taker(), partition, Map.of("isolation.level", isolation))) {
+      takeAt(0, consumer, handover);
+    }
+  }
+
+  private TopicPartition commitAGrant(@Nullable Probe probe, boolean covered, Runnable beforeCommit)
+      throws Exception {
     TopicPartition partition = broker.newPartition();
-    try (var producer =
-        broker.producer(handover.giver(), Map.of("transactional.id", partition.topic()))) {
+    Map<String, Object> settings = new HashMap<>(Map.of("transactional.id", partition.topic()));
+    if (covered) {
+      settings.put(KafkaStamps.SEND_COVERS_COMMIT, "true");
+    }
+    try (var producer = broker.producer(probe, settings)) {
       producer.initTransactions();
       producer.beginTransaction();
       producer.send(new ProducerRecord<>(partition.topic(), "grant"));
-      handover.release();
+      beforeCommit.run();
       producer.commitTransaction();
     }
-    try (var consumer =
-        broker.consumer(handover.taker(), partition, Map.of("isolation.level", "read_committed"))) {
-      takeAt(0, consumer, handover);
-    }
+    return partition;
   }
 
   /** The manual's recipe for a partition that moves between consumers. */

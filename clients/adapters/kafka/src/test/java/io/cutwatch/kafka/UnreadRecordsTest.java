@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -100,7 +101,8 @@ class UnreadRecordsTest {
 
   @Test
   void anotherConsumersRecordDoesNotSplitABuffer() throws Exception {
-    assertOutcome(
+    assertAtFirstOfBuffer(
+        Verdict.DETECTED,
         handover -> {
           var consumer = consumer(handover);
           List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
@@ -108,11 +110,8 @@ class UnreadRecordsTest {
           poll(consumer(handover), handover).forEach(record -> {});
           handover.release();
           poll(consumer, handover).forEach(buffer::add);
-          read(buffer.get(0));
-          handover.take();
-        },
-        Verdict.DETECTED,
-        0);
+          return buffer;
+        });
   }
 
   @Test
@@ -120,17 +119,9 @@ class UnreadRecordsTest {
       value = "the calls are those of a program that acts on the second consumer's record unread",
       withExceptions = AssertionError.class)
   void aBufferThatTwoConsumersFillDoesNotHideAnOverlap() throws Exception {
-    assertOutcome(
-        handover -> {
-          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
-          poll(consumer(handover), handover).forEach(buffer::add);
-          handover.release();
-          poll(consumer(handover), handover).forEach(buffer::add);
-          read(buffer.get(0));
-          handover.take();
-        },
+    assertAtFirstOfBuffer(
         Verdict.DETECTED,
-        0);
+        handover -> aroundRelease(handover, consumer(handover), consumer(handover)));
   }
 
   @Test
@@ -158,11 +149,10 @@ class UnreadRecordsTest {
           assertThat(order.topic()).isEqualTo("t");
           assertThat(order.partition()).isZero();
           handover.release();
-          var grant = new ConsumerRecord<>("grants", 1, 0, "key", "value");
-          grant.headers().add(Probe.STAMP_HEADER, requireNonNull(handover.giver()).stamp());
-          var grants = consumer.onConsume(batchOf(grant));
+          var grants = poll(consumer, handover, "grants", 1);
           switch (how) {
             case "topic" -> grants.forEach(each -> assertThat(each.topic()).isEqualTo("grants"));
+            case "partition" -> grants.forEach(each -> assertThat(each.partition()).isOne());
             case "by topic" -> grants.records("grants").forEach(each -> {});
             case "by partition" ->
                 grants.records(new TopicPartition("grants", 1)).forEach(each -> {});
@@ -178,27 +168,21 @@ class UnreadRecordsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLookAtWhereEachRecordCameFromDoesNotSplitABuffer(boolean asItIsFilled) throws Exception {
-    assertOutcome(
+    assertAtFirstOfBuffer(
+        Verdict.DETECTED,
         handover -> {
-          var consumer = consumer(handover);
-          List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
-          poll(consumer, handover).forEach(buffer::add);
-          handover.release();
-          poll(consumer, handover).forEach(buffer::add);
+          var buffer = aroundRelease(handover);
           for (var record : buffer.subList(0, asItIsFilled ? 2 : 1)) {
             assertThat(record.topic() + record.partition()).isEqualTo("t0");
           }
-          read(buffer.get(0));
-          handover.take();
-        },
-        Verdict.DETECTED,
-        0);
+          return buffer;
+        });
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCopyOfSeveralPartitionsDoesNotHideAnOverlap(boolean byPartition) throws Exception {
-    assertOutcome(handover -> copyTwoPartitions(handover, byPartition), Verdict.DETECTED, 0);
+    assertAtFirstOfBuffer(Verdict.DETECTED, handover -> copyTwoPartitions(handover, byPartition));
   }
 
   @Test
@@ -206,17 +190,16 @@ class UnreadRecordsTest {
       value = "the calls are those of a program that copies two partitions into one buffer",
       withExceptions = AssertionError.class)
   void aRecordThatIsKnownOnlyByItsPartitionIsAcceptedThoughAnOlderOneIsRead() throws Exception {
-    assertOutcome(handover -> copyTwoPartitions(handover, false), Verdict.NEVER_HELD, 0);
+    aRecordThatWasToldApartIsNoPartOfACopy("partition");
   }
 
-  private static void copyTwoPartitions(Handover handover, boolean byPartition) {
+  private static List<ConsumerRecord<String, String>> copyTwoPartitions(
+      Handover handover, boolean byPartition) {
     var consumer = consumer(handover);
     var first = poll(consumer, handover);
     handover.release();
-    var other = new ConsumerRecord<>("t", 1, 0, "key", "value");
-    other.headers().add(Probe.STAMP_HEADER, requireNonNull(handover.giver()).stamp());
     List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
-    for (var batch : List.of(first, consumer.onConsume(batchOf(other)))) {
+    for (var batch : List.of(first, poll(consumer, handover, "t", 1))) {
       if (byPartition) {
         batch.partitions().forEach(partition -> buffer.addAll(batch.records(partition)));
       } else {
@@ -226,8 +209,7 @@ class UnreadRecordsTest {
     if (!byPartition) {
       assertThat(buffer).map(ConsumerRecord::partition).containsExactly(0, 1);
     }
-    read(buffer.get(0));
-    handover.take();
+    return buffer;
   }
 
   @Test
@@ -235,20 +217,13 @@ class UnreadRecordsTest {
       value = "the calls are those of a program that works through a buffer",
       withExceptions = AssertionError.class)
   void recordsThatAreOnlyCountedAreAcceptedThoughTheFirstIsRead() throws Exception {
-    assertOutcome(
-        handover -> {
-          var consumer = consumer(handover);
-          List<ConsumerRecord<String, String>> votes = new ArrayList<>();
-          poll(consumer, handover).forEach(votes::add);
-          handover.release();
-          poll(consumer, handover).forEach(votes::add);
-          read(votes.get(0));
-          if (votes.size() == 2) {
-            handover.take();
-          }
-        },
+    assertAtFirstOfBuffer(
         Verdict.NEVER_HELD,
-        0);
+        handover -> {
+          var votes = aroundRelease(handover);
+          assertThat(votes.size()).isEqualTo(2);
+          return votes;
+        });
   }
 
   @Test
@@ -262,9 +237,8 @@ class UnreadRecordsTest {
           Map<String, ConsumerRecord<String, String>> byTopic = new HashMap<>();
           poll(consumer, handover).forEach(record -> byTopic.put(record.topic(), record));
           handover.release();
-          var other = new ConsumerRecord<>("other", 0, 0, "key", "value");
-          other.headers().add(Probe.STAMP_HEADER, requireNonNull(handover.giver()).stamp());
-          consumer.onConsume(batchOf(other)).forEach(record -> byTopic.put(record.topic(), record));
+          poll(consumer, handover, "other", 0)
+              .forEach(record -> byTopic.put(record.topic(), record));
           read(requireNonNull(byTopic.get("t")));
           handover.take();
         },
@@ -297,7 +271,7 @@ class UnreadRecordsTest {
           var skipped = new WeakReference<>(stampOfSkipped(consumer, handover));
           while (!skipped.refersTo(null)) {
             for (int i = 0; i < 10_000; i++) {
-              poll(consumer, before).forEach(record -> {});
+              poll(consumer, before, "t", 0).forEach(record -> {});
             }
             System.gc();
           }
@@ -310,8 +284,38 @@ class UnreadRecordsTest {
   private static byte[] stampOfSkipped(
       AcceptingInterceptor<String, String> consumer, Handover handover) {
     byte[] stamp = requireNonNull(handover.giver()).stamp().clone();
-    poll(consumer, stamp).forEach(record -> {});
+    poll(consumer, stamp, "t", 0).forEach(record -> {});
     return stamp;
+  }
+
+  /** The taker fills a buffer, reads only its first record, and takes the token. */
+  private static void assertAtFirstOfBuffer(
+      Verdict verdict, Function<Handover, List<ConsumerRecord<String, String>>> fill)
+      throws Exception {
+    assertOutcome(
+        handover -> {
+          read(fill.apply(handover).get(0));
+          handover.take();
+        },
+        verdict,
+        0);
+  }
+
+  private static List<ConsumerRecord<String, String>> aroundRelease(Handover handover) {
+    var consumer = consumer(handover);
+    return aroundRelease(handover, consumer, consumer);
+  }
+
+  /** A buffer of one record from before the release, and one from after it. */
+  private static List<ConsumerRecord<String, String>> aroundRelease(
+      Handover handover,
+      AcceptingInterceptor<String, String> before,
+      AcceptingInterceptor<String, String> after) {
+    List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
+    poll(before, handover).forEach(buffer::add);
+    handover.release();
+    poll(after, handover).forEach(buffer::add);
+    return buffer;
   }
 
   private static void read(ConsumerRecord<String, String> record) {
@@ -326,12 +330,20 @@ class UnreadRecordsTest {
 
   private static ConsumerRecords<String, String> poll(
       AcceptingInterceptor<String, String> consumer, Handover handover) {
-    return poll(consumer, requireNonNull(handover.giver()).stamp());
+    return poll(consumer, handover, "t", 0);
   }
 
   private static ConsumerRecords<String, String> poll(
-      AcceptingInterceptor<String, String> consumer, byte[] stamp) {
-    var record = new ConsumerRecord<>("t", 0, 0, "key", "value");
+      AcceptingInterceptor<String, String> consumer,
+      Handover handover,
+      String topic,
+      int partition) {
+    return poll(consumer, requireNonNull(handover.giver()).stamp(), topic, partition);
+  }
+
+  private static ConsumerRecords<String, String> poll(
+      AcceptingInterceptor<String, String> consumer, byte[] stamp, String topic, int partition) {
+    var record = new ConsumerRecord<>(topic, partition, 0, "key", "value");
     record.headers().add(Probe.STAMP_HEADER, stamp);
     return consumer.onConsume(batchOf(record));
   }
