@@ -75,7 +75,7 @@ A wrong start: with 64 threads from the first instant the compiler got no core, 
 
 ## Taking turns
 
-This scheme failed on many cores, and [a longer wait after each loss](bugs/threads-wait-for-each-other.md) has replaced it.
+This scheme failed on many cores, and [a right of way](bugs/threads-wait-for-each-other.md) has replaced it.
 
 With no work between calls, losers starved: each retry met a winner that had the lines. A longer pause after every loss raised throughput and p99.9 alike, as above.
 Now a call gives way once, for a fixed number of spins. If it loses again it sets a hint, at which new calls give way to it. Whoever has given way clears the hint, so a

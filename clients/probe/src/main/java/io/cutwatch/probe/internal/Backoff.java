@@ -25,6 +25,12 @@ public final class Backoff {
     }
   }
 
+  static void spin(int times) {
+    for (int spins = 0; spins < times; spins++) {
+      Thread.onSpinWait();
+    }
+  }
+
   static boolean isSpinning(int failures) {
     return failures < SPINS;
   }

@@ -34,10 +34,8 @@ public final class Proposal {
   /** The call must have the probe to itself. */
   boolean refused;
 
-  boolean attempted;
-
-  /** How often the call has given way to others. */
-  int losses;
+  /** With which the call last took the {@link RightOfWay}. */
+  long ticket = RightOfWay.NO_TICKET;
 
   /** It has the turn, and its owner has not carried it out. */
   boolean pending;

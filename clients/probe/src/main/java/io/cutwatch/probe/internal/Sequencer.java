@@ -2,7 +2,6 @@ package io.cutwatch.probe.internal;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -37,20 +36,13 @@ final class Sequencer {
 
   private static final int SPINS_BETWEEN_LOOKS = 8;
 
-  /** A few microseconds, in which one thread makes many calls with all the cache lines its own. */
-  private static final int SPINS_GIVING_WAY = 100;
-
-  private static final int MOST_DOUBLINGS = 4;
-
-  /** Until it has given way so often, a call does not wait for a turn that is taken. */
-  private static final int LOSSES_BEFORE_WAITING = 3;
-
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
   /** A word that shares its cache line with nothing. */
   private static final int TURN = 8;
 
   private final AtomicLongArray padded = new AtomicLongArray(2 * TURN);
+  private final RightOfWay way = new RightOfWay();
   private final AtomicReferenceArray<Proposal> proposals;
   private final SharedSink sink;
   private final LockedWriter writer;
@@ -88,8 +80,7 @@ final class Sequencer {
       } else if (proposal.users.compareAndSet(0, 1)) {
         if (!proposal.pending) {
           proposal.refused = false;
-          proposal.attempted = false;
-          proposal.losses = 0;
+          proposal.ticket = RightOfWay.NO_TICKET;
           return proposal;
         }
         finishLeftOver(proposal);
@@ -110,7 +101,9 @@ final class Sequencer {
   }
 
   void release(Proposal proposal) {
+    long ticket = proposal.ticket;
     proposal.users.decrementAndGet();
+    way.leave(ticket);
   }
 
   /**
@@ -121,12 +114,8 @@ final class Sequencer {
     if (proposal.refused) {
       return false;
     }
-    if (proposal.attempted) {
-      giveWay(proposal);
-    }
-    proposal.attempted = true;
-    while (proposal.losses < LOSSES_BEFORE_WAITING && (turn() & HOLDER_MASK) != FREE) {
-      giveWay(proposal);
+    if (!way.isHeldWith(proposal.ticket)) {
+      proposal.ticket = way.take();
     }
     proposal.turn = freeTurn();
     if (proposal.turn == NEVER_FREE) {
@@ -184,12 +173,6 @@ final class Sequencer {
     padded.set(TURN, following(turn()));
   }
 
-  /** Each time for longer, so that the winner has the cache lines to itself however many lose. */
-  private static void giveWay(Proposal proposal) {
-    int spins = SPINS_GIVING_WAY << Math.min(proposal.losses++, MOST_DOUBLINGS);
-    spin(spins / 2 + ThreadLocalRandom.current().nextInt(spins));
-  }
-
   private long freeTurn() {
     long seen = turn();
     for (int looks = 0; (seen & HOLDER_MASK) != FREE; looks++) {
@@ -199,7 +182,7 @@ final class Sequencer {
         }
         Backoff.pause(looks);
       } else if (looks < LOOKS_BEFORE_HELPING) {
-        spin(SPINS_BETWEEN_LOOKS << looks);
+        Backoff.spin(SPINS_BETWEEN_LOOKS << looks);
       } else {
         help(seen);
       }
@@ -234,12 +217,6 @@ final class Sequencer {
       proposal.counter.compareAndSet(proposal.expectedWord, proposal.newWord);
     }
     padded.compareAndSet(TURN, taken, following(taken));
-  }
-
-  private static void spin(int times) {
-    for (int spins = 0; spins < times; spins++) {
-      Thread.onSpinWait();
-    }
   }
 
   private long turn() {
