@@ -18,12 +18,11 @@ zeros, which names no event. With that left out, the thirteen valid public logs 
 
 ## A last line without a line break
 
-Programs end their lines, but editors and scripts often do not. Taking every such file as cut off would make whole logs
-`incomplete`; taking none would read `took do` as an event. So the lack counts only with further evidence: the line is
-no part of an event, or its text is the start of another event's and the whole of none. Other cuts cannot be seen.
+Programs end their lines, but editors and scripts often do not. At first the lack counted only if the last text was the start
+of another event's, which [missed most cuts](bugs/log-cut-in-its-last-text.md). A file that ends inside an event's text now always has a gap.
 
 ## Patterns that match nothing
 
 `raise: error` on a clean log matches nothing, and `never-held` is right, so that alone is no gap. A pattern is refused
 when the same pattern without a known slip (`PatternSlips`) does match. The correction is never applied, since `/api/`
-may be meant as written.
+may be meant as written. It is also refused when it matches a line that no event has, in a log with no gap.

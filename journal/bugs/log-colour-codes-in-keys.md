@@ -11,6 +11,6 @@ Found by the tester of `clients`, a model.
 | `tput`'s reset, `ESC ( B ESC [ m`, stayed in keys. Found by the testers of `clients` and of the cases' twins, models | Only codes that end in `m` or `K` were known | Every control sequence is, and terminfo's choice of a character set |
 | A blank line between a clock and its text hid an overlap | The event's text was empty, as in ShiViz | It is a gap if the unread line would set a flag. The line may be another's stray output, so it is not read as the text |
 
-**Open.** A lone CR ends a line, as it does in ShiViz, so an event's text after a progress bar is not read (`CutLogTest`). To make a gap of every unread line that would set a flag would spoil logs that also have the program's console output.
+Carriage returns and other codes have [a page of their own](log-from-a-terminal.md).
 
 **Tests.** `LogTest.colourCodesMakeNoDifferenceToAFlag`, `colourCodesDoNotDefeatAnExclusion`, `aPatternThatOnlyStepsOverAColourCodeIsRefused` and `lineEndsThatWereConvertedTwiceMakeNoDifference`. `UnreadTextTest.anEventThatWasNotReadIsAGap`.

@@ -40,15 +40,12 @@ final class CompiledFlag {
   }
 
   /** See {@link Trigger#checkMatched}. */
-  List<String> checkMatched() {
-    return triggers().flatMap(trigger -> trigger.checkMatched().stream()).toList();
+  List<String> checkMatched(boolean hasGaps) {
+    return triggers().flatMap(trigger -> trigger.checkMatched(hasGaps).stream()).toList();
   }
 
-  /** See {@link CompiledPattern#tryOnWholeText}. */
-  void tryOnWholeText(String text, Event event, String host) {
-    triggers()
-        .flatMap(trigger -> trigger.patterns().stream())
-        .forEach(pattern -> pattern.tryOnWholeText(text, event, host));
+  Stream<CompiledPattern> patterns() {
+    return triggers().flatMap(trigger -> trigger.patterns().stream());
   }
 
   boolean isTriggeredBy(Regex.Match event, String host) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mozilla.javascript.EcmaError;
 
@@ -24,6 +25,9 @@ final class CompiledPattern {
 
   /** Why it failed to match an event that it was plainly meant for. */
   private @Nullable String slip;
+
+  /** The place of a line that it matches, and that is no part of an event. */
+  private @Nullable String unreadMatch;
 
   CompiledPattern(RegexEngine engine, FlagRule.Pattern pattern) {
     this.engine = engine;
@@ -55,10 +59,14 @@ final class CompiledPattern {
    * matches, and only for a pattern that asks for them: {@code [^f]} would match any filler.
    */
   List<Regex.Match> find(Regex.Match event, String host, boolean all) {
-    String coloured = event.group(pattern.group());
-    String text = Colours.removed(coloured);
+    String coloured = TerminalText.withoutStrings(event.group(pattern.group()));
+    String plain = TerminalText.plain(coloured);
+    String text = TerminalText.overtyped(plain);
     List<Regex.Match> matches = find(text, host, all);
-    if (matches.isEmpty() && !text.equals(coloured)) {
+    if (matches.isEmpty() && !text.equals(plain)) {
+      matches = find(plain, host, all); // A backspace may as well be a byte of a payload.
+    }
+    if (matches.isEmpty() && !plain.equals(coloured)) {
       matches = findInColour(coloured, host, all);
     }
     matched |= !matches.isEmpty();
@@ -77,16 +85,16 @@ final class CompiledPattern {
   }
 
   private List<Regex.Match> findInColour(String coloured, String host, boolean all) {
-    String masked = Colours.masked(coloured);
+    String masked = TerminalText.masked(coloured);
     List<Regex.Match> inAnyColour = find(masked, host, false);
     if (inAnyColour.isEmpty()) {
       return find(coloured, host, all);
     }
     Regex.Match match = inAnyColour.get(0);
-    if (slip == null && Colours.isSteppedOver(masked.substring(match.start(), match.end()))) {
+    if (slip == null && TerminalText.isSteppedOver(masked.substring(match.start(), match.end()))) {
       slip =
           "colour codes are left out of the text, and it needs the room of one in "
-              + Names.excerpt(Colours.removed(coloured))
+              + Names.excerpt(TerminalText.plain(coloured))
               + "; remove the wildcard that steps over the code";
     }
     return List.of();
@@ -105,6 +113,28 @@ final class CompiledPattern {
 
   boolean hasMatched() {
     return matched;
+  }
+
+  /** Tries it on a line that is no part of an event. */
+  void tryOnUnreadLine(String line, Supplier<String> place) {
+    if (!matched
+        && unreadMatch == null
+        && pattern.group().equals("event")
+        && regex.find(line, 0) != null) {
+      unreadMatch = place.get();
+    }
+  }
+
+  /** Refuses a pattern that has matched only outside the events. */
+  void refuseUnreadMatch() {
+    if (!matched && unreadMatch != null) {
+      throw new BadInputException(
+          matchesNothing()
+              + ", but it matches "
+              + unreadMatch
+              + ", which is no part of an event; give a --regex whose group `event` takes that"
+              + " line, or narrow the pattern");
+    }
   }
 
   /** Refuses a pattern that only a slip has kept from matching. */

@@ -26,7 +26,7 @@ record Effects(Map<CompiledFlag, CompiledFlag.Effect> byFlag, String text) {
   }
 
   private static String shorten(String whole) {
-    String text = whole.strip();
+    String text = TerminalText.overtyped(TerminalText.plain(whole)).strip();
     return text.codePointCount(0, text.length()) > MAX_TEXT_CHARS
         ? text.substring(0, text.offsetByCodePoints(0, MAX_TEXT_CHARS)) + "..."
         : text;

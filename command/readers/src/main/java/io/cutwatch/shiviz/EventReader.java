@@ -22,14 +22,19 @@ final class EventReader {
   private final Hosts hosts;
   private final Function<String, HostFlags> flagsOf;
   private final Collection<CompiledFlag> flags;
+  private final List<CompiledPattern> patterns;
   private final @Nullable TimeFormat times;
   private final IntConsumer progress;
   private final List<Event> events = new ArrayList<>();
   private final Map<Section, UnreadText> sections = new LinkedHashMap<>();
   private final List<LastEvent> unterminated = new ArrayList<>();
 
-  /** An event whose text runs to the end of a file that has no final line break. */
-  private record LastEvent(Event event, String text, UnreadText unread) {}
+  /**
+   * An event whose text runs to the end of a file that has no final line break.
+   *
+   * @param isDecided it sets a flag, and would do the same if its text went on
+   */
+  private record LastEvent(Event event, String text, boolean isDecided, UnreadText unread) {}
 
   EventReader(
       Hosts hosts,
@@ -40,6 +45,7 @@ final class EventReader {
     this.hosts = hosts;
     this.flagsOf = flagsOf;
     this.flags = flags;
+    patterns = flags.stream().flatMap(CompiledFlag::patterns).toList();
     this.times = timeFormat == null ? null : new TimeFormat(timeFormat);
     this.progress = progress;
   }
@@ -56,10 +62,10 @@ final class EventReader {
   /** The lines that show further events. Call it once, after the last section. */
   List<Unread> unread() {
     for (LastEvent last : unterminated) {
-      if (isStartOfOtherText(last.text())) {
+      if (!last.isDecided() || isStartOfOtherText(last.text())) {
         events.remove(last.event());
-        last.unread().wasCutOff(last.event(), CUT_TEXT);
       }
+      last.unread().wasCutOff(last.event(), CUT_TEXT);
     }
     return sections.values().stream().flatMap(text -> text.events().stream()).toList();
   }
@@ -69,7 +75,7 @@ final class EventReader {
     flags.forEach(flag -> flag.rule().requireGroups(regex.groups()));
     String timeGroup = times == null ? "" : timeGroup(section);
     LogText file = section.source();
-    UnreadText unread = new UnreadText(section, hosts);
+    UnreadText unread = new UnreadText(section, hosts, patterns);
     sections.put(section, unread);
     Search search = new Search(section, regex, section.start());
     Regex.Match last = null;
@@ -80,33 +86,30 @@ final class EventReader {
       last = match;
       int clockIndex = window.text.indexOf(match.group("clock"), match.start() - window.offset);
       int line = window.lineAt(Math.max(match.start(), window.offset + clockIndex));
-      Event event;
       try {
-        event = event(match, file.file(), line, micros(match, timeGroup));
+        EventLines lines = EventLines.of(section, window, unreadFrom, match);
+        Event event = event(lines.match(), file.file(), line, micros(match, timeGroup));
         scanSwallowed(match, window, regex, unread);
         tryRestOfLine(match, window, event);
-        if (match.group("event").isBlank()
-            && !setsAFlag(match)
+        if (!hasText(lines.match())
+            && !setsAFlag(lines.match())
             && PartedText.readings(regex, window, unreadFrom, match).stream()
-                .anyMatch(joined -> !joined.group("event").isBlank() && setsAFlag(joined))) {
+                .anyMatch(joined -> hasText(joined) && setsAFlag(joined))) {
           unread.wasCutOff(event, "a blank line parts this clock from text that sets a flag");
           continue;
         }
+        if (match.group("event").isEmpty() && match.end() == section.end()) {
+          unread.wasCutOff(event, "the log is cut off after this clock, before the event's text");
+          continue;
+        }
+        if (file.isUnterminated() && lines.end() >= file.length() - 1) {
+          noteLastEvent(event, lines, unread);
+        }
+        events.add(event);
+        unread.wasRead(event);
       } catch (BadInputException e) {
         throw InputFiles.refusal(file.file(), line, String.valueOf(e.getMessage()));
       }
-      String text = match.group("event");
-      if (text.isEmpty() && match.end() == section.end()) {
-        unread.wasCutOff(event, "the log is cut off after this clock, before the event's text");
-        continue;
-      }
-      if (file.isUnterminated()
-          && match.end() == file.length() - 1
-          && window.text.endsWith(text + "\n")) {
-        unterminated.add(new LastEvent(event, text, unread));
-      }
-      events.add(event);
-      unread.wasRead(event);
       if (events.size() % EVENTS_PER_PROGRESS == 0) {
         progress.accept(line);
       }
@@ -117,13 +120,41 @@ final class EventReader {
     }
   }
 
+  private void noteLastEvent(Event event, EventLines lines, UnreadText unread) {
+    List<Regex.Match> longer = lines.continuations();
+    if (!longer.isEmpty()) {
+      boolean isDecided =
+          setsAFlag(lines.match())
+              && longer.stream().allMatch(other -> setsTheSame(other, lines.match()));
+      unterminated.add(new LastEvent(event, lines.match().group("event"), isDecided, unread));
+    }
+  }
+
+  private boolean setsTheSame(Regex.Match one, Regex.Match other) {
+    String host = hostOf(one);
+    try {
+      return flags.stream().allMatch(f -> f.effectOf(one, host).equals(f.effectOf(other, host)));
+    } catch (BadInputException e) {
+      return false; // Text that the log does not have is no reason to refuse it.
+    }
+  }
+
+  private static boolean hasText(Regex.Match event) {
+    return !TerminalText.isBlank(event.group("event"));
+  }
+
+  /** A code that ends one line's colour often stands at the start of the next. */
+  private static String hostOf(Regex.Match event) {
+    return TerminalText.plain(event.group("host"));
+  }
+
   private void tryRestOfLine(Regex.Match match, Window window, Event event) {
     int end = match.end() - window.offset;
     int lineEnd = window.text.indexOf('\n', end - 1);
     String text = match.group("event");
     if (lineEnd > end && window.text.startsWith(text, end - text.length())) {
       String whole = window.text.substring(end - text.length(), lineEnd);
-      flags.forEach(flag -> flag.tryOnWholeText(whole, event, hosts.names().get(event.host)));
+      patterns.forEach(each -> each.tryOnWholeText(whole, event, hosts.names().get(event.host)));
     }
   }
 
@@ -153,7 +184,7 @@ final class EventReader {
   }
 
   private boolean setsAFlag(Regex.Match event) {
-    return flags.stream().anyMatch(flag -> flag.isTriggeredBy(event, event.group("host")));
+    return flags.stream().anyMatch(flag -> flag.isTriggeredBy(event, hostOf(event)));
   }
 
   /**
@@ -198,10 +229,7 @@ final class EventReader {
         .countTokens();
   }
 
-  /**
-   * Editors leave out the last line break too, so its lack alone does not show a cut. It does if
-   * other events go on after this text, and none stops there.
-   */
+  /** Whether other events go on after this text, and none stops there. */
   private boolean isStartOfOtherText(String text) {
     int equal = 0;
     boolean longer = false;
@@ -232,7 +260,7 @@ final class EventReader {
   }
 
   private Event event(Regex.Match match, String file, int line, long micros) {
-    int host = hosts.numberOf(match.group("host"));
+    int host = hosts.numberOf(hostOf(match));
     Clock clock = hosts.parseClock(match.group("clock"));
     if (clock.get(host) == 0) {
       throw new BadInputException(

@@ -51,8 +51,9 @@ public record Log(
       files.forEach(file -> reader.read(sections.choose(file)));
       List<Unread> unread = reader.unread();
       Causality causality = new Causality(hosts, reader.events(), unread);
+      boolean hasGaps = !causality.gaps().isEmpty();
       List<String> unmatched =
-          flags.stream().flatMap(flag -> flag.checkMatched().stream()).toList();
+          flags.stream().flatMap(flag -> flag.checkMatched(hasGaps).stream()).toList();
       var roster = new RosterCheck(hosts.names());
       watches.forEach(watch -> watch.checkRoster(roster));
       Playback playback = new Playback(files, hosts.names(), flagsOf, watches);

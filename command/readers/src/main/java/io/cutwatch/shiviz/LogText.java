@@ -8,6 +8,7 @@ import java.io.Reader;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -33,6 +34,9 @@ public final class LogText {
   private int linesInBlocks;
   private final boolean unterminated;
 
+  /** The indexes of the line breaks that were a lone CR, in a file whose lines end in LF. */
+  private final BitSet loneReturns = new BitSet();
+
   private LogText(String file, Reader reader) throws IOException {
     this.file = file;
     StringBuilder pending = new StringBuilder();
@@ -40,12 +44,21 @@ public final class LogText {
     int lineStart = 0;
     // Before an LF they are all one line break, which was converted more than once.
     int returns = 0;
+    boolean hasFeeds = false;
     for (int count = reader.read(buffer); count >= 0; count = reader.read(buffer)) {
       for (int i = 0; i < count; i++) {
         if (buffer[i] == '\uFEFF') {
           continue; // Files that were joined have a byte-order mark each.
         }
+        if (buffer[i] == '\r' && hasFeeds && returns == 0 && pending.length() == lineStart) {
+          continue; // At the start of a line it goes nowhere.
+        }
+        hasFeeds |= buffer[i] == '\n';
         if (buffer[i] != '\r' && buffer[i] != '\n') {
+          if (returns > 0) {
+            int first = length + pending.length() - 1;
+            loneReturns.set(first, first + returns);
+          }
           for (; returns > 1; returns--) {
             endLine(pending, BLOCK_CHARS);
             lineStart = pending.length();
@@ -62,8 +75,11 @@ public final class LogText {
         returns = buffer[i] == '\r' ? returns + 1 : 0;
       }
     }
-    unterminated = pending.length() > lineStart;
-    if (unterminated || lines == 0) {
+    if (!hasFeeds) {
+      loneReturns.clear();
+    }
+    unterminated = pending.length() > lineStart || (hasFeeds && returns > 0);
+    if (pending.length() > lineStart || lines == 0) {
       endLine(pending, 0);
     } else if (!pending.isEmpty()) {
       addBlock(pending);
@@ -109,6 +125,10 @@ public final class LogText {
   /** Whether the file lacked the line break at its end. */
   boolean isUnterminated() {
     return unterminated;
+  }
+
+  boolean isLoneReturn(int index) {
+    return loneReturns.get(index);
   }
 
   int lastLine() {

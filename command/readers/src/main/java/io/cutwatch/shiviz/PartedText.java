@@ -18,15 +18,23 @@ final class PartedText {
     String text = window.text;
     int start = event.start() - window.offset;
     int end = event.end() - window.offset;
-    String own = text.substring(start, end).strip();
+    String own = String.join("\n", shownLines(text.substring(start, end))).strip();
     Regex.Match next = regex.find(text, event.next() - window.offset);
-    String before = text.substring(Math.max(0, unreadFrom - window.offset), start).strip();
-    String after = text.substring(end, next == null ? text.length() : next.start()).strip();
+    List<String> before =
+        shownLines(text.substring(Math.max(0, unreadFrom - window.offset), start));
+    List<String> after =
+        shownLines(text.substring(end, next == null ? text.length() : next.start()));
     List<String> joined = new ArrayList<>();
     if (!before.isEmpty()) {
-      joined.add(before.substring(before.lastIndexOf('\n') + 1) + "\n" + own + "\n");
+      joined.add(before.get(before.size() - 1).stripTrailing() + "\n" + own + "\n");
     }
-    after.lines().findFirst().ifPresent(line -> joined.add(own + "\n" + line + "\n"));
+    if (!after.isEmpty()) {
+      joined.add(own + "\n" + after.get(0).stripLeading() + "\n");
+    }
     return joined.stream().map(lines -> regex.find(lines, 0)).filter(Objects::nonNull).toList();
+  }
+
+  private static List<String> shownLines(String text) {
+    return text.lines().map(TerminalText::plain).filter(line -> !line.isBlank()).toList();
   }
 }

@@ -58,14 +58,16 @@ final class Trigger {
   /**
    * After the last event, refuses a mistyped pattern, and returns a sentence for any other that
    * kept the trigger from ever firing. That one may be right, as for an error that never occurred.
+   *
+   * @param hasGaps the log is known to lack events, so its unread lines prove no mistake
    */
-  List<String> checkMatched() {
+  List<String> checkMatched(boolean hasGaps) {
     patterns.forEach(CompiledPattern::refuseSlip);
-    return patterns.stream()
-        .filter(pattern -> !pattern.hasMatched())
-        .limit(1)
-        .map(CompiledPattern::matchesNothing)
-        .toList();
+    var unmatched = patterns.stream().filter(pattern -> !pattern.hasMatched()).findFirst();
+    if (!hasGaps) {
+      unmatched.ifPresent(CompiledPattern::refuseUnreadMatch);
+    }
+    return unmatched.map(CompiledPattern::matchesNothing).stream().toList();
   }
 
   /** Keys that differ only in their stray bytes would pass for one. */
@@ -73,6 +75,6 @@ final class Trigger {
     if (InputFiles.hasStrayByte(match.group(KEY))) {
       throw new BadInputException("a key is " + InputFiles.STRAY_BYTE);
     }
-    return Names.normalizeKey(Colours.removed(match.group(KEY)), "a key");
+    return Names.normalizeKey(TerminalText.plain(match.group(KEY)), "a key");
   }
 }

@@ -22,6 +22,7 @@ final class UnreadText {
 
   private final Section section;
   private final Hosts hosts;
+  private final List<CompiledPattern> patterns;
   private final Set<Integer> ownHosts = new LinkedHashSet<>();
   private final List<Candidate> candidates = new ArrayList<>();
   private final List<Unread> certain = new ArrayList<>();
@@ -36,8 +37,9 @@ final class UnreadText {
   private record Candidate(
       ClockText clock, int line, List<String> named, String wordBefore, boolean alone) {}
 
-  UnreadText(Section section, Hosts hosts) {
+  UnreadText(Section section, Hosts hosts, List<CompiledPattern> patterns) {
     this.section = section;
+    this.patterns = patterns;
     this.hosts = hosts;
     readTo = section.start();
   }
@@ -76,7 +78,8 @@ final class UnreadText {
     if (file.isUnterminated() && section.end() == file.length()) {
       Window tail = section.around(section.end());
       int lastLine = tail.text.lastIndexOf('\n', tail.text.length() - 2) + 1;
-      if (readTo <= tail.offset + lastLine && !tail.text.substring(lastLine).isBlank()) {
+      if (readTo <= tail.offset + lastLine
+          && !TerminalText.isBlank(tail.text.substring(lastLine))) {
         candidates.removeIf(last -> last.line() == file.lastLine() && last.named().isEmpty());
         if (candidates.stream().noneMatch(last -> last.line() == file.lastLine())) {
           certain.add(new Unread(file.file(), file.lastLine(), CUT_FILE, Map.of(), ownHosts));
@@ -112,9 +115,37 @@ final class UnreadText {
       Window window = section.around(from);
       int end = Math.min(to, window.middleEnd);
       scan(window, from, end);
+      tryPatterns(window, from, end);
       from = end;
     }
     scan(latest, from, to);
+    tryPatterns(latest, from, to);
+  }
+
+  /** Tries the flags' patterns on the whole lines of a stretch. */
+  private void tryPatterns(Window window, int from, int to) {
+    String text = window.text;
+    int start = from - window.offset;
+    if (start > 0 && text.charAt(start - 1) != '\n') {
+      start = text.indexOf('\n', start) + 1;
+    }
+    for (int end = text.indexOf('\n', start);
+        end >= 0 && end < to - window.offset;
+        start = end + 1, end = text.indexOf('\n', start)) {
+      String line = TerminalText.plain(text.substring(start, end));
+      if (!line.isBlank()) {
+        tryPatterns(line, window.lineAt(window.offset + start));
+      }
+    }
+  }
+
+  private void tryPatterns(String line, int number) {
+    String file = section.source().file();
+    try {
+      patterns.forEach(each -> each.tryOnUnreadLine(line, () -> InputFiles.place(file, number)));
+    } catch (Regex.TooSlow e) {
+      throw InputFiles.refusal(file, number, String.valueOf(e.getMessage()));
+    }
   }
 
   /** Call it when every file has been read. It adds the hosts of which no event was. */

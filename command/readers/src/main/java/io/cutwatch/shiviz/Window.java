@@ -46,7 +46,7 @@ final class Window {
   /** The text with spaces in place of a terminal's colour codes. */
   String colourless() {
     if (colourless == null) {
-      colourless = Colours.blanked(text);
+      colourless = TerminalText.blanked(text);
     }
     return colourless;
   }

@@ -3,10 +3,13 @@ package io.cutwatch.shiviz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A log whose last event completes an overlap. */
+/** A log that may have been cut inside its last event. */
 class CutLogTest {
+  private static final String FLAGS = "leader: {raise: 'is now the leader', lower: 'steps down'}";
+  private static final String BOTH = "leader@a AND leader@b";
   private static final String LOG =
       """
       a {"a":1}
@@ -16,26 +19,69 @@ class CutLogTest {
       """;
 
   @Test
-  void theWholeLogHasAnOverlap() {
+  void theWholeLogHasAnOverlapWithOrWithoutItsLastLineBreak() {
     assertThat(verdictOf(LOG)).isEqualTo("detected");
+    assertThat(verdictOf(LOG.strip())).isEqualTo("detected");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        LogFormat.GOVECTOR,
+        LogFormat.GOVECTOR + "\\n",
+        "(?<host>\\S*) (?<clock>{.*})\\n(?<event>.*?) *$"
+      })
+  void aCutInsideTheLastEventsTextPreventsNeverHeld(String regex) {
+    LogFormat format = new LogFormat(regex, null, null, null);
+    for (int end = LOG.lastIndexOf("b is") + 1; end < LOG.length() - 1; end++) {
+      Checked checked = Checked.of(LOG.substring(0, end), format, FLAGS, BOTH);
+      assertThat(checked.verdict()).as("cut at %d", end).isEqualTo("incomplete");
+      assertThat(checked.log.gaps().get(0)).contains("end it with a line break");
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a last line with no line break passes for whole, unless it starts another's text",
-      withExceptions = AssertionError.class)
-  void aCutInsideTheLastEventsTextPreventsNeverHeld() {
-    assertThat(verdictOf(LOG.substring(0, LOG.length() - 4))).isNotEqualTo("never-held");
+  void soDoesOneInsideAnotherGroup() {
+    LogFormat format =
+        new LogFormat("(?<host>\\S*) (?<clock>{.*})\\n(?<event>\\w) (?<rest>.*)", null, null, null);
+    String cut = LOG.substring(0, LOG.length() - 4);
+    assertThat(Checked.of(cut, format, "leader: {raise: {rest: leader}}", BOTH).verdict())
+        .isEqualTo("incomplete");
   }
 
   @Test
-  @ExpectedToFail(value = "a carriage return ends a line", withExceptions = AssertionError.class)
-  void aProgressBarBeforeAnEventsTextDoesNotHideIt() {
-    assertThat(verdictOf(LOG.replace("b is", "10%\rb is"))).isNotEqualTo("never-held");
+  void soDoesOneAfterAProgressBar() {
+    assertThat(verdictOf(LOG.replace("b is now the leader\n", "10%\r"))).isEqualTo("incomplete");
+  }
+
+  @Test
+  void aCutHandoverIsNoOverlap() {
+    String handover = LOG.replace("{\"b\"", "{\"a\":2, \"b\"") + "a {\"a\":2}\na steps do";
+    assertThat(verdictOf(handover + "wn\n")).isEqualTo("never-held");
+    assertThat(verdictOf(handover)).isEqualTo("incomplete");
+  }
+
+  @Test
+  void aCutKeyIsNotTakenForAShorterOne() {
+    String cut = "a {\"a\":1}\ntook 1\nb {\"b\":1}\ntook 1";
+    String flags = "f: {raise: 'took (?<key>\\d+)'}";
+    assertThat(Checked.of(cut, LogFormat.DEFAULT, flags, "f[$k]@a AND f[$k]@b").verdict())
+        .isEqualTo("incomplete");
+  }
+
+  @Test
+  void aLastLineThatEndsInAClockOrAQuoteIsWhole() {
+    for (String lines :
+        new String[] {
+          "(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})\n\nx\na {\"a\":1}\n\nb {\"b\":1}",
+          "(?<host>\\S*) (?<clock>{.*}) '(?<event>.*)'\n\na {\"a\":1} 'x'\nb {\"b\":1} 'y'",
+          "(?<host>\\S*) (?<clock>{.*}) '(?<event>.*)'\n\na {\"a\":1} 'x'\nb {\"b\":1} ''"
+        }) {
+      assertThat(verdictOf(lines)).as(lines).isEqualTo("never-held");
+    }
   }
 
   private static String verdictOf(String log) {
-    String flags = "leader: {raise: 'is now the leader'}";
-    return Checked.of(log, LogFormat.DEFAULT, flags, "leader@a AND leader@b").verdict();
+    return Checked.of(log, LogFormat.DEFAULT, FLAGS, BOTH).verdict();
   }
 }

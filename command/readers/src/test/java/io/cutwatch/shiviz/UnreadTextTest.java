@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that was visibly not read ends never-held, and other text does not stop that verdict. */
 class UnreadTextTest {
@@ -55,6 +56,7 @@ class UnreadTextTest {
         A_HOLDS + "b {|; log:5: this line is cut off",
         A_HOLDS + "b {'b':2}|; log:5: the log is cut off after this clock",
         A_HOLDS + "b {'b':2}|took do; log:5: the file seems cut off",
+        A_HOLDS + "b {'b':2}|bye; log:5: the file seems cut off",
         A_HOLDS + "b {'b':2}||took door|; log:5: a blank line parts",
         A_HOLDS + "b {'b':2}| ||took door||a {'a':2}|up|; log:5: a blank line parts",
         TEXT_FIRST + "took door|a {'a':1}|took door||b {'b':1}|; log:7: a blank line parts",
@@ -70,7 +72,7 @@ class UnreadTextTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        A_HOLDS + "b {'b':2}|bye",
+        A_HOLDS + "b {'b':2}|bye|",
         A_HOLDS + "b {'b':2}||",
         A_HOLDS + "b {'b':2}||bye|",
         A_HOLDS + "b {'b':2}||a {'a':2}|took door|",
@@ -193,6 +195,25 @@ class UnreadTextTest {
     Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, "f: {raise: /api/}", "f@$p");
     assertThat(checked.verdict()).isEqualTo("never-held");
     assertThat(checked.log.unmatched()).singleElement().asString().startsWith("flags:1: ");
+  }
+
+  @Test
+  void aPatternThatMatchesOnlyALineOfNoEventIsRefused() {
+    String text = log("a {'a':1}|request 7:|  took door|b {'b':1}|request 8:|  took door|");
+    assertThatThrownBy(() -> Checked.of(text, LogFormat.DEFAULT, FLAGS, TWO))
+        .hasMessageContainingAll("flags:1: ", "log:3", "--regex");
+    LogFormat longer =
+        new LogFormat(LogFormat.GOVECTOR.replace(".*)", ".*\\n.*)"), null, null, null);
+    assertThat(Checked.of(text, longer, FLAGS, TWO).verdict()).isEqualTo("detected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a misspelt pattern is also a right one for something that never occurred",
+      withExceptions = AssertionError.class)
+  void aMisspeltPatternPreventsNeverHeld() {
+    Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, "f: {raise: tok}", "f@$p");
+    assertThat(checked.verdict()).isNotEqualTo("never-held");
   }
 
   @Test
