@@ -10,7 +10,6 @@ Found by the tester of `clients`, a model. The command of `notify` had the first
 
 **Cost.** Options for the JVM of `run` itself belong in `CUTWATCH_JAVA_OPTS`.
 
-**Open.** A script that cleans up with `kill 0` signals `run` too, which then forgives its status. A shutdown hook is told neither the sender nor the signal,
-and a process group of its own would take the terminal from the program. `ProcessBuilder` also closes descriptors above 2, and the JVM raises the limit on open files.
+**Open.** `ProcessBuilder` closes descriptors above 2, and the JVM raises the limit on open files.
 
-**Tests.** `LauncherIT.aProgramKeepsItsVariables` and `aProgramHasNoSignalBlocked`; expected to fail: `aProgramThatSignalsItsGroupAsItFailsHasFailed`.
+**Tests.** `LauncherIT.aProgramKeepsItsVariables` and `aProgramHasNoSignalBlocked`.

@@ -54,6 +54,15 @@ final class Lifetime {
     }
   }
 
+  /**
+   * Whether SIGINT is ending this process. A shutdown hook is not told its signal, but the thread
+   * that waits for the hooks is named after it.
+   */
+  static boolean isEndingOfCtrlC() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(thread -> thread.getName().equals("SIGINT handler"));
+  }
+
   static void endIfTheHeapRunsOut() {
     if (ownsProcess) {
       HeapWatch.start();

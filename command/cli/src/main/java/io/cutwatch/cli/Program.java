@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 /** The user's program, on this process's terminal. Closing it stops what is still running. */
 final class Program implements AutoCloseable {
   private static final Duration GRACE = Duration.ofSeconds(10);
+  private static final Set<Integer> STOPPED = Set.of(128 + 1, 128 + 2, 128 + 9, 128 + 13, 128 + 15);
 
   private final Process process;
   private final Thread copier;
@@ -51,6 +53,18 @@ final class Program implements AutoCloseable {
     }
     copier.join(GRACE.toMillis());
     return OptionalInt.of(process.exitValue());
+  }
+
+  /** Returns its exit status, or none if even SIGKILL does not end it. */
+  OptionalInt stop() throws InterruptedException {
+    close();
+    boolean ended = process.waitFor(GRACE.toNanos(), TimeUnit.NANOSECONDS);
+    return ended ? OptionalInt.of(process.exitValue()) : OptionalInt.empty();
+  }
+
+  /** Whether this is a death by SIGHUP, SIGINT, SIGKILL, SIGPIPE or SIGTERM. */
+  static boolean isOfBeingStopped(int status) {
+    return STOPPED.contains(status);
   }
 
   @Override

@@ -95,7 +95,7 @@ final class RunCommand implements Callable<Integer> {
       if (awaitVerdicts(node, run) && roster == null) {
         errors.addAll(giveRoster(node, run, watches));
       }
-      boolean failed = programStatus != 0 && !wasInterrupted(endedAt);
+      boolean failed = programStatus != 0 && !wasStopped(programStatus, endedAt);
       if (failed) {
         errors.add(0, new RunError(RunError.PROGRAM, exitedWith(programStatus)));
       }
@@ -108,17 +108,22 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  /** Ctrl-C goes to the program too, which may end of it before this process has noticed. */
-  private boolean wasInterrupted(Instant endedAt) {
+  /**
+   * A signal may go to the program too, which may end of it before this process has noticed. Any
+   * but Ctrl-C may be the program's own, as of {@code kill 0}, so it excuses no chosen status.
+   */
+  private boolean wasStopped(int status, Instant endedAt) {
     Instant signalled = signalledAt;
-    return signalled != null && signalled.isBefore(endedAt.plus(SIGNAL_DELAY));
+    return signalled != null
+        && signalled.isBefore(endedAt.plus(SIGNAL_DELAY))
+        && (Program.isOfBeingStopped(status) || Lifetime.isEndingOfCtrlC());
   }
 
   private static String exitedWith(int status) {
     return "the program exited with status " + status;
   }
 
-  /** Returns the program's exit status, or 0 if it had to be stopped. */
+  /** Returns the program's exit status, or 0 if it was stopped at a detection. */
   private int watchProgram(Debugger node, String run, Path spool)
       throws IOException, InterruptedException {
     Map<String, String> environment = new HashMap<>();
@@ -140,7 +145,7 @@ final class RunCommand implements Callable<Integer> {
         }
       }
       Terminal.tell("stopping the program");
-      return 0;
+      return signalledAt == null ? 0 : program.stop().orElse(0);
     }
   }
 

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The packaged command, through its launcher script. */
 @Timeout(120)
@@ -66,12 +66,24 @@ class LauncherIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a signal from the program itself passes for the user's",
-      withExceptions = AssertionError.class)
   void aProgramThatSignalsItsGroupAsItFailsHasFailed() throws Exception {
     try (Running run = run(List.of("sh", "-c", "trap '' TERM; kill $PPID; sleep 2; exit 7"))) {
       run.outcome().expect(5);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"INT, exit 7", "TERM, exit 0", "TERM, -", "HUP, -"})
+  void aProgramThatIsStoppedHasNotFailed(String signal, String onTerm) throws Exception {
+    String script = "trap '" + onTerm + "' TERM; echo ready; while :; do sleep 1; done";
+    ProcessBuilder command =
+        Launcher.command("run", "--watches=" + watches, "--", "sh", "-c", script);
+    // A build that runs in the background ignores these.
+    command.command().addAll(0, List.of("env", "--default-signal=INT,HUP"));
+    try (Running run = new Running(command, directory)) {
+      run.awaitOutput("ready");
+      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + run.process.pid()).start().waitFor();
+      assertThat(run.outcome().expect(3).out()).doesNotContain("ERROR");
     }
   }
 

@@ -1,0 +1,17 @@
+# `run` forgave a failing script that had signalled its group
+
+Found by the tester of `clients`, a model.
+
+**How it showed.** A script cleaned up with `trap '' TERM; kill 0`, and exited with 7. `run` exited with 0.
+
+**Cause.** `kill 0` reaches `run` too, and any signal excused any status. Neither the JVM nor bash is told a signal's sender,
+and a process group of its own would take the terminal from the program.
+
+**Fix.** Only SIGINT, which is Ctrl-C, excuses every status. After SIGTERM or SIGHUP, `run` stops the program and reads its status.
+It excuses only a death by a signal that stops a program.
+
+**Cost.** A program that answers SIGTERM by exiting with an error has failed, whoever sent it.
+
+**Limit.** A script that dies of its own `kill 0` has the status 143, whether it had failed or not, just as under `timeout`. That counts as stopped, and so does `kill -INT 0`.
+
+**Tests.** `LauncherIT.aProgramThatSignalsItsGroupAsItFailsHasFailed` and `aProgramThatIsStoppedHasNotFailed`.
