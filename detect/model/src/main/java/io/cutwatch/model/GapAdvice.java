@@ -19,7 +19,8 @@ final class GapAdvice {
           rule("run not finished", "When the application has ended, run `cutwatch finish RUN`."),
           rule(
               "roster not known",
-              "Give the roster: `cutwatch finish RUN --roster A,B,...`, or `--roster-seen`."),
+              "Give the roster: `cutwatch finish RUN --roster A,B,...`. `--roster-seen` does too,"
+                  + " unless no process appeared or a lost host may have had others."),
           rule(
               "still being checked|history not yet checked",
               "Wait for the checkers, as with `cutwatch report RUN --wait 5m`."
