@@ -1,6 +1,5 @@
 package io.cutwatch.api;
 
-import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -54,25 +53,18 @@ final class DetectionStreams {
     }
   }
 
-  /** A restored cluster gives the sequence numbers of what it has lost to new detections. */
-  private void checkNothingWasTakenBack(HttpNode node) throws IOException {
-    Reported last = delivery.last();
-    if (last != null) {
-      String target =
-          HttpNode.target("/api/detections", "run", run, "after", last.sequence() - 1, "limit", 1);
-      if (!node.detections(target, SILENCE).contains(last)) {
-        delivery.fail(
-            new BadInputException(
-                "run %s no longer has detection %d as it was delivered, as in a new or restored cluster; follow it from the start"
-                    .formatted(run, last.sequence())));
-      }
-    }
+  private List<Reported> page(HttpNode node, long after, int limit) throws IOException {
+    return node.detections(
+        HttpNode.target("/api/detections", "run", run, "after", after, "limit", limit), SILENCE);
   }
 
   private void read(HttpNode node) throws IOException {
-    checkNothingWasTakenBack(node);
     String target = HttpNode.target("/api/stream", "run", run, "after", delivery.lastSequence());
     try (InputStream body = node.stream(target, PackedDetections.MEDIA_TYPE, SILENCE)) {
+      Reported last = delivery.last();
+      if (last != null) {
+        Bookmark.at(last).requireKept(run, (after, limit) -> page(node, after, limit));
+      }
       var reader = new PackedDetections.Reader(body);
       boolean more = true;
       while (more && !delivery.ended().isDone()) {

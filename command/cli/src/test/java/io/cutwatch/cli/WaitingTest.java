@@ -1,11 +1,14 @@
 package io.cutwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.cli.console.FirstDetection;
+import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.VerdictWait;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
@@ -13,6 +16,7 @@ import io.cutwatch.probe.Probe;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,16 @@ class WaitingTest {
                 getClass().getClassLoader(), new Class<?>[] {Debugger.class}, away);
 
     assertThat(VerdictWait.await(debugger, "r", VerdictWait.FOR_EVER, false)).isTrue();
+  }
+
+  @Test
+  void aFollowersLastPageIsNotThatOfARestoredCluster() {
+    var cluster = new RestoredCluster(List.of("old"), List.of("first", "second"));
+    List<Reported> printed = new ArrayList<>();
+    try (var live = new LiveDetections(cluster.debugger(), "r", 0, false, printed::add)) {
+      assertThatThrownBy(live::drain).hasMessageContaining("restored");
+    }
+    assertThat(printed).extracting(each -> each.detection().watch()).containsExactly("old");
   }
 
   private static void awaitDetection(Debugger node, long sequence) throws InterruptedException {

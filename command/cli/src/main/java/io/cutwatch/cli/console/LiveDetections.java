@@ -1,11 +1,13 @@
 package io.cutwatch.cli.console;
 
+import io.cutwatch.api.Bookmark;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Subscription;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hands a run's detections to a printer as they come, each once and in order. */
 public final class LiveDetections implements AutoCloseable {
@@ -16,7 +18,7 @@ public final class LiveDetections implements AutoCloseable {
   private final boolean onlyTheFirst;
   private final Consumer<Reported> printer;
   private final Subscription subscription;
-  private volatile boolean sawOne;
+  private volatile @Nullable Reported last;
 
   public LiveDetections(
       Debugger debugger, String run, long after, boolean onlyTheFirst, Consumer<Reported> printer) {
@@ -34,15 +36,25 @@ public final class LiveDetections implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    return onlyTheFirst && sawOne;
+    return hasEnough();
+  }
+
+  private boolean hasEnough() {
+    return onlyTheFirst && last != null;
   }
 
   /** Prints what is committed but has not arrived yet, and then no more. */
   public void drain() {
     subscription.close();
     long after = subscription.lastSequence();
-    while (!(onlyTheFirst && sawOne)) {
-      List<Reported> page = debugger.detections(run, null, after, PAGE);
+    Bookmark.Pages<RuntimeException> pages =
+        (from, limit) -> debugger.detections(run, null, from, limit);
+    while (!hasEnough()) {
+      List<Reported> page = pages.read(after, PAGE);
+      Reported printed = last;
+      if (printed != null) {
+        Bookmark.at(printed).requireKept(run, pages);
+      }
       if (page.isEmpty()) {
         return;
       }
@@ -52,9 +64,9 @@ public final class LiveDetections implements AutoCloseable {
   }
 
   private void print(Reported detection) {
-    if (!(onlyTheFirst && sawOne)) {
+    if (!hasEnough()) {
       printer.accept(detection);
-      sawOne = true;
+      last = detection;
     }
   }
 

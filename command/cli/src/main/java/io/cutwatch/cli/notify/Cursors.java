@@ -1,13 +1,10 @@
 package io.cutwatch.cli.notify;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.cutwatch.api.Bookmark;
 import io.cutwatch.api.Json;
 import io.cutwatch.api.Reported;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.CutEntry;
-import io.cutwatch.model.Detection;
 import io.cutwatch.os.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The last detection that was delivered, for each run. */
@@ -71,15 +67,14 @@ public final class Cursors {
     return delivered.getOrDefault(run, 0L);
   }
 
-  /** Whether this may be the detection that the run's cursor stands at. */
-  boolean isAt(String run, Reported detection) {
-    String mark = markOf(detection);
-    return detection.sequence() == of(run) && marks.getOrDefault(run, mark).equals(mark);
+  /** Null if nothing of the run has been delivered. */
+  @Nullable Bookmark bookmark(String run) {
+    return of(run) == 0 ? null : new Bookmark(of(run), marks.get(run));
   }
 
   void moveTo(String run, Reported detection) {
     delivered.put(run, detection.sequence());
-    marks.put(run, markOf(detection));
+    marks.put(run, Bookmark.at(detection).mark());
   }
 
   void rewind(String run) {
@@ -90,16 +85,6 @@ public final class Cursors {
   void keepOnly(Set<String> runs) {
     delivered.keySet().retainAll(runs);
     marks.keySet().retainAll(runs);
-  }
-
-  private static String markOf(Reported reported) {
-    Detection detection = reported.detection();
-    var text = new StringBuilder(detection.watch()).append(' ').append(detection.instance());
-    for (CutEntry entry : detection.cut()) {
-      text.append(' ').append(entry.history()).append(' ').append(entry.from());
-      text.append(' ').append(entry.startMicros());
-    }
-    return UUID.nameUUIDFromBytes(text.toString().getBytes(UTF_8)).toString();
   }
 
   /** They are on disk when this returns. */

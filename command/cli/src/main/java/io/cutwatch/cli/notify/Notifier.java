@@ -3,6 +3,7 @@ package io.cutwatch.cli.notify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutwatch.api.Bookmark;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Json;
@@ -133,18 +134,19 @@ public final class Notifier {
     }
   }
 
-  /** The last one delivered is read again, to see that the run is still the same. */
   private List<Reported> next(String run) {
-    long cursor = cursors.of(run);
-    if (cursor > 0
-        && debugger.detections(run, null, cursor - 1, 1).stream()
-            .noneMatch(last -> cursors.isAt(run, last))) {
-      Terminal.tell(
-          "run %s is not the one that was delivered from, as in a new or restored cluster; starting it over"
-              .formatted(run));
-      cursors.rewind(run);
+    Bookmark.Pages<RuntimeException> pages =
+        (after, limit) -> debugger.detections(run, null, after, limit);
+    List<Reported> page = pages.read(cursors.of(run), DETECTIONS_PER_TURN);
+    Bookmark last = cursors.bookmark(run);
+    if (last == null || !last.wasTakenBack(pages)) {
+      return page;
     }
-    return debugger.detections(run, null, cursors.of(run), DETECTIONS_PER_TURN);
+    Terminal.tell(
+        "run %s is not the one that was delivered from, as in a new or restored cluster; starting it over"
+            .formatted(run));
+    cursors.rewind(run);
+    return pages.read(0, DETECTIONS_PER_TURN);
   }
 
   private boolean deliver(List<Reported> page, String run)

@@ -3,8 +3,10 @@ package io.cutwatch.cli.notify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Json;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.cli.RestoredCluster;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.Probe;
@@ -33,6 +35,17 @@ class NotifierTest {
       new Notifier(withPagesOfOne(node), "r", delivered::add, Cursors.open(null)).run();
     }
     assertThat(delivered).hasSize(3);
+  }
+
+  @Test
+  void aRestoreJustBeforeAPageIsReadSkipsNothing() throws Exception {
+    var cluster = new RestoredCluster(List.of("old"), List.of("first", "second"));
+    List<String> delivered = new ArrayList<>();
+    Hook hook = body -> delivered.add(Json.MAPPER.readTree(body).findValue("watch").asText());
+
+    new Notifier(cluster.debugger(), "r", hook, Cursors.open(null)).run();
+
+    assertThat(delivered).containsExactly("old", "first", "second");
   }
 
   private static Debugger withPagesOfOne(Debugger node) {
