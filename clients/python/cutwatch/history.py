@@ -12,7 +12,7 @@ from .atomic import Step
 VERSION = 2
 MARK_CLOSED = 1
 MARK_SEALED = 2
-OPEN_FORKED = 4
+OPEN_UNBORN = 4
 GAP_NO_SPACE, GAP_UNRECORDED = 0, 1
 
 
@@ -45,7 +45,7 @@ class Identity(NamedTuple):
     history: int
     process: str
     host: str
-    forked: bool = False
+    unborn: bool = False
 
 
 @dataclass
@@ -145,8 +145,8 @@ class Writer:
 
     def open(self, identity: Identity) -> None:
         self.state.wall = self._wall_micros()
-        self.state.unborn = identity.forked
-        self.records += Record.OPEN.head(identity.direct + OPEN_FORKED * identity.forked) + encoding.varint(VERSION)
+        self.state.unborn = identity.unborn
+        self.records += Record.OPEN.head(identity.direct + OPEN_UNBORN * identity.unborn) + encoding.varint(VERSION)
         self.records += encoding.history_id(identity.history) + encoding.text(identity.process)
         self.records += encoding.text(identity.host) + encoding.signed(self.state.wall)
 

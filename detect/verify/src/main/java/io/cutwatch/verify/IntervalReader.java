@@ -8,7 +8,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN_FORKED;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_UNBORN;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
@@ -101,7 +101,7 @@ final class IntervalReader {
     String process = record.text();
     long openedWall = record.wall();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-    if ((record.argument() & OPEN_FORKED) != 0) {
+    if ((record.argument() & OPEN_UNBORN) != 0) {
       parts.values().forEach(part -> part.state.awaitBirth());
     }
     for (; cursor.hasRecord() && wantsMore(); cursor.next()) {

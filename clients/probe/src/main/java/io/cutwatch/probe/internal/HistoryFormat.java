@@ -91,7 +91,7 @@ public final class HistoryFormat {
   public static final int OPEN_SCRIPTED = 2;
 
   /** There is no interval until a RESUME, since the process first hears what it inherits. */
-  public static final int OPEN_FORKED = 4;
+  public static final int OPEN_UNBORN = 4;
 
   public static final int GAP_NO_SPACE = 0;
 
@@ -110,7 +110,7 @@ public final class HistoryFormat {
   /** The probe has forgotten some true keys, so no key is known to be false. */
   public static final int RESUME_KEYS_MISSING = 1;
 
-  /** As {@link #OPEN_FORKED}, for the life that a RESTART begins. */
+  /** As {@link #OPEN_UNBORN}, for the life that a RESTART begins. */
   public static final int RESTART_UNBORN = 1;
 
   public static final int MARK_ALIVE = 0;

@@ -91,7 +91,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** Starts a new history. */
   public final void open(String process, String host, int openBits) {
-    unborn = (openBits & HistoryFormat.OPEN_FORKED) != 0;
+    unborn = (openBits & HistoryFormat.OPEN_UNBORN) != 0;
     int kindBit = this instanceof DirectProbe ? OPEN_DIRECT : 0;
     locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host)));
   }

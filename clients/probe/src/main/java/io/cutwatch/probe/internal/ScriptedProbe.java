@@ -47,7 +47,7 @@ public final class ScriptedProbe {
       String run, String process, long id, StampKind kind, byte[] parentsStamp) {
     ScriptedProbe child =
         new ScriptedProbe(run, id, kind, 0)
-            .begin(process, "", HistoryFormat.OPEN_SCRIPTED | HistoryFormat.OPEN_FORKED);
+            .begin(process, "", HistoryFormat.OPEN_SCRIPTED | HistoryFormat.OPEN_UNBORN);
     child.probe.accept(parentsStamp);
     child.probe.noteBirth();
     return child;

@@ -218,7 +218,7 @@ final class ProbeOpener {
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(new WallClock());
     if (file.length() == 0) {
-      probe.open(process, Host.name(), inherits ? HistoryFormat.OPEN_FORKED : 0);
+      probe.open(process, Host.name(), inherits ? HistoryFormat.OPEN_UNBORN : 0);
     } else if (probe.restart(inherits || file.wasHeardLate())) {
       if (file.wasHeardLate()) {
         probe.accept(IdleProbe.TOO_LATE.stamp());

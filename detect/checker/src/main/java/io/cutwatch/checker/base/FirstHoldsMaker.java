@@ -5,7 +5,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.GAP;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
 import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN_FORKED;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_UNBORN;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
@@ -37,7 +37,7 @@ final class FirstHoldsMaker {
     wallBefore = opening.wall();
     if (earlier != null) {
       known = true;
-      heardNothing = earlier.heardNothing() && (opening.argument() & OPEN_FORKED) == 0;
+      heardNothing = earlier.heardNothing() && (opening.argument() & OPEN_UNBORN) == 0;
       earlier.byFlag().forEach((flag, byKey) -> byFlag.put(flag, new TreeMap<>(byKey)));
     }
   }

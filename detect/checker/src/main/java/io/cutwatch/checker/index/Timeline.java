@@ -9,7 +9,7 @@ import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
 import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN_FORKED;
+import static io.cutwatch.probe.internal.HistoryFormat.OPEN_UNBORN;
 import static io.cutwatch.probe.internal.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.probe.internal.HistoryFormat.PEER;
 import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
@@ -111,7 +111,7 @@ public final class Timeline extends IndexedRecords {
   private void open(HistoryDecoder record, long endOffset) {
     process = record.text();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
-    if ((record.argument() & OPEN_FORKED) != 0) {
+    if ((record.argument() & OPEN_UNBORN) != 0) {
       breaks.markForked();
     }
     startRecords(record, endOffset);
