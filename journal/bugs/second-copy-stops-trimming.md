@@ -11,6 +11,9 @@ and `Strangers` took a part with only `NOT` to hold from the old death on.
 **Fix.** A process that inherits takes part only from its birth. The close of an unborn life leaves the time of the last end as it was. A stranger is judged at its birth, by all that it
 has inherited, which also spares a forked worker a needless gap.
 
-**Cost.** None. Each such restart still adds two records to the copy's history, and to its prelude.
+Each such restart still added two records to the copy's history, and brought it back from the archive. Now the copy's header says that it has been ended, and later restarts only read its clock.
+The checker's rule stays, since the first ending is no return either.
 
-**Test.** `UnbornLivesTest`.
+**Cost.** One field of spool 2.
+
+**Test.** `UnbornLivesTest`, and `DoublesTest.aCopyIsEndedOnceAndHeardByEachRestart`.

@@ -67,7 +67,7 @@ class Bequest(NamedTuple):
 
 def bequest_of(life: Life) -> Bequest:
     if isinstance(life, Recorder):
-        return Bequest(life.stamp_at_fork(), frozenset(life.true_flags()), life)
+        return Bequest(life.peek_stamp(), frozenset(life.true_flags()), life)
     return life.bequest() if isinstance(life, Child) else Bequest(life.stamp(None))
 
 

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from . import boot, encoding, forebears, spool_layout
 from .atomic import this_process
@@ -82,6 +83,11 @@ class _Finished(Exception):
     """The run has finished, so nothing is recorded."""
 
 
+class _Opened(NamedTuple):
+    recorder: Recorder
+    file: SpoolFile
+
+
 @dataclass(frozen=True)
 class _Opener:
     directory: Path
@@ -107,7 +113,7 @@ class _Opener:
         """A forked child is no restart: continuing a dead sibling's history would order the two."""
         try:
             self._check_unfinished()
-            return self._create(NameIndex(self.directory), forked=True, inherits=True)
+            return self._create(NameIndex(self.directory), forked=True, inherits=True).recorder
         except _Finished:
             return None
 
@@ -116,40 +122,56 @@ class _Opener:
         heard = list(inherited)
         for predecessor in (each for each in earlier if not each.forked):
             doubles = _doubles_of(predecessor, earlier)
-            recorder = self._continue(predecessor, inherits=bool(heard or doubles))
-            if isinstance(recorder, Recorder):
-                heard += self._end(doubles)
+            opened = self._continue(predecessor, inherits=bool(heard or doubles))
+            if isinstance(opened, _Opened):
+                heard += filter(None, (self._stamp_if_ended(other) or self._end(other) for other in doubles))
                 break
-            if recorder is Owner.UNKNOWN and not self._was_seen_since(predecessor):
-                heard.append(UNREADABLE)  # If it has died, this process follows all that it had heard.
+            if self._may_have_died(predecessor, opened):
+                heard.append(UNREADABLE)  # If it has, this process follows all that it had heard.
         else:
-            recorder = self._create(index, forked=False, inherits=bool(heard))
-            recorder.open()
+            opened = self._create(index, forked=False, inherits=bool(heard))
+            if heard:
+                opened.file.mark_unborn()
+            opened.recorder.open()
         for stamp in heard:
-            recorder.accept(stamp, None)
-        recorder.note_birth()
-        return recorder
+            opened.recorder.accept(stamp, None)
+        opened.recorder.note_birth()
+        opened.file.mark_born()
+        return opened.recorder
 
-    def _end(self, doubles: list[Predecessor]) -> list[bytes]:
-        """Returns their last stamps. It holds each as a sealer does, so that a sibling waits to continue it."""
-        stamps = []
-        for other in doubles:
-            try:
-                recorder = self._continue(other, inherits=True, show_alive=False)
-                if isinstance(recorder, Recorder):
-                    stamp = recorder.stamp(None)
-                    recorder.close()
-                    self._check_unfinished()  # The shipper may have listed it without that last event.
-                    stamps.append(stamp)
-            except _Finished:
-                stamps.append(UNREADABLE)
-        return stamps
+    def _end(self, double: Predecessor) -> bytes | None:
+        """Returns its last stamp, unless it lives. It holds it as a sealer does, so that a sibling waits for it."""
+        try:
+            opened = self._continue(double, inherits=True, show_alive=False)
+            if isinstance(opened, Owner):
+                return UNREADABLE if self._may_have_died(double, opened) else None
+            opened.file.mark_ended_as_double()
+            stamp = opened.recorder.stamp(None)
+            opened.recorder.close()
+            self._check_unfinished()  # The shipper may have listed it without that last event.
+            return stamp
+        except _Finished:
+            return UNREADABLE
 
-    def _was_seen_since(self, predecessor: Predecessor) -> bool:
-        now = spool_layout.continuable(predecessor.path, self.process, self.direct)
-        return now is not None and now.last_alive_micros > predecessor.last_alive_micros
+    def _stamp_if_ended(self, double: Predecessor) -> bytes | None:
+        """Of one that an earlier restart has ended. With no lock, it must look again afterwards."""
+        for path in double.path, spool_layout.archived(double.path):
+            with suppress(FileNotFoundError):
+                file = SpoolFile(path, None, self.limit)
+                state = file.state()
+                if not file.is_ended_as_double():
+                    return None
+                stamp = self._recorder(double.history, file, _wall_micros, inherits=False).peek_stamp()
+                return stamp if file.state() == state else None
+        return None
 
-    def _continue(self, predecessor: Predecessor, inherits: bool, show_alive: bool = True) -> Recorder | Owner:
+    def _may_have_died(self, passed_over: Predecessor, owner: Owner) -> bool:
+        if owner is not Owner.UNKNOWN:
+            return False
+        now = spool_layout.continuable(passed_over.path, self.process, self.direct)
+        return now is None or now.last_alive_micros <= passed_over.last_alive_micros
+
+    def _continue(self, predecessor: Predecessor, inherits: bool, show_alive: bool = True) -> _Opened | Owner:
         """Returns the owner if the history cannot be had. One that inherits has no interval until note_birth."""
         lock = WriterLock.acquire(predecessor.path, show_alive=False)
         if isinstance(lock, WriterLock):
@@ -162,6 +184,8 @@ class _Opener:
             spool_layout.restore(predecessor.path, self.direct)
             file = self._take(predecessor.path, lock)
             recorder = self._recorder(predecessor.history, file, _wall_micros, inherits)
+            if inherits:
+                file.mark_unborn()
             if file.is_empty():
                 recorder.open()
             else:
@@ -171,7 +195,7 @@ class _Opener:
                     recorder.accept(UNREADABLE, None)
                     file.set_heard_late(False)
                 file.sync()  # Or a power loss could bring back a header that says "ended".
-            return recorder
+            return _Opened(recorder, file)
 
     def _seal(self, dead: Predecessor, lock: WriterLock) -> None:
         """Until the seal, a shipper would take a successor's lock for a sign that the dead one lives."""
@@ -180,7 +204,7 @@ class _Opener:
             if not file.is_empty() and not file.state().ended:
                 self._recorder(dead.history, file, file.last_seen, inherits=False).close(dead_by=_wall_micros())
 
-    def _create(self, index: NameIndex, forked: bool, inherits: bool) -> Recorder:
+    def _create(self, index: NameIndex, forked: bool, inherits: bool) -> _Opened:
         history = _new_id(index)
         index.add(_hash(self.process), history)
         path = index.main_file(_hash(self.process), history)
@@ -189,7 +213,8 @@ class _Opener:
             raise OSError(f"cannot lock a new history in {index.directory}")
         with _closed_on_failure(lock):
             spool_layout.create(path, history, self.process, self.direct, forked)
-            return self._recorder(history, self._take(path, lock), _wall_micros, inherits)
+            file = self._take(path, lock)
+            return _Opened(self._recorder(history, file, _wall_micros, inherits), file)
 
     def _take(self, path: Path, lock: WriterLock) -> SpoolFile:
         # The shipper marks the finish before it looks, so it sees this probe or is seen by it.

@@ -182,7 +182,8 @@ class Recorder:
         self.trace.clock_lost = True
         self._sink.give_up()
 
-    def stamp_at_fork(self) -> bytes:
+    def peek_stamp(self) -> bytes:
+        """As stamp, for one who may not write, such as a forked child."""
         writer = Writer(self._sink, self._state.peek(), self._wall_micros)
         return UNREADABLE if self.trace.clock_lost else self._clock.stamp(writer, None)
 

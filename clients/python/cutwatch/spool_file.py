@@ -45,7 +45,8 @@ class SpoolFile:
     The file stays mapped after the close, for report_unrecorded and set_heard_late.
     """
 
-    def __init__(self, path: Path, lock: WriterLock, limit: int) -> None:
+    def __init__(self, path: Path, lock: WriterLock | None, limit: int) -> None:
+        """With no lock, it is only for reading."""
         self._path = path
         self._lock = lock
         self._limit = limit
@@ -63,6 +64,23 @@ class SpoolFile:
         self._map[spool_layout.VERSION_AT] = spool_layout.VERSION
         self._words[ARCHIVABLE // 8] = 1
         self._store_now(ENDING, 0)
+
+    def mark_unborn(self) -> None:
+        """Call it before the first record of an unborn life."""
+        self._store_now(spool_layout.UNBORN_AFTER, spool_layout.last_alive_micros(bytes(self._map[:SLOTS_AT])) + 1)
+
+    def mark_born(self) -> None:
+        self._store_now(spool_layout.UNBORN_AFTER, 0)
+
+    def mark_ended_as_double(self) -> None:
+        """Call it after the RESTART by which a namesake ends it."""
+        self._store_now(spool_layout.ENDED_AS_DOUBLE, self.state().time)
+
+    def is_ended_as_double(self) -> bool:
+        """Whether nothing has happened to it since a namesake ended it."""
+        state = self.state()
+        untouched = not self._load(UNRECORDED) and not self.was_heard_late()
+        return state.ended and 0 < state.time == self._load(spool_layout.ENDED_AS_DOUBLE) and untouched
 
     def report_unrecorded(self) -> bool:
         self._store_now(UNRECORDED, 1)
@@ -172,7 +190,8 @@ class SpoolFile:
             os.fdatasync(file.fileno())
 
     def close(self) -> None:
-        self._lock.close()
+        if self._lock:
+            self._lock.close()
 
     def _leave_archive(self) -> None:
         """No shipper looks at a spool there."""

@@ -17,7 +17,7 @@ SLOTS = 32
 
 ARCHIVABLE, UNRECORDED, ENDING, FORKED = 32, 40, 48, 56
 COMMIT, SPILLED, TIMING, STATES, RELEASED, LAST_SEEN, SLOT_TABLE = 64, 72, 80, 128, 192, 200, 256
-HEARD_LATE = 88
+HEARD_LATE, UNBORN_AFTER, ENDED_AS_DOUBLE = 88, 96, 104
 SLOTS_AT = 4096
 ENTRIES = SLOTS_AT + SLOTS * BLOCK
 STATE = struct.Struct("<qqqQ")
@@ -99,8 +99,14 @@ def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:
         return None
     if not boot.is_this_one(_text(header, _BOOT), *_BOOT_FACTS.unpack_from(header, _BOOT_FACTS_AT)):
         return None
+    return Predecessor(last_alive_micros(header), history, path, bool(header[FORKED]), opened)
+
+
+def last_alive_micros(header: bytes) -> int:
+    """A life that was never born does not count, so the next restart inherits what it was to."""
+    (unborn_after,) = _WORD.unpack_from(header, UNBORN_AFTER)
     _, _, wall, _ = STATE.unpack_from(header, STATES + STATE.size * (header[COMMIT] & 1))
-    return Predecessor(max(wall, *_WORD.unpack_from(header, LAST_SEEN)), history, path, bool(header[FORKED]), opened)
+    return int(unborn_after - 1 if unborn_after else max(wall, *_WORD.unpack_from(header, LAST_SEEN)))
 
 
 def _header(path: Path, least_size: int) -> bytes | None:

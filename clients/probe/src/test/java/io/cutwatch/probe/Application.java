@@ -49,6 +49,15 @@ enum Application {
 
   /** Returns once it has read its spool. */
   Process start(Path root, String... wrapper) throws IOException {
+    Process child = launch(root, wrapper);
+    if (!"ready".equals(child.inputReader().readLine())) {
+      throw new IOException(this + " did not start");
+    }
+    return child;
+  }
+
+  /** Returns at once. */
+  Process launch(Path root, String... wrapper) throws IOException {
     assumeTrue(this == JAVA || PythonProbeTest.isPythonInstalled());
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> words = new ArrayList<>(List.of(wrapper));
@@ -61,10 +70,6 @@ enum Application {
     command.environment().put("PYTHONPATH", PythonProbeTest.CLIENT.toString());
     command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);
     command.environment().put(ProbeBuilder.SPOOL_VARIABLE, root.toString());
-    Process child = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    if (!"ready".equals(child.inputReader().readLine())) {
-      throw new IOException("it did not start: " + words);
-    }
-    return child;
+    return command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 }

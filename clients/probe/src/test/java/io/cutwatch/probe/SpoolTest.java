@@ -360,7 +360,7 @@ class SpoolTest {
     }
   }
 
-  private static void overwrite(SpoolEntry entry, int at, int value) throws IOException {
+  static void overwrite(SpoolEntry entry, int at, int value) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(entry.file().toFile(), "rw")) {
       file.seek(at);
       file.write(value);

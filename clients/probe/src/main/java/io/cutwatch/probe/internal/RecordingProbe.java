@@ -71,6 +71,19 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     return probe;
   }
 
+  /**
+   * The last stamp of a history that has ended. It writes nothing.
+   *
+   * @param bequest hands over the saved entries
+   */
+  public static byte[] lastStamp(
+      String run, StampKind kind, long id, WriterState state, Consumer<RecordingProbe> bequest) {
+    RecordingProbe copy = create(run, kind, id, new MemorySink(), state, state::wall);
+    bequest.accept(copy);
+    copy.locked(copy::publishClock);
+    return copy.stamp();
+  }
+
   /** Takes over an entry that {@link HistorySink#saveEntry} kept. Direct stamps keep none. */
   public void inheritEntry(long history, long time) {}
 

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +31,28 @@ final class ProbeOpener {
   private record Predecessor(
       SpoolEntry entry, long openedMillis, boolean forked, long lastAliveMicros) {}
 
+  /** Why a history is opened. */
+  private enum Life {
+    PLAIN,
+
+    /** It has no interval until its birth is noted. */
+    HEIR,
+
+    /** It is never born, and only ends the open intervals. */
+    DOUBLE;
+
+    static Life of(boolean inherits) {
+      return inherits ? HEIR : PLAIN;
+    }
+  }
+
   private final SpoolRun run;
   private final String process;
   private final StampKind kind;
   private final long limitBytes;
+
+  /** The file of the probe that is being opened, once it has one. */
+  private @Nullable SpoolFile ownFile;
 
   ProbeOpener(SpoolRun run, String process, StampKind kind, long limitBytes) {
     this.run = run;
@@ -54,11 +73,11 @@ final class ProbeOpener {
       if (probe == null && !predecessor.forked()) {
         Acquisition turn = takeOver(predecessor.entry(), true);
         List<Predecessor> doubles = doublesOf(predecessor, earlier);
-        probe = writeTo(predecessor.entry(), turn, true, inDoubt || !doubles.isEmpty());
+        probe = writeTo(predecessor.entry(), turn, true, Life.of(inDoubt || !doubles.isEmpty()));
         if (probe != null) {
           end(doubles, probe);
         }
-        inDoubt |= turn.owner() == Owner.UNKNOWN && !wasSeenSince(predecessor);
+        inDoubt |= mayHaveDied(predecessor, turn);
       }
     }
     if (probe == null) {
@@ -70,6 +89,7 @@ final class ProbeOpener {
     }
     if (probe instanceof RecordingProbe recording) {
       recording.noteBirth();
+      Objects.requireNonNull(ownFile).markBorn();
     }
     return probe;
   }
@@ -77,7 +97,7 @@ final class ProbeOpener {
   private Probe create(NameIndex index, boolean inherits) throws IOException {
     SpoolEntry entry = SpoolEntry.of(run, process, newId(index.count()));
     index.add(entry);
-    Probe probe = writeTo(entry, Acquisition.of(entry, true), false, inherits);
+    Probe probe = writeTo(entry, Acquisition.of(entry, true), false, Life.of(inherits));
     if (probe == null) {
       throw new IOException(entry.lockFile() + " is locked by another process");
     }
@@ -100,22 +120,51 @@ final class ProbeOpener {
     return Stream.concat(orphans, newest.stream()).toList();
   }
 
-  /** It holds each as a sealer does, so that a sibling waits to continue it. */
   private void end(List<Predecessor> doubles, Probe successor) {
     for (Predecessor other : doubles) {
-      try (Probe ended = writeTo(other.entry(), takeOver(other.entry(), false), true, true)) {
-        if (ended != null) {
-          // At a finish, the shipper may have listed it without its last event.
-          successor.accept((run.turnsProbeAway() ? IdleProbe.TOO_LATE : ended).stamp());
-        }
+      byte[] stamp;
+      try {
+        stamp = stampIfEnded(other.entry());
+        stamp = stamp == null ? end(other) : stamp;
       } catch (IOException unreadable) {
-        successor.accept(IdleProbe.TOO_LATE.stamp());
+        stamp = IdleProbe.TOO_LATE.stamp();
+      }
+      if (stamp != null) {
+        successor.accept(stamp);
       }
     }
   }
 
-  private static boolean wasSeenSince(Predecessor predecessor) throws IOException {
-    return openWhereverItIs(predecessor.entry()).lastAliveMicros() > predecessor.lastAliveMicros();
+  /**
+   * Returns its last stamp, or null if it lives. It holds the history as a sealer does, so that a
+   * sibling waits to continue it.
+   */
+  private byte @Nullable [] end(Predecessor other) throws IOException {
+    Acquisition turn = takeOver(other.entry(), false);
+    try (Probe ended = writeTo(other.entry(), turn, true, Life.DOUBLE)) {
+      if (ended == null) {
+        return mayHaveDied(other, turn) ? IdleProbe.TOO_LATE.stamp() : null;
+      }
+      // At a finish, the shipper may have listed it without its last event.
+      return (run.turnsProbeAway() ? IdleProbe.TOO_LATE : ended).stamp();
+    }
+  }
+
+  /** Of a double that an earlier restart has ended. With no lock, it must look again afterwards. */
+  private byte @Nullable [] stampIfEnded(SpoolEntry entry) throws IOException {
+    SpoolFile file = openWhereverItIs(entry);
+    if (!file.isEndedAsDouble()) {
+      return null;
+    }
+    long commit = file.commitWord();
+    byte[] stamp =
+        RecordingProbe.lastStamp(run.name(), kind, entry.id(), file.state(), file::bequeathEntries);
+    return file.isEndedAsDouble() && file.commitWord() == commit ? stamp : null;
+  }
+
+  private boolean mayHaveDied(Predecessor passedOver, Acquisition turn) throws IOException {
+    return turn.owner() == Owner.UNKNOWN
+        && openWhereverItIs(passedOver.entry()).lastAliveMicros() <= passedOver.lastAliveMicros();
   }
 
   private static Acquisition takeOver(SpoolEntry entry, boolean showAlive) throws IOException {
@@ -162,7 +211,7 @@ final class ProbeOpener {
     return found;
   }
 
-  private static SpoolFile openWhereverItIs(SpoolEntry entry) throws IOException {
+  private SpoolFile openWhereverItIs(SpoolEntry entry) throws IOException {
     try {
       return SpoolFile.open(entry);
     } catch (IOException e) {
@@ -170,16 +219,13 @@ final class ProbeOpener {
       if (Files.exists(entry.file())) {
         throw e;
       }
-      return SpoolFile.openArchived(entry);
+      return SpoolFile.openArchived(entry, kind);
     }
   }
 
-  /**
-   * Returns null if another probe has the history. Unless it exists, it is created. One that
-   * inherits has no interval until its birth is noted.
-   */
-  private @Nullable Probe writeTo(
-      SpoolEntry entry, Acquisition turn, boolean exists, boolean inherits) throws IOException {
+  /** Returns null if another probe has the history. Unless it exists, it is created. */
+  private @Nullable Probe writeTo(SpoolEntry entry, Acquisition turn, boolean exists, Life life)
+      throws IOException {
     WriterLock lock = turn.lock();
     if (lock == null) {
       return null;
@@ -189,12 +235,12 @@ final class ProbeOpener {
       if (!exists) {
         SpoolFile file = SpoolFile.create(entry, process, kind);
         UnshippedMarks.leave(entry);
-        probe = start(entry, file, lock, inherits);
+        probe = start(entry, file, lock, life);
       } else if (run.turnsProbeAway()) {
         probe = tooLate();
       } else {
         Archive.restore(entry, kind);
-        probe = start(entry, SpoolFile.open(entry), lock, inherits);
+        probe = start(entry, SpoolFile.open(entry), lock, life);
       }
       return probe;
     } finally {
@@ -204,7 +250,7 @@ final class ProbeOpener {
     }
   }
 
-  private Probe start(SpoolEntry entry, SpoolFile file, WriterLock lock, boolean inherits)
+  private Probe start(SpoolEntry entry, SpoolFile file, WriterLock lock, Life life)
       throws IOException {
     // The file and the lock can now be seen. The shipper marks the finish before it looks at them,
     // so either it sees this probe or this probe sees its mark.
@@ -214,6 +260,10 @@ final class ProbeOpener {
     file.markOpened();
     if (file.length() > 0) {
       UnshippedMarks.leaveForRestart(entry);
+    }
+    boolean inherits = life != Life.PLAIN;
+    if (inherits) {
+      file.markUnborn();
     }
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(new WallClock());
@@ -227,6 +277,11 @@ final class ProbeOpener {
       file.syncHeader(); // Or a power loss could bring back a header that says "ended".
     } else {
       throw new IOException("the disk has no room to continue " + entry.file());
+    }
+    if (life == Life.DOUBLE) {
+      file.markEndedAsDouble();
+    } else {
+      ownFile = file;
     }
     sink.watchDiskIfNeeded();
     Housekeeper.adopt(sink);

@@ -40,6 +40,8 @@ import java.nio.file.StandardOpenOption;
  *   64  commit: length * 2 + which state is current           72  spilled
  *   80  timing: 1 + the length at which the wall clock was last read for a record
  *   88  1 while a receive after a close is missing and no DAMAGE says so
+ *   96  while the latest life is unborn: 1 + when the history was last alive before it
+ *  104  the time at which a namesake's restart last ended it
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
  *  208  hash of a boot id, under which a reader found the process alive
@@ -72,6 +74,8 @@ class SpoolFile {
   private static final int FORKED_AT = 56;
   static final int SPILLED_AT = 72;
   private static final int HEARD_LATE_AT = 88;
+  private static final int UNBORN_AFTER_AT = 96;
+  private static final int ENDED_AS_DOUBLE_AT = 104;
   static final int RELEASED_AT = 192;
   static final int LAST_SEEN_AT = 200;
   private static final int SEEN_IN_BOOT_AT = 208;
@@ -121,9 +125,9 @@ class SpoolFile {
     return open(entry, entry.file(), size(StampKind.VECTOR));
   }
 
-  /** Maps only the header of a file in the {@link Archive}. */
-  static SpoolFile openArchived(SpoolEntry entry) throws IOException {
-    return open(entry, Archive.fileOf(entry), HEADER_BYTES);
+  /** Maps a file in the {@link Archive}, where one of direct stamps is cut to its header. */
+  static SpoolFile openArchived(SpoolEntry entry, StampKind kind) throws IOException {
+    return open(entry, Archive.fileOf(entry), kind == StampKind.VECTOR ? size(kind) : HEADER_BYTES);
   }
 
   /** Maps only the header and the first few slots. The system maps in more than is ever read. */
@@ -227,8 +231,34 @@ class SpoolFile {
     release(SEEN_IN_BOOT_AT, Hash.of(0, Host.boot()));
   }
 
+  /** A life that was never born does not count, so the next restart inherits what it was to. */
   long lastAliveMicros() {
-    return Math.max(wall(commitWord()), lastSeenMicros());
+    long unbornAfter = acquire(UNBORN_AFTER_AT);
+    return unbornAfter != 0 ? unbornAfter - 1 : Math.max(wall(commitWord()), lastSeenMicros());
+  }
+
+  /** Call before the first record of an unborn life. */
+  void markUnborn() {
+    release(UNBORN_AFTER_AT, lastAliveMicros() + 1);
+  }
+
+  void markBorn() {
+    release(UNBORN_AFTER_AT, 0);
+  }
+
+  /** Call after the RESTART by which a namesake ends it. */
+  void markEndedAsDouble() {
+    release(ENDED_AS_DOUBLE_AT, state().time());
+  }
+
+  /** Whether nothing has happened to it since a namesake ended it. */
+  boolean isEndedAsDouble() {
+    WriterState state = state();
+    return state.ended()
+        && state.time() > 0
+        && state.time() == acquire(ENDED_AS_DOUBLE_AT)
+        && !hasUnrecorded()
+        && !wasHeardLate();
   }
 
   /** The bytes of history that have been published. */
