@@ -13,4 +13,4 @@ first execution does so in the second. Only a user knows better, and can say so 
 
 **What narrows it.** A host now leaves the list only by its own spool's word, or by a user's. A run's `hosts` makes it wait for a machine that has not registered.
 
-**Test.** `HostIdentityTest.aSecondHistoryOnAHostWithNoShipperPreventsNeverHeld`, which is expected to fail.
+**Tests,** expected to fail: `HostIdentityTest.aSecondHistoryOnAHostWithNoShipperPreventsNeverHeld` and `aDeadShipperOfAnIdleHostHoldsUpNoVerdict`.

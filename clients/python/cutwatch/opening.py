@@ -189,7 +189,6 @@ class _Opener:
             if file.is_empty():
                 recorder.open()
             else:
-                spool_layout.mark_restart(predecessor.path)
                 recorder.restart(inherits or file.was_heard_late())
                 if file.was_heard_late():
                     recorder.accept(UNREADABLE, None)
@@ -221,6 +220,7 @@ class _Opener:
         self._check_unfinished()
         file = SpoolFile(path, lock, self.limit)
         file.mark_opened()
+        file.mark_life()
         return file
 
     def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], inherits: bool) -> Recorder:

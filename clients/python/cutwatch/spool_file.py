@@ -65,6 +65,17 @@ class SpoolFile:
         self._words[ARCHIVABLE // 8] = 1
         self._store_now(ENDING, 0)
 
+    def mark_life(self) -> None:
+        """Call it before the first record of a life."""
+        start = self._length()
+        try:
+            if spool_layout.mark_life(self._path, start, self._load(spool_layout.LIFE_START)):
+                self._store_now(spool_layout.LIFE_START, start)
+        except OSError as error:
+            # A disk that refuses new files must not cost the records of a restart, which need none.
+            if start == 0 or not is_own(error):
+                raise
+
     def mark_unborn(self) -> None:
         """Call it before the first record of an unborn life."""
         self._store_now(spool_layout.UNBORN_AFTER, spool_layout.last_alive_micros(bytes(self._map[:SLOTS_AT])) + 1)

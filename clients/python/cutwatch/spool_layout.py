@@ -2,7 +2,6 @@
 
 import os
 import struct
-from contextlib import suppress
 import tempfile
 import time
 from pathlib import Path
@@ -18,6 +17,7 @@ SLOTS = 32
 ARCHIVABLE, UNRECORDED, ENDING, FORKED = 32, 40, 48, 56
 COMMIT, SPILLED, TIMING, STATES, RELEASED, LAST_SEEN, SLOT_TABLE = 64, 72, 80, 128, 192, 200, 256
 HEARD_LATE, UNBORN_AFTER, ENDED_AS_DOUBLE = 88, 96, 104
+LIFE_START = 232
 SLOTS_AT = 4096
 ENTRIES = SLOTS_AT + SLOTS * BLOCK
 STATE = struct.Struct("<qqqQ")
@@ -72,21 +72,19 @@ def create(path: Path, history: int, process: str, direct: bool, forked: bool) -
         field = struct.pack("<I", len(text.encode())) + text.encode()
         content[at : at + len(field)] = field
     write_durably(path, bytes(content))
-    _mark_unshipped(path)
 
 
-def mark_restart(path: Path) -> None:
-    """Call it before the first record of a restart. A disk that refuses new files must not cost the records."""
-    with suppress(OSError):
-        _mark_unshipped(path, ".restarted")
-
-
-def _mark_unshipped(path: Path, suffix: str = "") -> None:
-    """Lets a shipper that asks for it tell that a history which it never saw has been deleted."""
+def mark_life(path: Path, start: int, earlier_start: int) -> bool:
+    """Lets a shipper that asks for it tell that an unlisted history has been deleted. Returns whether one has asked."""
     marks = path.parent.parent / "unshipped"
-    if os.access(marks, os.W_OK):
-        (marks / path.parent.stem).mkdir(0o700, exist_ok=True)
-        (marks / path.parent.stem / (path.stem + suffix)).touch(0o600)
+    if not os.access(marks, os.W_OK):
+        return False
+    of_run = marks / path.parent.stem
+    of_run.mkdir(0o700, exist_ok=True)
+    (of_run / f"{path.stem}.{start}").touch(0o600)
+    if earlier_start != start:
+        (of_run / f"{path.stem}.{earlier_start}").unlink(missing_ok=True)
+    return True
 
 
 def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:

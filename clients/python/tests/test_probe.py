@@ -52,14 +52,16 @@ class ProbeTest(unittest.TestCase):
         self.open("b")
         (later,) = set(self.histories()) - {earlier}
         marks = [mark.relative_to(self.root).parts for mark in self.root.glob("unshipped/*/*")]
-        self.assertEqual(marks, [("unshipped", later.parent.stem, later.stem)])
+        self.assertEqual(marks, [("unshipped", later.parent.stem, later.stem + ".0")])
 
-    def test_it_marks_a_restart_too(self) -> None:
+    def test_the_mark_of_a_restart_replaces_that_of_the_life_before(self) -> None:
+        (self.root / "unshipped").mkdir(parents=True)
         self.open("a").close()
-        (self.root / "unshipped").mkdir()
-        self.open("a")
+        self.open("a").close()
         (history,) = self.histories()
-        self.assertEqual([mark.name for mark in self.root.glob("unshipped/*/*")], [history.stem + ".restarted"])
+        length = int.from_bytes(history.read_bytes()[64:72], "little") // 2
+        self.open("a")
+        self.assertEqual([mark.name for mark in self.root.glob("unshipped/*/*")], [f"{history.stem}.{length}"])
 
     def test_with_no_run_it_does_nothing(self) -> None:
         with open_probe("a", run="", spool=self.root) as probe:

@@ -1,12 +1,15 @@
 package io.cutwatch.server;
 
+import static io.cutwatch.api.Verdict.NEVER_HELD;
 import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.probe.spool.UnshippedMarks;
 import io.cutwatch.shipper.Shipper;
@@ -27,9 +30,7 @@ class DeletedUnseenTest extends HostFixture {
     if (wholeDirectory) {
       directory().delete();
     } else {
-      for (SpoolEntry history : directory().histories()) {
-        Files.delete(history.file());
-      }
+      deleteSpoolFiles();
     }
     liveHarmlessly(RUN, "spool");
     ship("h", "spool");
@@ -43,9 +44,7 @@ class DeletedUnseenTest extends HostFixture {
     start(RUN);
     liveAndBeListed();
     live(RUN, "spool", "b", true);
-    for (SpoolEntry history : directory().histories()) {
-      Files.delete(history.file());
-    }
+    deleteSpoolFiles();
     ship("h", "spool");
     finish(RUN);
 
@@ -65,14 +64,91 @@ class DeletedUnseenTest extends HostFixture {
     eventually("the run leaves no marks", () -> !hasAny(marks));
   }
 
+  /** The stores have its beginning, but a checker that is behind would not wait for that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsALifeThatWasShippedInPartAndNeverListed(boolean restart) throws Exception {
+    ship("h", "spool").close();
+    start(RUN);
+    if (restart) {
+      liveAndBeListed();
+    }
+    try (Probe b = open(RUN, "spool", "b")) {
+      Shipper shipper = ship("h", "spool");
+      awaitRelease();
+      shipper.close();
+      b.flag("leader").set(true);
+    }
+    deleteSpoolFiles();
+    liveHarmlessly(RUN, "spool");
+    ship("h", "spool");
+    finish(RUN);
+
+    eventually(
+        "the deletion is a final gap",
+        () ->
+            cluster.client.report(RUN, 0).watches().get(0).gaps().stream()
+                .anyMatch(gap -> gap.lost() && gap.reason().contains("were deleted")));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a restart's mark outlives its shipping, and knows only the run's name",
-      withExceptions = AssertionError.class)
-  void aShippedRestartOfAnEarlierClustersRunLeavesNoGap() throws Exception {
+  void aListedRestartMayBeDeleted() throws Exception {
     start(RUN);
     liveAndBeListed();
     liveAndBeListed();
+    deleteSpoolFiles();
+    ship("h", "spool");
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).gaps()).isEmpty();
+  }
+
+  @Test
+  void soMayAShippedOneThatItsShipperCanStillList() throws Exception {
+    Shipper shipper = ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    liveHarmlessly(RUN, "spool");
+    awaitRelease();
+    eventually("it has seen them end", () -> !HostIdentityTest.hasUnshipped(shipper));
+    deleteSpoolFiles();
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).gaps()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a probe of 0.3.0 leaves nothing outside the run's directory",
+      withExceptions = AssertionError.class)
+  void aHistoryOfAProbeThatLeavesNoMarkIsAGapToo() throws Exception {
+    ship("h", "spool").close();
+    Files.delete(root.resolve("spool/unshipped"));
+    start(RUN);
+    live(RUN, "spool", "b", true);
+    directory().delete();
+    ship("h", "spool");
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+    if (!cluster.client.awaitVerdicts(RUN, PATIENCE)) {
+      throw new IllegalStateException("the run has no verdict");
+    }
+
+    assertThat(cluster.client.report(RUN, 0).watches().get(0).verdict()).isNotEqualTo(NEVER_HELD);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShippedRestartOfAnEarlierClustersRunLeavesNoGap(boolean listed) throws Exception {
+    start(RUN);
+    liveAndBeListed();
+    if (listed) {
+      liveAndBeListed();
+    } else {
+      liveHarmlessly(RUN, "spool");
+      ship("h", "spool");
+      awaitRelease();
+    }
     replaceCluster();
     Directories.deleteTree(directory().directory());
     start(RUN);
@@ -115,6 +191,26 @@ class DeletedUnseenTest extends HostFixture {
     try (Shipper shipper = ship("h", "spool")) {
       liveHarmlessly(RUN, "spool");
       assertThat(shipper.retire(PATIENCE)).isTrue();
+    }
+  }
+
+  private void deleteSpoolFiles() throws IOException {
+    for (SpoolEntry history : directory().histories()) {
+      Files.delete(history.file());
+    }
+  }
+
+  private void awaitRelease() throws IOException {
+    for (SpoolEntry history : directory().histories()) {
+      eventually("all is confirmed", () -> isReleased(history));
+    }
+  }
+
+  private static boolean isReleased(SpoolEntry history) {
+    try (SpoolReader reader = history.open()) {
+      return reader.released() == reader.length();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -227,7 +227,22 @@ class HostIdentityTest extends HostFixture {
     assertThat(cluster.client.report(RUN, 0).watches().get(0).verdict()).isNotEqualTo(NEVER_HELD);
   }
 
-  private static boolean hasUnshipped(Shipper shipper) {
+  @Test
+  @ExpectedToFail(
+      value = "an idle host looks just like one whose processes ran while its shipper was dead",
+      withExceptions = AssertionError.class)
+  void aDeadShipperOfAnIdleHostHoldsUpNoVerdict() throws Exception {
+    ship("h", "spool");
+    ship("idle", "idle").close();
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+    awaitListsBut(RUN, 1);
+
+    assertThat(cluster.run(RUN).facts().unconfirmedHosts()).isEmpty();
+  }
+
+  static boolean hasUnshipped(Shipper shipper) {
     try {
       return shipper.hasUnshipped();
     } catch (InterruptedException e) {

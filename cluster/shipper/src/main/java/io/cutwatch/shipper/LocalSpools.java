@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** The spools under a root directory. */
 final class LocalSpools implements Spools {
@@ -108,7 +109,6 @@ final class LocalSpools implements Spools {
     private final DeliveredFile delivered;
     private final Map<Long, SpoolEntry> entries = new HashMap<>();
     private List<Long> ids = List.of();
-    private boolean archiveUnmarked;
 
     LocalRun(SpoolRun run) {
       this.run = run;
@@ -131,7 +131,6 @@ final class LocalSpools implements Spools {
       remove(Mark.FINISHED);
       remove(Mark.LISTED);
       delivered.delete();
-      marks.removeOfArchived(run);
       run.deleteArchived();
       Claims.withdraw(run.directory());
     }
@@ -167,19 +166,19 @@ final class LocalSpools implements Spools {
     }
 
     @Override
-    public boolean lacksAHistory() throws IOException {
-      return !marks.deleted(run).isEmpty();
+    public boolean lacksAHistory(LongPredicate accountedFor) throws IOException {
+      return !marks.ofDeleted(run, accountedFor).isEmpty();
     }
 
     @Override
-    public void forgetRestarts() throws IOException {
-      marks.removeOfRestarts(run);
+    public void forgetShippedHistories() throws IOException {
+      marks.removeShipped(run.name());
     }
 
     @Override
     public void forgetDeletedHistories() throws IOException {
-      for (SpoolEntry deleted : marks.deleted(run)) {
-        marks.remove(deleted);
+      for (Path mark : marks.ofDeleted(run, id -> false)) {
+        Files.deleteIfExists(mark);
       }
     }
 
@@ -244,12 +243,7 @@ final class LocalSpools implements Spools {
 
     @Override
     public boolean deleteSomeArchived() throws IOException {
-      if (!archiveUnmarked) {
-        marks.removeOfArchived(run);
-      }
-      boolean gone = run.deleteSomeArchived();
-      archiveUnmarked = !gone;
-      return gone;
+      return run.deleteSomeArchived();
     }
 
     @Override
@@ -263,7 +257,6 @@ final class LocalSpools implements Spools {
     private final LocalRun run;
     private final SpoolEntry entry;
     private final SpoolReader reader;
-    private boolean mayHaveMark = true;
 
     LocalHistory(LocalRun run, SpoolEntry entry) throws IOException {
       this.run = run;
@@ -293,11 +286,12 @@ final class LocalSpools implements Spools {
 
     @Override
     public void release(long offset) throws IOException {
-      if (mayHaveMark) {
-        marks.removeFirst(entry);
-        mayHaveMark = false;
-      }
       reader.release(offset);
+    }
+
+    @Override
+    public void listed(long length) throws IOException {
+      reader.listed(length);
     }
 
     @Override
@@ -355,7 +349,6 @@ final class LocalSpools implements Spools {
     @Override
     public void delete() throws IOException {
       staleMappings += DELETED_MAPPING_WEIGHT;
-      marks.remove(entry);
       reader.delete();
     }
   }

@@ -6,6 +6,7 @@ import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.ClusterView.RunState;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a listing of a run's directory shows all that the run has had on this host. */
@@ -31,6 +32,9 @@ final class RunDirectory {
    * lets a later shipper tell that it was deleted, or whose it was.
    */
   private void claim() throws IOException {
+    if (!claimed && !root.remembers(id)) {
+      spools.forgetShippedHistories(); // They went to an earlier run of this name.
+    }
     if (!claimed && (!root.remembers(id) || spools.owner(id) == Owner.THIS_RUN)) {
       spools.claimFor(id);
       root.remember(id);
@@ -65,9 +69,13 @@ final class RunDirectory {
     return cause == null && doubt == null;
   }
 
-  /** As {@link #isSound}, with a look for each unshipped history. Ask it just before vouching. */
-  boolean isWhole() throws IOException {
-    lacksAHistory = lacksAHistory || spools.lacksAHistory();
+  /**
+   * As {@link #isSound}, with a look for each unlisted history. Ask it just before vouching.
+   *
+   * @param accountedFor as in {@link Spools.Run#lacksAHistory}
+   */
+  boolean isWhole(LongPredicate accountedFor) throws IOException {
+    lacksAHistory = lacksAHistory || spools.lacksAHistory(accountedFor);
     return isSound(false);
   }
 

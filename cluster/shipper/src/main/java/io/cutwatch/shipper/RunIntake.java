@@ -194,11 +194,7 @@ final class RunIntake {
         run
             + " has spools of an earlier run of that name, on another cluster or before a"
             + " restore. Use a new name for the run");
-    // This run's processes write there too, so deleting the directory must leave a gap. A restart
-    // that is shipped was the earlier run's, and any other is noticed here.
-    if (!spools.remembers(id) && !holdsUnshipped(run)) {
-      run.forgetRestarts();
-    }
+    // This run's processes write there too, so deleting the directory must leave a gap.
     if (!spools.remembers(id) && (run.has(Mark.TURNED_AWAY) || holdsUnshipped(run))) {
       spools.remember(id);
     }

@@ -6,6 +6,7 @@ import io.cutwatch.wire.HostRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class RunShipping {
   private final Dispatcher dispatcher;
   private final Archiver archiver;
   private final Map<Long, Shipment> shipments = new LinkedHashMap<>();
+  private final Set<Long> reportedLost = new HashSet<>();
   private @Nullable List<Long> opened;
   private @Nullable Map<Shipment, Long> lengthsAtFinish;
   private @Nullable Map<Long, Long> delivered;
@@ -159,6 +161,11 @@ final class RunShipping {
   private void reportLoss(Shipment shipment, String cause) {
     var loss = new RunFacts.Loss(shipment.id, shipment.spool.process(), cause);
     dispatcher.requests.add(new HostRequest.ReportLoss(name, loss));
+    reportedLost.add(shipment.id);
+  }
+
+  private boolean isWhole() throws IOException {
+    return directory.isWhole(id -> shipments.containsKey(id) || reportedLost.contains(id));
   }
 
   /** Does the next step of letting ended processes go, until the host gives its complete list. */
@@ -227,7 +234,7 @@ final class RunShipping {
     spools.put(Spools.Mark.FINISHED);
     marked = true;
     checkAll();
-    if (behind || !directory.isWhole() || !dispatcher.registration.isRootIntact()) {
+    if (behind || !isWhole() || !dispatcher.registration.isRootIntact()) {
       return null;
     }
     checkArchive();
@@ -301,7 +308,7 @@ final class RunShipping {
   boolean prepareToRetire() throws IOException {
     checkAll();
     if (behind
-        || !(listed || (!directory.isFinished() && directory.isWhole()))
+        || !(listed || (!directory.isFinished() && isWhole()))
         || !shipments.values().stream().allMatch(Shipment::isDelivered)) {
       return false;
     }
@@ -311,11 +318,10 @@ final class RunShipping {
 
   /** Asks the ledger to list histories. {@code then} runs once it has them all. */
   void list(List<Shipment> all, boolean complete, Runnable then) {
-    HostId host = dispatcher.registration.id();
     List<RunFacts.Listed> part = new ArrayList<>();
     for (Shipment shipment : all) {
       if (part.size() == MAX_HISTORIES_PER_REQUEST) {
-        dispatcher.requests.add(new HostRequest.ListHistories(name, host, part, false));
+        listPart(part, false, () -> {});
         part = new ArrayList<>();
       }
       shipment.listedLength = shipment.length;
@@ -324,9 +330,30 @@ final class RunShipping {
       }
     }
     if (complete || !part.isEmpty()) {
-      dispatcher.requests.add(new HostRequest.ListHistories(name, host, part, complete), then);
+      listPart(part, complete, then);
     } else {
       then.run();
+    }
+  }
+
+  private void listPart(List<RunFacts.Listed> part, boolean complete, Runnable then) {
+    HostId host = dispatcher.registration.id();
+    dispatcher.requests.add(
+        new HostRequest.ListHistories(name, host, part, complete),
+        () -> {
+          part.forEach(this::noteListed);
+          then.run();
+        });
+  }
+
+  private void noteListed(RunFacts.Listed listing) {
+    Shipment shipment = shipments.get(listing.history());
+    try {
+      if (shipment != null) {
+        shipment.spool.listed(listing.length());
+      }
+    } catch (IOException e) {
+      dispatcher.noteTrouble(e);
     }
   }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** A host's spools, as its shipper sees them. */
 public interface Spools {
@@ -88,13 +89,17 @@ public interface Spools {
 
     void remove(Mark mark) throws IOException;
 
-    /** Whether a history was deleted before any of it was confirmed, or after a restart. */
-    default boolean lacksAHistory() throws IOException {
+    /**
+     * Whether a history was deleted before the ledger had listed its latest life.
+     *
+     * @param accountedFor by id, those that the caller will itself list or report
+     */
+    default boolean lacksAHistory(LongPredicate accountedFor) throws IOException {
       return false;
     }
 
-    /** Makes the restarts so far of no account to {@link #lacksAHistory}. */
-    default void forgetRestarts() throws IOException {}
+    /** Makes the lives that have been shipped so far of no account to {@link #lacksAHistory}. */
+    default void forgetShippedHistories() throws IOException {}
 
     /** Makes {@link #lacksAHistory} false. */
     default void forgetDeletedHistories() throws IOException {}
@@ -163,6 +168,8 @@ public interface Spools {
     void read(long offset, byte[] into, int at, int count) throws IOException;
 
     void release(long offset) throws IOException;
+
+    default void listed(long length) throws IOException {}
 
     SpoolReader.State state() throws IOException;
 

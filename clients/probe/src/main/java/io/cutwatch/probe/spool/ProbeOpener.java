@@ -233,9 +233,7 @@ final class ProbeOpener {
     Probe probe = null;
     try {
       if (!exists) {
-        SpoolFile file = SpoolFile.create(entry, process, kind);
-        UnshippedMarks.leave(entry);
-        probe = start(entry, file, lock, life);
+        probe = start(entry, SpoolFile.create(entry, process, kind), lock, life);
       } else if (run.turnsProbeAway()) {
         probe = tooLate();
       } else {
@@ -258,9 +256,7 @@ final class ProbeOpener {
       return tooLate();
     }
     file.markOpened();
-    if (file.length() > 0) {
-      UnshippedMarks.leaveForRestart(entry);
-    }
+    new LifeMarks(entry, file).begin();
     boolean inherits = life != Life.PLAIN;
     if (inherits) {
       file.markUnborn();

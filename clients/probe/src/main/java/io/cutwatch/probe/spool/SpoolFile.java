@@ -46,6 +46,7 @@ import java.nio.file.StandardOpenOption;
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
  *  208  hash of a boot id, under which a reader found the process alive
  *  216  when the host booted, in ms                          224  1 if the boot id is a container's
+ *  232  the length that names the latest of its {@link LifeMarks}
  *  256  slot of block b, at byte b mod 32
  *  512  boot, 1024 process: each a length (4) and UTF-8
  * 4096  32 slots of 8 KiB
@@ -81,6 +82,7 @@ class SpoolFile {
   private static final int SEEN_IN_BOOT_AT = 208;
   private static final int BOOT_START_AT = 216;
   private static final int OWN_BOOT_ID_AT = 224;
+  private static final int LIFE_START_AT = 232;
   static final int SLOT_TABLE_AT = 256;
   private static final int BOOT_AT = 512;
   private static final int PROCESS_AT = 1024;
@@ -207,6 +209,14 @@ class SpoolFile {
 
   void clearHeardLate() {
     release(HEARD_LATE_AT, 0);
+  }
+
+  long lifeStart() {
+    return acquire(LIFE_START_AT);
+  }
+
+  void setLifeStart(long length) {
+    release(LIFE_START_AT, length);
   }
 
   boolean isForked() {

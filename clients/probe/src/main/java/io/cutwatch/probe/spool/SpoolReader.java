@@ -51,6 +51,7 @@ public final class SpoolReader implements AutoCloseable {
   private final SpoolEntry entry;
   private final SpoolFile file;
   private final Overflow overflow;
+  private final LifeMarks marks;
   private final WriterLock lock;
   private final boolean fromThisBoot;
   private @Nullable RandomAccessFile unmapped;
@@ -72,6 +73,7 @@ public final class SpoolReader implements AutoCloseable {
     this.file = SpoolFile.openFront(entry, mappedSlots);
     this.released = file.released();
     this.overflow = new Overflow(entry, file);
+    this.marks = new LifeMarks(entry, file);
     this.lock = new WriterLock(entry);
     try {
       if (!file.isFromThisBoot() && lock.isHeldByProbe()) {
@@ -124,10 +126,16 @@ public final class SpoolReader implements AutoCloseable {
     }
     long before = released();
     if (offset > before) {
+      marks.confirmed(offset);
       released = offset;
       file.setReleased(offset);
       overflow.deleteBetween(before, offset);
     }
+  }
+
+  /** Notes that the ledger has listed the history with this length. */
+  public void listed(long length) throws IOException {
+    marks.listed(length);
   }
 
   /**
@@ -220,6 +228,7 @@ public final class SpoolReader implements AutoCloseable {
         Archive.restore(entry, kind());
         return false;
       }
+      marks.removeAll();
       entry.deleteRest(length());
       return true;
     }
@@ -228,9 +237,11 @@ public final class SpoolReader implements AutoCloseable {
   /** As {@link SpoolEntry#delete}, but without listing the directory if all is released. */
   public void delete() throws IOException {
     if (fromThisBoot && released == length()) {
+      marks.removeAll();
       Files.deleteIfExists(entry.file());
       entry.deleteRest(length());
     } else {
+      UnshippedMarks.around(entry).removeAllOf(entry);
       entry.delete();
     }
   }

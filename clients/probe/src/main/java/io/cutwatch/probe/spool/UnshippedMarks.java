@@ -1,25 +1,22 @@
 package io.cutwatch.probe.spool;
 
-import io.cutwatch.probe.internal.Warnings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
- * An empty file for each history of which no byte is confirmed. It lies outside the run's
- * directory, so that a shipper can tell that a history which it never saw has been deleted.
- *
- * <p>A restart has a mark of its own, since the stores' copy may end in a close that looks final.
- * That one lasts as long as the spool: to remove it sooner would race with the next restart.
+ * An empty file for each history with a life that the ledger has not listed, as {@link LifeMarks}
+ * keeps them. They lie outside the run's directory, so that a shipper can tell that such a history
+ * has been deleted.
  */
 public final class UnshippedMarks {
   private static final String DIRECTORY = "unshipped";
-  private static final String RESTARTED = ".restarted";
 
   private final Path root;
 
@@ -32,52 +29,25 @@ public final class UnshippedMarks {
     PrivateFiles.createDirectories(root.resolve(DIRECTORY));
   }
 
-  /** Call once the history's file exists, and before its first record. */
-  static void leave(SpoolEntry history) throws IOException {
-    leave(history, "");
+  static UnshippedMarks around(SpoolEntry history) {
+    return new UnshippedMarks(history.file().resolveSibling("..").normalize());
   }
 
-  /** Call before the first record of a restart. */
-  static void leaveForRestart(SpoolEntry history) {
-    try {
-      leave(history, RESTARTED);
-    } catch (IOException e) {
-      // A disk that refuses new files must not cost the records, which need none.
-      Warnings.warn("cannot mark the restart of " + history.file() + ": " + e);
+  boolean areAskedFor() {
+    return Files.isWritable(root.resolve(DIRECTORY));
+  }
+
+  /** Call before a run is first shipped: those that are shipped were of an earlier namesake. */
+  public void removeShipped(String run) throws IOException {
+    for (Path mark : PrivateFiles.list(directoryOf(run), "", LifeMarks.SHIPPED)) {
+      Files.deleteIfExists(mark);
     }
   }
 
-  private static void leave(SpoolEntry history, String suffix) throws IOException {
-    Path root = history.file().resolveSibling("..").normalize();
-    if (Files.isWritable(root.resolve(DIRECTORY))) {
-      var marks = new UnshippedMarks(root);
-      PrivateFiles.createDirectories(marks.directoryOf(history.run()));
-      PrivateFiles.create(marks.markOf(history, suffix));
-    }
-  }
-
-  /** Call once a byte of the history is confirmed. */
-  public void removeFirst(SpoolEntry history) throws IOException {
-    Files.deleteIfExists(markOf(history, ""));
-  }
-
-  public void remove(SpoolEntry history) throws IOException {
-    removeFirst(history);
-    Files.deleteIfExists(markOf(history, RESTARTED));
-  }
-
-  /** Call before the run's archive is deleted. */
-  public void removeOfArchived(SpoolRun run) throws IOException {
-    for (SpoolEntry history : marked(run, RESTARTED)) {
-      if (Files.exists(Archive.fileOf(history))) {
-        remove(history);
-      }
-    }
-  }
-
-  public void removeOfRestarts(SpoolRun run) throws IOException {
-    for (SpoolEntry history : marked(run, RESTARTED)) {
-      Files.deleteIfExists(markOf(history, RESTARTED));
+  /** It lists the run's marks, and so needs no word of the history's header. */
+  void removeAllOf(SpoolEntry history) throws IOException {
+    for (Path mark : PrivateFiles.list(directoryOf(history.run()), stemOf(history), "")) {
+      Files.deleteIfExists(mark);
     }
   }
 
@@ -85,18 +55,29 @@ public final class UnshippedMarks {
     return !PrivateFiles.list(directoryOf(run), "", "").isEmpty();
   }
 
-  /** The histories of a run that have a mark, and no file any more. */
-  public List<SpoolEntry> deleted(SpoolRun run) throws IOException {
-    return marked(run, "").stream().filter(UnshippedMarks::isGone).toList();
+  /**
+   * The marks of a run whose history has no file any more.
+   *
+   * @param accountedFor by id, those that the shipper has shipped and will itself list or report
+   */
+  public List<Path> ofDeleted(SpoolRun run, LongPredicate accountedFor) throws IOException {
+    return PrivateFiles.list(directoryOf(run.name()), "", "").stream()
+        .filter(
+            mark ->
+                historyOf(mark, run)
+                    .filter(history -> !(isShipped(mark) && accountedFor.test(history.id())))
+                    .filter(UnshippedMarks::isGone)
+                    .isPresent())
+        .toList();
   }
 
-  private List<SpoolEntry> marked(SpoolRun run, String suffix) throws IOException {
-    List<SpoolEntry> histories = new ArrayList<>();
-    for (Path mark : PrivateFiles.list(directoryOf(run.name()), "", suffix)) {
-      String name = mark.getFileName().toString().replace(RESTARTED, "") + SpoolEntry.SUFFIX;
-      SpoolEntry.parse(run.name(), run.directory().resolve(name)).ifPresent(histories::add);
-    }
-    return histories;
+  private static boolean isShipped(Path mark) {
+    return mark.toString().endsWith(LifeMarks.SHIPPED);
+  }
+
+  private static Optional<SpoolEntry> historyOf(Path mark, SpoolRun run) {
+    String name = mark.getFileName().toString().replaceFirst("\\..*", SpoolEntry.SUFFIX);
+    return SpoolEntry.parse(run.name(), run.directory().resolve(name));
   }
 
   /** A probe may move the file back from the archive meanwhile, so it looks for it twice. */
@@ -119,12 +100,15 @@ public final class UnshippedMarks {
     return homeless.stream().filter(marks -> !wanted.contains(marks)).toList();
   }
 
-  private Path directoryOf(String run) {
+  Path directoryOf(String run) {
     return root.resolve(DIRECTORY).resolve(Spool.hashed(run));
   }
 
-  private Path markOf(SpoolEntry history, String suffix) {
-    String name = history.file().getFileName().toString();
-    return directoryOf(history.run()).resolve(name.replace(SpoolEntry.SUFFIX, suffix));
+  Path markOf(SpoolEntry history, String suffix) {
+    return directoryOf(history.run()).resolve(stemOf(history) + suffix);
+  }
+
+  private static String stemOf(SpoolEntry history) {
+    return history.file().getFileName().toString().replace(SpoolEntry.SUFFIX, ".");
   }
 }
