@@ -20,4 +20,4 @@ It has two twins. The notice of a half-close or a cancellation is refused too, w
 
 **Cost.** A correct server that is busy, or sets a flag at a half-close, ends `incomplete` if that half-close comes in a graceful shutdown. A chunk that fills the limit is still a gap then. The limit is read by reflection.
 
-**Test.** `DrainingServerTest`, `RoundSizesTest`, and in `GrpcVerdictsTest`, `aRoundRequestAfterAGracefulShutdownIsStamped` and `whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap`. Expected to fail there: `aHalfCloseAfterAGracefulShutdownIsStamped` and `aCancellationAfterAGracefulShutdownRaisesNoFalseAlarm`.
+**Test.** `DrainingServerTest`, `RoundSizesTest`, and in `GrpcVerdictsTest`, `aRoundRequestAfterAGracefulShutdownIsStamped`, `aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped` and `whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap`. Expected to fail there: `aHalfCloseAfterAGracefulShutdownIsStamped` and `aCancellationAfterAGracefulShutdownRaisesNoFalseAlarm`.

@@ -25,6 +25,7 @@ final class HandlerFailures {
                     type ->
                         type.getPackageName().equals(API_PACKAGE)
                             || type == HandlerFailures.class
+                            || type == LostHalfClose.class
                             || type == StampedServerCall.class
                             || type == StampedService.class));
   }

@@ -253,6 +253,11 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
       deliver(application::onReady);
     }
 
+    @Override
+    public void onEvent(Object event) {
+      deliver(() -> application.onEvent(event));
+    }
+
     private void deliver(Runnable callback) {
       try {
         callback.run();

@@ -252,6 +252,35 @@ class GrpcVerdictsTest {
   }
 
   @Test
+  void aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
+    assertOutcome(
+        handover -> {
+          CountDownLatch heardBoth = new CountDownLatch(1);
+          var server =
+              Script.server(
+                  (event, call) -> {
+                    if (event.equals("half-close")) {
+                      throw new IllegalStateException("a failure that the test planted");
+                    }
+                    on("two", heardBoth::countDown).accept(event);
+                  });
+          try (Loopback link =
+              new Loopback(handover.taker(), handover.giver(), BIDI_STREAMING, server)) {
+            Runnable shutDown =
+                () -> {
+                  Handover.await(heardBoth);
+                  link.channel().shutdown();
+                  handover.release();
+                };
+            talk(link.newCall(), BIDI_STREAMING, on("half-close", shutDown), event -> {});
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
   void aHalfCloseAfterAGracefulShutdownThatIsOnlyAnsweredLeavesNoGap() throws Exception {
     assertOutcome(handover -> halfCloseAfterShutdown(handover, "two"), Verdict.NEVER_HELD, 1);
   }

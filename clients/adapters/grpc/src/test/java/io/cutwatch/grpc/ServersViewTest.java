@@ -89,6 +89,24 @@ class ServersViewTest {
                 headers));
   }
 
+  @Test
+  void aHandlerHearsTheEventsThatItTriggers() throws Exception {
+    assertUploads(
+        5,
+        (call, headers) ->
+            new SimpleForwardingServerCallListener<>(STORE.startCall(call, headers)) {
+              @Override
+              public void onHalfClose() {
+                call.triggerEvent("allowed");
+              }
+
+              @Override
+              public void onEvent(Object event) {
+                super.onHalfClose();
+              }
+            });
+  }
+
   private static void assertUploads(
       int bytes, ServerCallHandler<String, String> handler, ServerInterceptor... outside)
       throws Exception {
