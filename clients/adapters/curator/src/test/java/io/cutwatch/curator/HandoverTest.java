@@ -122,6 +122,22 @@ class HandoverTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a key leaves the chroot out, since a watch that names the key would match nothing",
+      withExceptions = AssertionError.class)
+  void locksUnderTwoChrootsDoNotOverlap() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      for (String cell : List.of("east", "west")) {
+        server.client().usingNamespace(null).create().forPath("/" + cell);
+        try (CuratorFramework client = Server.connect(server.address() + "/" + cell, 60_000)) {
+          lockOnce(run, cell, client, PATH);
+        }
+      }
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
   private static void lockOnce(TestRun run, String name, CuratorFramework client, String path)
       throws Exception {
     InterProcessLock lock =

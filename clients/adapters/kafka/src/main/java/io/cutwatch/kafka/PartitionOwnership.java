@@ -120,7 +120,7 @@ public final class PartitionOwnership {
             new HashMap<>(),
             new HashMap<>());
     // Some clients skip the listener if they are interrupted, or have no time to close.
-    CloseHook.add(consumer, () -> release(member, ownedBy(member), Release.REVOKED, () -> {}));
+    CloseHook.add(consumer, () -> release(member, ownedBy(member), Release.CLOSED, () -> {}));
     return member;
   }
 

@@ -40,9 +40,6 @@ final class ReleaseStamps {
   /** Stays once a mark has been displaced. Until then nobody need look aside. */
   private static final String DISPLACED = "displaced";
 
-  /** In front of the stamp of a member that may have been expelled, for which nobody waits. */
-  private static final String AFTER_LOSS = "lost:";
-
   /** No stamp is one byte long, so the probe records a gap for this. */
   static final String UNREADABLE = "AA";
 
@@ -50,6 +47,8 @@ final class ReleaseStamps {
   enum Release {
     REVOKED,
     LOST,
+    /** The consumer has closed with no callback, and so has left its group already. */
+    CLOSED,
     /** The callback was cut short, and Kafka may make it again. */
     UNFINISHED
   }
@@ -78,8 +77,11 @@ final class ReleaseStamps {
     }
     List<TopicPartition> partitions = List.copyOf(assigned);
     AtomicReference<Map<TopicPartition, List<String>>> found = new AtomicReference<>();
+    long assignedMs = System.currentTimeMillis();
     long givesUpNs = System.nanoTime() + assignmentPatience.toNanos();
-    errands.run(() -> attempt(() -> takeOver(partitions, found, givesUpNs)), assignmentPatience);
+    errands.run(
+        () -> attempt(() -> takeOver(partitions, found, assignedMs, givesUpNs)),
+        assignmentPatience);
     Map<TopicPartition, List<String>> read = found.get();
     if (read == null) {
       LOG.log(
@@ -95,7 +97,7 @@ final class ReleaseStamps {
     accepted.values().stream()
         .flatMap(List::stream)
         .distinct()
-        .forEach(word -> probe.acceptText(word.replace(AFTER_LOSS, "")));
+        .forEach(word -> probe.acceptText(StampWord.stampIn(word)));
     return accepted;
   }
 
@@ -106,6 +108,7 @@ final class ReleaseStamps {
   private void takeOver(
       List<TopicPartition> partitions,
       AtomicReference<Map<TopicPartition, List<String>>> found,
+      long assignedMs,
       long givesUpNs)
       throws ExecutionException, InterruptedException {
     held.addAll(partitions);
@@ -113,13 +116,13 @@ final class ReleaseStamps {
     Map<TopicPartition, List<String>> first = new HashMap<>(latest);
     readAside(latest)
         .forEach((partition, words) -> first.merge(partition, words, ReleaseStamps::joined));
-    found.set(toAccept(first, latest));
+    found.set(toAccept(first, latest, assignedMs));
     long nowNs = System.nanoTime();
     long deadlineNs = nowNs + Math.min(LATE_STAMP_PATIENCE.toNanos(), givesUpNs - nowNs);
     while (hasAnothersMark(latest) && deadlineNs - System.nanoTime() > 0) {
       Thread.sleep(BETWEEN_READS.toMillis());
       latest = group.read(partitions);
-      found.set(toAccept(first, latest));
+      found.set(toAccept(first, latest, assignedMs));
     }
     Map<TopicPartition, List<String>> marked = new HashMap<>();
     latest.forEach((partition, words) -> marked.put(partition, withOwnMark(words)));
@@ -156,13 +159,15 @@ final class ReleaseStamps {
 
   /** An expelled member that wakes during the wait is not ordered by it: that overlap must show. */
   private static Map<TopicPartition, List<String>> toAccept(
-      Map<TopicPartition, List<String>> first, Map<TopicPartition, List<String>> latest) {
+      Map<TopicPartition, List<String>> first,
+      Map<TopicPartition, List<String>> latest,
+      long assignedMs) {
     Map<TopicPartition, List<String>> stamps = new HashMap<>();
     first.forEach(
         (partition, words) -> {
           Stream<String> late =
               stampsIn(latest.getOrDefault(partition, List.of()))
-                  .filter(word -> !word.startsWith(AFTER_LOSS));
+                  .filter(word -> StampWord.ledToAssignmentAt(assignedMs, word));
           stamps.put(partition, Stream.concat(stampsIn(words), late).distinct().toList());
         });
     return stamps;
@@ -178,7 +183,7 @@ final class ReleaseStamps {
    */
   void leave(Map<TopicPartition, List<String>> accepted, Release how) {
     if (!accepted.isEmpty()) {
-      String stamp = (how == Release.LOST ? AFTER_LOSS : "") + probe.stampText();
+      String stamp = StampWord.of(probe.stampText(), how);
       errands.run(() -> attempt(() -> handOver(accepted, stamp, how)), RELEASE_PATIENCE);
     }
   }

@@ -3,6 +3,7 @@ package io.cutwatch.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.kafka.ReleaseStamps.Release;
@@ -16,10 +17,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -54,6 +57,7 @@ class ReleaseStampsTest {
   /** A member's view of the stored words. Another member can act just before its next write. */
   private final class Shared extends StampGroup {
     volatile Runnable beforeWrite = () -> {};
+    volatile Runnable afterRead = () -> {};
     final Semaphore writes = new Semaphore(0);
 
     Shared() {
@@ -62,7 +66,9 @@ class ReleaseStampsTest {
 
     @Override
     Map<TopicPartition, List<String>> read(Collection<TopicPartition> partitions) {
-      return Map.copyOf(stored);
+      Map<TopicPartition, List<String>> seen = Map.copyOf(stored);
+      afterRead.run();
+      return seen;
     }
 
     @Override
@@ -108,9 +114,13 @@ class ReleaseStampsTest {
       probe.keyedFlag("owns").set(0, true);
     }
 
-    void leave(Release how) {
+    void release(Release how) {
       probe.keyedFlag("owns").set(0, false);
       stamps.leave(accepted, how);
+    }
+
+    void leave(Release how) {
+      release(how);
       group.writes.acquireUninterruptibly();
     }
   }
@@ -137,6 +147,59 @@ class ReleaseStampsTest {
       assertThat(Overlaps.found(run, "owns")).containsExactly("0 a+b");
       c.group.writes.acquireUninterruptibly(); // It clears what its own stamp covers.
       assertThat(aside).containsEntry(PARTITION, List.of());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LOST, 1", "REVOKED, 1", "CLOSED, 0"})
+  void aReleaseDuringItsSuccessorsWaitOverlapsUnlessItsMemberHadLeft(Release how, int overlaps) {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      a.take();
+      b.group.afterRead =
+          () -> {
+            b.group.afterRead = () -> {};
+            a.leave(how);
+          };
+      b.take();
+      assertThat(Overlaps.found(run, "owns")).hasSize(overlaps);
+    }
+  }
+
+  @Test
+  void aStampThatWasTakenBeforeTheAssignmentMayArriveAfterIt() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      a.take();
+      CountDownLatch successorHasRead = new CountDownLatch(1);
+      a.group.beforeWrite = () -> Handover.await(successorHasRead);
+      b.group.afterRead =
+          () -> {
+            b.group.afterRead = () -> {};
+            successorHasRead.countDown();
+            a.group.writes.acquireUninterruptibly();
+          };
+      a.release(Release.REVOKED);
+      b.take();
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  /** If that owner dies meanwhile, {@code WHILE ALIVE} finds no overlap. */
+  @Test
+  @ExpectedToFail(
+      value = "its mark is also that of an owner whose stamp is on its way",
+      withExceptions = AssertionError.class)
+  void anAssignmentDoesNotWaitForAnOwnerThatWasExpelled() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      new Owner(run, "a").take();
+      Owner b = new Owner(run, "b");
+      AtomicInteger reads = new AtomicInteger();
+      b.group.afterRead = reads::incrementAndGet;
+      b.take();
+      assertThat(reads).hasValue(1);
     }
   }
 
