@@ -8,6 +8,6 @@ Found by the tester of `clients`, a model.
 
 **Still open.** The false alarm [is now a gap](grpc-lost-request-stamp-false-alarm.md). The wait remains.
 
-**Not taken.** An interceptor can open no second connection, and is not told the limit. Agreeing to envelopes in early response headers would turn off gRPC's retries for the call. Giving up sooner would lose stamps on a busy client.
+**Not taken.** An interceptor can open no second connection, and is not told the limit. Agreeing to envelopes in early response headers would turn off gRPC's retries for the call. Giving up sooner would lose stamps on a busy client. A server could tell its limit on streams as it tells that on sizes, but only in the answer to a notice, which is what the first burst cannot get.
 
 **Test.** `StreamLimitTest`. `theLastStreamIsStamped` is expected to fail.
