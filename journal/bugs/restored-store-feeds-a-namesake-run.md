@@ -9,12 +9,10 @@ Found by the tester of `operator`, a model.
 **Fix.** Once its ledger has caught up, and before it talks to anyone, a store sets aside each run that the ledger neither has nor has deleted, and rewrites its log without it.
 
 A node could also first start after the name had been used again. So it notes each run's time of start in `store/runs-started` (`RunStarts`), and a run with another time counts as unknown too.
-A run that is not noted counts as the ledger's, as those of earlier releases must. That leaves a store that was copied after it had got pages of a run, but before its own node had heard of that run.
+A run that is not noted counts as the ledger's, as those of earlier releases must. So a store [gets no pages](store-takes-pages-of-an-unknown-run.md) of a run that it has not noted.
 
 Rewriting the log needs room, and a store that was waiting for that deleted no run. It now deletes what the ledger has deleted.
 
 **Cost.** Two more commits at each start of a node, and a small synced file at each start of a run. After such a restore: the node serves a moment later, and what that run had only in the store's log is not kept.
 
 **Tests.** `NamesakeRunsTest.aStoreThatIsNewerThanTheRestoredLedgerGivesANamesakeNothing` and `theLostRunsHistoriesStayOut`, `LostRunsTest`.
-
-`NamesakeRunsTest`'s `thosePagesStayOut` is expected to fail: a store that is backed up before its node has heard of the run has no time of start for its pages.

@@ -184,27 +184,28 @@ class NamesakeRunsTest extends HostFixture {
     assertOnlyTheNamesakesHistoriesCount();
   }
 
-  /** Its backup has the lost run's first pages, but not yet the run's time of start. */
-  @Nested
-  class WithAStoreThatHadNotHeardOfTheLostRun {
-    @BeforeEach
-    void repeatTheRun() throws IOException, InterruptedException {
-      loseARunButNotItsStore();
-      Files.delete(root.resolve("backup/store/runs-started"));
-      returnOnceTheNameIsUsedAgain();
-      ship("other", "other");
-      liveHarmlessly(RUN, "other");
-      finish(RUN);
-      cluster.finalReport(RUN);
-    }
+  /** The shipper runs through the restore, with a history of the lost run still to send. */
+  @Test
+  void thosePagesStayOut() throws Exception {
+    Shipper shipper = ship("h", "spool");
+    backUp();
+    start(RUN);
+    live(RUN, "spool", "a", false);
+    awaitHistories(RUN, 1);
+    cluster.stop(0);
+    live(RUN, "spool", "b", true);
+    restore();
+    start("later");
+    live("later", "spool", "a", false);
+    awaitHistories("later", 1);
+    shipper.close();
 
-    @Test
-    @ExpectedToFail(
-        value = "pages name their run, but not its time of start",
-        withExceptions = AssertionError.class)
-    void thosePagesStayOut() {
-      assertThat(cluster.client.histories(RUN)).hasSize(2);
-    }
+    start(RUN);
+    ship("other", "other");
+    liveHarmlessly(RUN, "other");
+
+    eventually("both are stored", () -> cluster.client.histories(RUN).size() >= 2);
+    assertThat(cluster.client.histories(RUN)).hasSize(2);
   }
 
   private void returnOnceTheNameIsUsedAgain() throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package io.cutwatch.shipper;
 
 import io.cutwatch.shipper.StreamWriter.Delivery;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Redialer;
@@ -25,6 +26,7 @@ final class Router {
   private final Redialer<StoreLink> links;
   private Set<Address> needed = Set.of();
   private List<StoreLink> stalled = List.of();
+  private boolean someStoreLags;
 
   Router(Dispatcher dispatcher, Link.Dialer dialer, List<Address> seeds) {
     this.dispatcher = dispatcher;
@@ -69,7 +71,7 @@ final class Router {
 
   /** Whether {@link #route} would decide otherwise by now, though nothing has called for it. */
   boolean isOutdated() {
-    return !stalled.equals(stalledLinks());
+    return someStoreLags || !stalled.equals(stalledLinks());
   }
 
   private List<StoreLink> stalledLinks() {
@@ -80,6 +82,7 @@ final class Router {
   void route(Placement placement, Collection<StreamWriter> streams) {
     needed = new LinkedHashSet<>();
     stalled = stalledLinks();
+    someStoreLags = false;
     streams.forEach(stream -> route(stream, placement));
     if (needed.isEmpty()) {
       // Even a host with no histories needs a few stores, to hear of runs and reach the ledger.
@@ -89,6 +92,19 @@ final class Router {
     connect();
   }
 
+  /**
+   * A page names its run, but not the run's time of start. A store that has been restored, or is
+   * backed up before it hears of the run, would give the page to the next run of that name.
+   */
+  private boolean knowsRun(StoreLink link, String name) {
+    ClusterView.Run run = dispatcher.views.run(name);
+    ClusterView view = link.view();
+    return run != null
+        && view != null
+        && view.runs().stream()
+            .anyMatch(own -> own.startedMicros() == run.startedMicros() && own.name().equals(name));
+  }
+
   private void route(StreamWriter stream, Placement placement) {
     List<Address> stores = placement.storesOfGroup(stream.id.group());
     needed.addAll(stores);
@@ -96,7 +112,9 @@ final class Router {
     stream.deliveries.clear();
     for (Address store : stores) {
       StoreLink link = links.upTo(store);
-      if (link != null) {
+      if (link != null && !knowsRun(link, stream.id.run())) {
+        someStoreLags = true;
+      } else if (link != null) {
         stream.deliveries.add(
             before.stream()
                 .filter(old -> old.link == link)

@@ -16,6 +16,8 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shipper of 100 busy histories, stepped by hand. Of its stores, "a" and "b" mirror the run. */
 class DispatcherTest implements Clock {
@@ -111,6 +113,28 @@ class DispatcherTest implements Clock {
     ticks(2);
 
     assertThat(to("c").frames).hasSize(1);
+  }
+
+  /** It lags or has been restored, and would give the pages to the next run of that name. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoreGetsNoPagesUntilItKnowsThisVeryRun(boolean knowsANamesake) {
+    ClusterView known = Objects.requireNonNull(shipper.views.current());
+    var namesake = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of(), 7);
+    from("a", new Message.View(new ClusterView("cluster", 3, known.members(), known.runs())));
+    Objects.requireNonNull(links.remove("b")).handler.closed();
+    while (!links.containsKey("b")) {
+      ticks(1);
+    }
+    from("b", new Message.Welcome("cluster", "b"));
+    List<ClusterView.Run> others = knowsANamesake ? List.of(namesake) : List.of();
+    from("b", new Message.View(new ClusterView("cluster", 1, known.members(), others)));
+    ticks(16);
+    assertThat(to("b").frames).isEmpty();
+
+    from("b", new Message.View(new ClusterView("cluster", 2, known.members(), known.runs())));
+    ticks(24);
+    assertThat(to("b").frames).isNotEmpty();
   }
 
   @Test

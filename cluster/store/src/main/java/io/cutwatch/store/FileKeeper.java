@@ -177,26 +177,38 @@ final class FileKeeper {
   private void deleteRuns() {
     List<String> runs = List.copyOf(doomedRuns);
     Set<String> kept = Set.copyOf(keptAside);
+    // Once such a log can be read, it could give pages of a lost run to its namesake.
+    List<String> logs = kept.isEmpty() ? List.of() : List.copyOf(log.unreadable());
     String prefix = "set-aside-" + clock.wallMicros() / 1_000 + "-";
     run(
         () -> {
           for (String name : runs) {
             String directory = RunStorage.directoryOf(name);
-            if (!kept.contains(name)) {
+            if (kept.contains(name)) {
+              moveAside(directory, prefix);
+            } else {
               disk.delete(directory);
-            } else if (disk.list("").contains(directory)) {
-              disk.rename(directory, prefix + directory);
-              disk.syncDirectory("");
             }
+          }
+          for (String file : logs) {
+            moveAside(file, prefix);
           }
           disk.delete(WriteAheadLog.SPARE);
         },
         () -> {
           runs.forEach(name -> doomedRuns.remove());
           keptAside.removeAll(kept);
+          log.unreadable().removeAll(logs);
           log.seal();
         },
         () -> {});
+  }
+
+  private void moveAside(String name, String prefix) throws IOException {
+    if (disk.list("").contains(name)) {
+      disk.rename(name, prefix + name);
+      disk.syncDirectory("");
+    }
   }
 
   private boolean fileRecent() {

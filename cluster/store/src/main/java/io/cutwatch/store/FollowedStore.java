@@ -102,6 +102,7 @@ final class FollowedStore extends DialledLink {
     if (stream == null) {
       // If all its pages are confirmed, repair brings whatever is missing here.
       if (position.held() <= position.confirmed()
+          || !store.hasHeardOf(id.run())
           || store.catalog.isDeleted(id.run())
           || !isWanted(store.catalog.partition(id.run(), id.group()))) {
         return;

@@ -114,6 +114,7 @@ final class Repairer {
       if (peer.isUp() && unfiledAnswers < MAX_FETCHES && !busy.contains(peer)) {
         peer.offers.byPartition().entrySet().stream()
             .filter(each -> !each.getValue().lacking.isEmpty() && !each.getKey().run.deleted)
+            .filter(each -> store.hasHeardOf(each.getKey().run.name))
             .filter(
                 each ->
                     now

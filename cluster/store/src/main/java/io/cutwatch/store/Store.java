@@ -13,11 +13,13 @@ import io.cutwatch.wire.Undecided;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ public final class Store {
   private final FetchedBytes fetched;
   private final List<String> unknownRuns = new ArrayList<>();
   private @Nullable ClusterView view;
+  private Set<String> runsInView = Set.of();
   private boolean gathering;
   private boolean transposing;
   private long gatherings;
@@ -125,12 +128,15 @@ public final class Store {
    *
    * @param known every run that the ledger has
    * @param deleted every run that it has deleted, whose room may be needed for this
+   * @param had the runs that this store had heard of, of which an unreadable log may have pages
    */
-  public boolean setAsideAllBut(Set<String> known, Set<String> deleted) {
+  public boolean setAsideAllBut(Set<String> known, Set<String> deleted, Set<String> had) {
     if (view != null) {
       return true; // By now it may have heard of a run before its own ledger has.
     }
-    for (String name : catalog.runNames()) {
+    Set<String> names = new LinkedHashSet<>(catalog.runNames());
+    names.addAll(log.unreadable().isEmpty() ? Set.of() : had);
+    for (String name : names) {
       if (deleted.contains(name)) {
         deleteRun(name);
       } else if (!known.contains(name) && catalog.delete(name)) {
@@ -152,6 +158,7 @@ public final class Store {
       return;
     }
     view = next;
+    runsInView = next.runs().stream().map(ClusterView.Run::name).collect(Collectors.toSet());
     shippers.viewChanged(next);
     for (ClusterView.Run run : next.runs()) {
       if (run.state() == ClusterView.RunState.DELETED) {
@@ -319,6 +326,13 @@ public final class Store {
   boolean hasRoom() {
     return log.unsyncedBytes() < limits.maxUnsyncedBytes()
         && catalog.unfiledBytes < limits.maxUnfiledBytes();
+  }
+
+  /**
+   * Nothing of another run is fetched, since nothing on this disk would tell it from a namesake.
+   */
+  boolean hasHeardOf(String run) {
+    return runsInView.contains(run);
   }
 
   boolean isInCluster(String cluster) {

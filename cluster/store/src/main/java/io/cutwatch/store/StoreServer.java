@@ -91,8 +91,8 @@ public final class StoreServer implements AutoCloseable {
   }
 
   /** As {@link Store#setAsideAllBut}. */
-  public boolean setAsideAllBut(Set<String> known, Set<String> deleted) {
-    return CompletableFuture.supplyAsync(() -> store.setAsideAllBut(known, deleted), thread)
+  public boolean setAsideAllBut(Set<String> known, Set<String> deleted, Set<String> had) {
+    return CompletableFuture.supplyAsync(() -> store.setAsideAllBut(known, deleted, had), thread)
         .completeOnTimeout(false, STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
   }

@@ -4,6 +4,7 @@ import static io.cutwatch.store.SteppedStore.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.store.SteppedStore.TestLink;
+import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
@@ -42,10 +43,50 @@ class LostRunsTest {
     }
   }
 
+  /** A backup would have its bytes, but nothing to tell it from a namesake. */
+  @Test
+  void nothingOfARunIsFetchedUntilTheStoreHasHeardOfIt() throws IOException {
+    try (var node = new SteppedStore(new CountingDisk(directory), LIMITS, "b")) {
+      var stream = new StreamId("new", Placement.groupOf(HISTORY), 7);
+      var positions = new Message.Positions(List.of(new Message.Position(stream, 2, 1)));
+      var holding = new Message.Holding(HISTORY, 0, 10, 0, 0);
+      node.fromPeer("b", positions);
+      node.fromPeer("b", new Message.Holdings("new", stream.group(), List.of(holding)));
+      node.ticks(10);
+      assertThat(node.linkTo("b").sent).allMatch(Message.Follow.class::isInstance);
+
+      var run = new ClusterView.Run("new", ClusterView.RunState.RUNNING, List.of());
+      var members = List.of(SteppedStore.member("a"), SteppedStore.member("b"));
+      node.store.viewChanged(new ClusterView("cluster", 2, members, List.of(run)));
+      node.fromPeer("b", positions);
+      node.ticks(1);
+      assertThat(node.linkTo("b").sent(Message.FetchPages.class)).hasSize(1);
+      assertThat(node.linkTo("b").sent(Message.FetchBytes.class)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aLogThatCannotBeReadJustThenDoesNotBringItBack() throws IOException {
+    try (var before = new SteppedStore(new CountingDisk(directory), LIMITS)) {
+      ship(before, "lost");
+    }
+    var disk = new CountingDisk(directory);
+    disk.unreadable = (file, position) -> file.startsWith("pages-");
+    try (var node = SteppedStore.withNoView(disk, LIMITS)) {
+      node.store.setAsideAllBut(Set.of(), Set.of(), Set.of("lost"));
+      assertThat(settles(node, Set.of(), Set.of())).isTrue();
+    }
+
+    try (var node = SteppedStore.withNoView(new CountingDisk(directory), LIMITS)) {
+      assertThat(node.store.catalog.runNames()).isEmpty();
+      assertThat(node.disk.list("")).anyMatch(name -> name.matches("set-aside-.*pages-0"));
+    }
+  }
+
   private static boolean settles(SteppedStore node, Set<String> known, Set<String> deleted) {
-    node.store.setAsideAllBut(known, deleted);
+    node.store.setAsideAllBut(known, deleted, Set.of());
     node.ticks(200);
-    return node.store.setAsideAllBut(known, deleted);
+    return node.store.setAsideAllBut(known, deleted, Set.of());
   }
 
   private static void ship(SteppedStore node, String run) {

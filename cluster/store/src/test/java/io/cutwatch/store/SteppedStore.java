@@ -84,7 +84,8 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
     this(limits, disk);
     List<ClusterView.Member> members = new ArrayList<>(List.of(member("a")));
     Arrays.stream(others).map(SteppedStore::member).forEach(members::add);
-    store.viewChanged(new ClusterView("cluster", 1, members, List.of()));
+    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
+    store.viewChanged(new ClusterView("cluster", 1, members, List.of(run)));
     peers.forEach((name, peer) -> peer.received(new Message.Welcome("cluster", name)));
   }
 

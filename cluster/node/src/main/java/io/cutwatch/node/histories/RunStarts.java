@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -81,8 +83,19 @@ final class RunStarts implements AutoCloseable {
     }
   }
 
-  /** Waits for no disk. A run that is left out stays, since a ledger that refills lacks some. */
-  synchronized void note(List<ClusterView.Run> runs) {
+  Set<String> names() {
+    return Set.copyOf(noted.micros().keySet());
+  }
+
+  /**
+   * Waits for no disk. A run that is left out stays, since a ledger that refills lacks some.
+   *
+   * @param then runs once they are saved or the disk has refused them, in the order of the calls
+   */
+  synchronized CompletableFuture<Void> note(List<ClusterView.Run> runs, Runnable then) {
+    if (writer.isShutdown()) {
+      return CompletableFuture.completedFuture(null);
+    }
     Map<String, Long> micros = new HashMap<>(noted.micros());
     for (ClusterView.Run run : runs) {
       if (run.state() == ClusterView.RunState.DELETED) {
@@ -91,10 +104,13 @@ final class RunStarts implements AutoCloseable {
         micros.put(run.name(), run.startedMicros());
       }
     }
-    if (!micros.equals(noted.micros()) && !writer.isShutdown()) {
-      noted = new Stored(micros);
-      writer.execute(this::save);
-    }
+    noted = new Stored(micros);
+    return CompletableFuture.runAsync(
+        () -> {
+          save();
+          then.run();
+        },
+        writer);
   }
 
   private void save() {

@@ -35,6 +35,7 @@ public final class StoredHistories implements Histories, LedgerListener {
   private final RunStarts starts;
   private final Supplier<List<ClusterView.Member>> members;
   private @Nullable ClusterView told;
+  private volatile CompletableFuture<Void> telling = CompletableFuture.completedFuture(null);
 
   public StoredHistories(
       StoreConfig config,
@@ -76,13 +77,15 @@ public final class StoredHistories implements Histories, LedgerListener {
       }
     }
     known.entrySet().removeIf(run -> !starts.mayBe(run.getKey(), run.getValue()));
-    return store.setAsideAllBut(known.keySet(), deleted) && starts.forgetUnlessAllAmong(known);
+    return store.setAsideAllBut(known.keySet(), deleted, starts.names())
+        && starts.forgetUnlessAllAmong(known);
   }
 
   /** Lets the store start its work. Call it once the ledger has caught up. */
   public void followLedger() {
     ledger.addListener(this);
     clusterChanged();
+    telling.join();
   }
 
   @Override
@@ -99,9 +102,10 @@ public final class StoredHistories implements Histories, LedgerListener {
     } while (view.version() != source.version());
     // Every view goes to every shipper, and most changes of a run are nothing to them.
     if (!view.saysTheSameAs(told) && source.clusterId() != 0) {
-      told = view;
-      starts.note(view.runs());
-      store.viewChanged(view);
+      ClusterView next = view;
+      told = next;
+      // The store gets a run's bytes once it has heard of the run, so the start is saved first.
+      telling = starts.note(next.runs(), () -> store.viewChanged(next));
     }
   }
 
@@ -117,8 +121,9 @@ public final class StoredHistories implements Histories, LedgerListener {
     if (request instanceof HostRequest.ConfirmView) {
       return ledger
           .barrier()
-          .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-          .thenRun(this::clusterChanged);
+          .thenRun(this::clusterChanged)
+          .thenCompose(changed -> telling)
+          .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
     }
     return ledger
         .submit(DataPath.commandFor(request))
