@@ -12,6 +12,9 @@ and a store fetches nothing of a run that its view lacks.
 
 A twin, by reading: a log that could not be read while a lost run was set aside could bring that run's pages back at a later start. Such a log is now set aside too.
 
+The change made one healthy run of `OneBadNodeTest` faster, so its faulty twin, which took as long as before, passed its limit. That showed an older delay: a store that had stopped reading from shippers still waited for them before it fetched from a peer.
+It no longer does. Simulated seeds with tiny limits, outside the test's 30, still pass that limit, as they did before.
+
 **What is left.** If the disk refuses the note, the view goes on without it, since it may carry the deletion that makes room. The note is tried again each second. A store of 0.3.0 has no notes until its first start.
 
 **Cost.** A run's first pages wait for one small synced file on each store, and up to 0.1 s more for a store whose ledger lags.

@@ -130,12 +130,14 @@ final class FollowedStore extends DialledLink {
       return;
     }
     long now = store.clock.millis();
+    // Nothing is on its way while the store reads from no shipper, and these pages may end that.
+    long shippedBefore = store.shippers.isReading() ? now - SHIPPER_GRACE_MILLIS : Long.MAX_VALUE;
     asked =
         ahead.stream()
             .filter(
                 stream ->
                     now >= stream.fetchAgainAtMillis
-                        && stream.shippedAtMillis < now - SHIPPER_GRACE_MILLIS)
+                        && stream.shippedAtMillis < shippedBefore)
             .filter(stream -> isWanted(stream.partition) && stream.heldBy(this) > stream.next())
             // One answer may not serve them all, so those that have waited longest come first.
             .sorted(Comparator.comparingLong(stream -> stream.fetchedAtMillis))

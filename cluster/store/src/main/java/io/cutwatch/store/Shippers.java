@@ -142,6 +142,10 @@ final class Shippers {
     }
   }
 
+  boolean isReading() {
+    return reading;
+  }
+
   void setReading(boolean wanted) {
     if (reading != wanted) {
       reading = wanted;
