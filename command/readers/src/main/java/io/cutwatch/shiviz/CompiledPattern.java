@@ -1,8 +1,11 @@
 package io.cutwatch.shiviz;
 
+import static java.text.Normalizer.Form.NFC;
+
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +62,8 @@ final class CompiledPattern {
    * matches, and only for a pattern that asks for them: {@code [^f]} would match any filler.
    */
   List<Regex.Match> find(Regex.Match event, String host, boolean all) {
-    String coloured = TerminalText.withoutStrings(event.group(pattern.group()));
+    String coloured =
+        TerminalText.withoutStrings(Normalizer.normalize(event.group(pattern.group()), NFC));
     String plain = TerminalText.plain(coloured);
     String text = TerminalText.overtyped(plain);
     List<Regex.Match> matches = find(text, host, all);

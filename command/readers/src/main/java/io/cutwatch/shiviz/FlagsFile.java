@@ -1,9 +1,12 @@
 package io.cutwatch.shiviz;
 
+import static java.text.Normalizer.Form.NFC;
+
 import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.YamlEvents;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -126,6 +129,7 @@ public final class FlagsFile {
       throw InputFiles.refusal(
           file, line, "in double quotes YAML reads \\b as a backspace; use single quotes");
     }
-    return new FlagRule.Pattern(group, source, InputFiles.place(file, line));
+    return new FlagRule.Pattern(
+        group, Normalizer.normalize(source, NFC), InputFiles.place(file, line));
   }
 }

@@ -142,6 +142,14 @@ class LogTest {
     assertThat(checked.verdict()).isEqualTo("never-held");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\u00e9lu", "e\u0301lu"})
+  void anAccentMatchesHoweverItIsComposed(String pattern) {
+    String text = log("a {'a':1}|\u00e9lu|b {'b':1}|e\u0301lu");
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: " + pattern + "}", BOTH);
+    assertThat(checked.verdict()).isEqualTo("detected");
+  }
+
   @Test
   void anEventWithNoTextMaySetAFlagByAnotherGroup() {
     String text = log("a {'a':1}||stray|b {'b':1}|x");

@@ -71,7 +71,7 @@ final class GapAdvice {
               "Leave `probe.maxStampBytes()` free in the buffer." + FOR_GOOD),
           rule(
               "the log lacks events",
-              "Check the whole log of every host, with a pattern that matches each event."),
+              "Check the whole log of every host, with a pattern that matches each event. End each whole file with a line break."),
           rule(
               "(a stamp|[0-9]+ stamps) could not be read",
               "Find what cuts or alters stamps on their way to this process, or which sender"
