@@ -8,6 +8,7 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Collection;
@@ -15,8 +16,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +41,11 @@ public final class Peers implements AutoCloseable {
   private final Supplier<List<Address>> members;
   private final @Nullable SSLSocketFactory tls;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("peers"));
+
+  /**
+   * Those that failed a read and have not answered since. Each read could wait seconds for them.
+   */
+  private final Set<Address> unreadable = ConcurrentHashMap.newKeySet();
 
   public Peers(
       Address self, Peer local, Supplier<List<Address>> members, @Nullable Credential credential) {
@@ -83,6 +91,7 @@ public final class Peers implements AutoCloseable {
         (node, answer) -> {
           try {
             answers.put(node, answer.join());
+            unreadable.remove(node);
           } catch (CompletionException e) {
             LOG.log(Level.DEBUG, () -> node + " did not answer", e);
           }
@@ -124,12 +133,18 @@ public final class Peers implements AutoCloseable {
     return read(nodes, run, history, offset, length);
   }
 
-  /** Reads from the first of these nodes that can serve. */
+  /** Reads from the first of these nodes that can serve, and tries those last that just failed. */
   public byte[] read(List<Address> nodes, String run, long history, long offset, int length) {
-    for (Address node : nodes) {
+    Set<Address> last = Set.copyOf(unreadable);
+    for (Address node : nodes.stream().sorted(Comparator.comparing(last::contains)).toList()) {
       try {
-        return at(node).read(run, history, offset, length);
+        byte[] bytes = at(node).read(run, history, offset, length);
+        unreadable.remove(node);
+        return bytes;
       } catch (RuntimeException e) {
+        if (e instanceof UncheckedIOException && !node.equals(self)) {
+          unreadable.add(node);
+        }
         LOG.log(Level.DEBUG, () -> node + " could not read a history", e);
       }
     }
