@@ -5,13 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.launch.FreePorts;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -65,6 +72,33 @@ class PortsTest {
           .waitFor();
       assertThat(cluster.client.runs()).hasSize(1);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cluster has one credential, which is that of its nodes and users too",
+      withExceptions = AssertionError.class)
+  void aShippersCredentialCannotDeleteARun() throws IOException {
+    Credential ofShippers = CredentialGenerator.create(root.resolve("credential"));
+    try (var cluster = new TestCluster(root, 1, ofShippers);
+        var host = new ClusterClient(cluster.addresses, ofShippers, PATIENCE)) {
+      cluster.client.startRun("r", RunStart.watching(List.of()));
+
+      assertThatThrownBy(() -> host.deleteRun("r")).isInstanceOf(BadInputException.class);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it is valid at any time, so that a clock that jumps cuts no link",
+      withExceptions = AssertionError.class)
+  void aCredentialExpires() throws IOException, GeneralSecurityException {
+    Path file = root.resolve("credential");
+    CredentialGenerator.create(file);
+    KeyStore keys = KeyStore.getInstance(file.toFile(), Credential.PASSWORD.toCharArray());
+
+    assertThat(((X509Certificate) keys.getCertificate(Credential.ALIAS)).getNotAfter())
+        .isBefore(ZonedDateTime.now(ZoneOffset.UTC).plusYears(100).toInstant());
   }
 
   @Test
