@@ -11,3 +11,13 @@ Found by the tester of the cases' twins, a model.
 **Cost.** With 1 GiB that is about 30 million characters of conditions, or 160,000 short watches.
 
 **Test.** `CatalogLimitTest.theTextOfOneRunsWatchesIsBoundedAndRemovingOneMakesRoom`.
+
+## Requests that came at once passed the limit together
+
+Found by a model that read the code. Each `watch add` was checked against a catalog that had none of the others yet. So were `start`, a late roster and `watch rearm`.
+
+**Fix.** As [for terms](two-requests-pass-one-limit.md), the command says what it adds and how much room the node saw, and the ledger refuses it if others have taken that room. The node then checks again.
+
+**Cost.** A new command and a new field in version 6 of the ledger's format. A re-arming that is overtaken at the limit is told to ask again.
+
+**Tests.** `CatalogLimitTest.ofTwoAdditionsAtOnceThatDoNotFitTogetherOneIsRefused`, and the two after it.

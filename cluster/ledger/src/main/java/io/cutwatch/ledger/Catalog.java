@@ -30,6 +30,7 @@ final class Catalog {
   long version;
   long clusterId;
   long termsEverAdded;
+  long bytesEverAdded;
   private long lastRunId;
 
   @JsonSetter("hosts")

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.RemoveWatches.class),
   @JsonSubTypes.Type(Command.RearmWatch.class),
   @JsonSubTypes.Type(Command.IfRoom.class),
+  @JsonSubTypes.Type(Command.IfCatalogRoom.class),
   @JsonSubTypes.Type(Command.RegisterHost.class),
   @JsonSubTypes.Type(Command.RetireHost.class),
   @JsonSubTypes.Type(Command.ForgetHost.class),
@@ -89,6 +90,13 @@ public sealed interface Command {
    */
   record IfRoom(Command command, long terms, long ceiling, @Nullable NoRosterYet premise)
       implements Command {}
+
+  /**
+   * The same for a command that adds to what the catalog takes of a node's heap.
+   *
+   * @param ceiling the most that {@link LedgerView#catalogBytesEverAdded} may be beforehand
+   */
+  record IfCatalogRoom(Command command, long bytes, long ceiling) implements Command {}
 
   /** That a run has no roster, and that no watch with a glob was added after this id was given. */
   record NoRosterYet(String run, long lastWatchId) {}

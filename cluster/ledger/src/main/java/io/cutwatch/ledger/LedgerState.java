@@ -135,6 +135,12 @@ public final class LedgerState implements LedgerView {
       Refusals.checkRoom(catalog.termsEverAdded + adding.terms(), adding.ceiling());
       change(adding.command(), news);
       catalog.termsEverAdded += adding.terms();
+    } else if (command instanceof Command.IfCatalogRoom adding) {
+      if (catalog.bytesEverAdded > adding.ceiling()) {
+        throw new BadInputException(Refusals.OVERTAKEN);
+      }
+      change(adding.command(), news);
+      catalog.bytesEverAdded += adding.bytes();
     } else if (command instanceof Command.PutMember put) {
       change(new Command.PutMembers(List.of(put.member())), news);
     } else if (command instanceof Command.PutMembers put) {
@@ -281,6 +287,11 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized long termsEverAdded() {
     return catalog.termsEverAdded;
+  }
+
+  @Override
+  public synchronized long catalogBytesEverAdded() {
+    return catalog.bytesEverAdded;
   }
 
   @Override

@@ -24,6 +24,9 @@ public interface LedgerView {
   /** The sum of the terms of all {@link Command.IfRoom} commands that were accepted. */
   long termsEverAdded();
 
+  /** The sum of the bytes of all {@link Command.IfCatalogRoom} commands that were accepted. */
+  long catalogBytesEverAdded();
+
   /** The runs that are not deleted, oldest first. */
   List<Run> runs();
 

@@ -15,9 +15,12 @@ public final class Refusals {
   /** Thousands of refusals are remembered, and one may quote megabytes of its request. */
   static final int MAX_REFUSAL_CHARS = 1_000;
 
-  /** For a command whose {@link Command.NoRosterYet} no longer holds. */
+  /**
+   * For a command whose {@link Command.NoRosterYet} no longer holds, or whose room in the catalog
+   * may have gone.
+   */
   public static final String OVERTAKEN =
-      "another request has just changed this run's roster or watches; ask again";
+      "another request has just changed a roster or the watches; ask again";
 
   private static final String OMISSION = " [...] ";
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that bring watches, armings or a roster, held to the limits on a node's heap. */
@@ -26,7 +27,14 @@ final class WatchRequests {
   private final BiConsumer<UUID, Command> commit;
 
   WatchRequests(LedgerView view, Supplier<LedgerView> caughtUp, BiConsumer<UUID, Command> commit) {
-    long heapBytes = Runtime.getRuntime().maxMemory();
+    this(view, caughtUp, commit, Runtime.getRuntime().maxMemory());
+  }
+
+  WatchRequests(
+      LedgerView view,
+      Supplier<LedgerView> caughtUp,
+      BiConsumer<UUID, Command> commit,
+      long heapBytes) {
     this.view = view;
     this.commit = commit;
     expansion = new ExpansionLimit(caughtUp, heapBytes);
@@ -34,50 +42,57 @@ final class WatchRequests {
   }
 
   void start(UUID request, Command.StartRun start) {
-    catalog.checkStart(start.run());
-    commit.accept(
-        request, expansion.check(start.run(), start.roster(), start.watches()).takenBy(start));
+    commitChecked(
+        request,
+        () ->
+            catalog
+                .checkStart(start)
+                .apply(
+                    expansion.check(start.run(), start.roster(), start.watches()).takenBy(start)));
   }
 
   void finish(UUID request, String run, RunFinish finish) {
     List<String> roster = Inputs.roster(finish.roster());
-    if (roster != null) {
-      catalog.checkLateRoster(run);
-    }
     commitChecked(
         request,
-        () ->
-            expansion
-                .check(run, roster, List.of())
-                .takenBy(
-                    new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros())));
+        () -> {
+          UnaryOperator<Command> inCatalog = catalog.checkLateRoster(run, roster);
+          Room room = expansion.check(run, roster, List.of());
+          return inCatalog.apply(
+              room.takenBy(
+                  new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros())));
+        });
   }
 
   void add(UUID request, String run, List<WatchSpec> watches) {
     List<WatchSpec> added = Inputs.watches(watches);
-    catalog.checkAdding(run, added);
     commitChecked(
         request,
-        () -> expansion.check(run, null, added).takenBy(new Command.AddWatches(run, added)));
+        () ->
+            catalog
+                .checkAdding(run, added)
+                .apply(
+                    expansion.check(run, null, added).takenBy(new Command.AddWatches(run, added))));
   }
 
   Command rearming(String run, String watch, @Nullable Long sinceMicros) {
-    catalog.checkRearming();
+    UnaryOperator<Command> inCatalog = catalog.checkRearming(view.run(run).watch(watch).spec());
     Room room = expansion.checkRearming(run, watch);
     long arming = view.run(run).watch(watch).id();
     long detections = view.extent(run).count();
     long nowMicros = Clock.SYSTEM.wallMicros();
-    return room.takenBy(
-        new Command.RearmWatch(
-            run,
-            watch,
-            sinceMicros == null ? nowMicros : sinceMicros,
-            nowMicros,
-            detections,
-            arming));
+    return inCatalog.apply(
+        room.takenBy(
+            new Command.RearmWatch(
+                run,
+                watch,
+                sinceMicros == null ? nowMicros : sinceMicros,
+                nowMicros,
+                detections,
+                arming)));
   }
 
-  /** Checks again if the run changed meanwhile. A client's repeat comes to the same ids. */
+  /** Checks again if another request came between. A client's repeat comes to the same ids. */
   private void commitChecked(UUID request, Supplier<Command> checked) {
     UUID id = request;
     for (int tries = 1; ; tries++) {
