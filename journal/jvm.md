@@ -38,8 +38,8 @@ cannot clear its old part without a long stop. The heap already had huge pages.
 
 No fixed ratio serves. Garbage counts as used when G1 resizes, so asking for more free room than the marking leaves would grow a heap for ever.
 
-So the node looks five times a second (`HeapSizing`; [why so often](bugs/heap-grows-in-a-backlog.md)). It asks for a concurrent marking when the heap has grown by a twelfth, which gives back what is not needed. If the old part stays
-full for a whole cycle, it asks for 35% of free room, for that one marking. In place of the flag, it touches the initial heap by allocating arrays, and that heap is 896 MiB, not 1,024.
+So the node looks five times a second (`HeapSizing`; [why so often](bugs/heap-grows-in-a-backlog.md)). It holds the heap to a goal, by concurrent markings and by the free room that they leave. The figures below are of its first form, which went by ratios alone.
+In place of the flag, it touches the initial heap by allocating arrays, and that heap is 896 MiB, not 1,024.
 
 | | before | after |
 | --- | --- | --- |

@@ -5,14 +5,19 @@ Found by the audit's `ten-minutes-down`, and looked into by a model with the col
 **How it showed.** On a busy machine, nodes took 2,300 and 3,423 MiB in two plays, with about 500 MiB live. With a fixed heap of 1 GiB the scenario passed.
 
 **Cause.** G1 adds a region for every four slow pauses, and gives back only at the end of a marking, where garbage counts as used. A backlog promotes 60 to 150 MiB of garbage a second.
-So the markings that `HeapSizing` asked for found the heap full, gave back nothing, and made the larger size the new measure.
 
-**Fix.** A heap that has grown by a twelfth is also marked when its old part is under 60% full, as it is just after the garbage has gone. That marking leaves 30% free.
-The node looks five times a second. With one look a second and half full, it missed most such moments, and a node still took 1,694 MiB.
+**A first fix fell short.** It marked a heap that had grown whenever its old part was under 60% full, and left 30% free. Nodes still took 1,677 MiB there, and 1,917 in a soak of two hours with faults.
+G1 marks at three quarters of the heap, and leaves a tenth of it as garbage, so a larger heap looks fuller. And garbage alone could keep the old part full for a cycle,
+which the node answered with 35% of free room above that garbage. A program with a node's flags and 520 MiB live, on busy cores, went from a heap of 976 MiB to 1,328 in one step, and on to 1,504.
 
-**Still open.** Two more plays, with about nine threads ready for each core, had nodes of up to 1,547 MiB with `direct` stamps and 1,677 with `vector`, where the limit is 1,536. All else was right in every play.
-It was not played on an idle machine. With a fixed heap of 1 GiB a node took 1,292 MiB, and a shipper never passed 97.
+**What is outside the heap.** 240 to 360 MiB under the standard load: the collector's tables (80), classes and code (115), mapped files (63), buffers and RocksDB. So the heap must stay under about 1,140.
 
-**Cost.** More markings while a heap is growing.
+**Fix.** The heap has a goal, and every marking shrinks a larger one towards it. The goal is 992 MiB until the old part has stayed above 864 MiB for two cycles, and then leaves 35% free above the least that it held.
+The largest heap, and so every limit that goes by it, is as it was.
 
-**Test.** `HeapSizingTest.itIsGivenBackThoughTheHeapIsMostlyFullOfGarbage`.
+**Cost.** With between about 740 and 860 MiB in the old part, one marking follows another, where the heap used to grow.
+
+**Measured.** That program's heap now reached 1,120 MiB, and 1,136 where a harsher one had reached 1,696. Twelve minutes of `soak --transport memory --retain 120 --faults nodes`, on five overloaded cores
+where the nodes fell ever further behind, had heaps of up to 1,088 MiB and nodes of up to 1,402. Each was run once. `ten-minutes-down` and the two hours were not run again.
+
+**Test.** `HeapSizingTest.theGarbageThatTheCollectorLeavesDoesNotTakeANodePastItsLimit`, where the heap reached 1,392 MiB before, and `itIsGivenBackThoughTheHeapIsMostlyFullOfGarbage`.

@@ -24,6 +24,7 @@ final class G1Heap implements HeapSizing.Heap {
 
   private final HotSpotDiagnosticMXBean flags =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+  private final int usualMostFree = flag(MOST_FREE);
   private final MemoryPoolMXBean old;
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
@@ -76,17 +77,14 @@ final class G1Heap implements HeapSizing.Heap {
     System.gc();
   }
 
+  /** The most that the JVM started with bounds both. It refuses a least that is above the most. */
   @Override
-  public void markAndShrink(int mostFreePercent) {
-    int usual = flag(MOST_FREE);
-    setFlag(MOST_FREE, Math.max(flag(LEAST_FREE), Math.min(usual, mostFreePercent)));
-    mark();
-    setFlag(MOST_FREE, usual);
-  }
-
-  @Override
-  public void keepFree(int percent) {
-    setFlag(LEAST_FREE, Math.min(percent, flag(MOST_FREE)));
+  public void keepFree(int leastPercent, int mostPercent) {
+    int most = Math.min(mostPercent, usualMostFree);
+    int least = Math.min(leastPercent, most);
+    setFlag(LEAST_FREE, Math.min(least, flag(MOST_FREE)));
+    setFlag(MOST_FREE, most);
+    setFlag(LEAST_FREE, least);
   }
 
   private int flag(String name) {

@@ -3,29 +3,43 @@ package io.cutwatch.cli;
 import java.time.Duration;
 
 /**
- * Keeps a heap that may grow at about half as much again as is live. G1 sizes one by the time that
- * its pauses take, which tells nothing where the young part is fixed. On a busy machine it adds to
- * a heap without end, and on a calm one it leaves it so full that one marking follows another.
+ * Holds a heap that may grow to a goal. G1 sizes one by the time that its pauses take, which tells
+ * nothing where the young part is fixed, and on a busy machine it adds to a heap without end. It
+ * also leaves more garbage in a larger heap, so no ratio of used to free brings that back.
+ *
+ * <p>The goal is {@link #BUDGET_BYTES} for as long as what is live fits in that at all, even if one
+ * marking must then follow another. Past that it is half as much again as is live.
  */
 final class HeapSizing {
   /** In a backlog the old part is low for less than a second. */
   static final Duration PERIOD = Duration.ofMillis(200);
 
+  /** With what a node has outside its heap, this stays under 1.5 GiB. */
+  private static final long BUDGET_BYTES = 992L << 20;
+
   /** The old part is marked when it is this full. The launcher says so too. */
   static final int MARKED_AT_PERCENT = 75;
-
-  static final int USUAL_FREE_PERCENT = 10;
-  static final int AMPLE_FREE_PERCENT = 35;
-  private static final int SHRUNK_FREE_PERCENT = 30;
-  private static final int LOW_PERCENT = 60;
 
   /** A marking, and the collections that free what it found, take fewer than this. */
   static final int COLLECTIONS_PER_CYCLE = 12;
 
-  /** A heap may grow by this part of itself between two markings. */
-  private static final int GROWTH_DIVISOR = 12;
+  private static final int USUAL_FREE_PERCENT = 10;
+  private static final int LEAST_FREE_PERCENT = 5;
+  private static final int AMPLE_FREE_PERCENT = 35;
 
-  /** The collector resizes it at the end of each marking. */
+  /** The young part, and room to collect it, need the rest of the budget. */
+  private static final long MOST_LIVE_IN_BUDGET_BYTES = 864L << 20;
+
+  /** Garbage alone can keep the old part full for one cycle. */
+  private static final int CYCLES_TO_OUTGROW = 2;
+
+  /** Half of the young part, which on average is in use as a marking ends. */
+  private static final long YOUNG_IN_USE_BYTES = 48L << 20;
+
+  /** A heap may pass its goal by this part. */
+  private static final int SLACK_DIVISOR = 32;
+
+  /** The collector resizes it at the end of each marking, and counts garbage as used. */
   interface Heap {
     long bytes();
 
@@ -36,55 +50,74 @@ final class HeapSizing {
     /** Returns once it has been marked, which stops nothing for long. */
     void mark();
 
-    /** As {@link #mark}, and it gives back all but so much free room. */
-    void markAndShrink(int mostFreePercent);
-
-    void keepFree(int percent);
+    /** Bounds the room that markings leave from now on. The most prevails. */
+    void keepFree(int leastPercent, int mostPercent);
   }
 
   private final Heap heap;
-  private long markedBytes;
-  private long shrunkBytes;
+  private final long leastGoalBytes;
+  private long goalBytes;
+  private long markedAtCollections;
+
+  // Since when the old part has been full, and the least that it has had meanwhile.
   private long roomyAtCollections;
+  private long leastFullBytes = Long.MAX_VALUE;
 
   HeapSizing(Heap heap) {
     this.heap = heap;
-    markedBytes = heap.bytes();
-    shrunkBytes = markedBytes;
+    leastGoalBytes = Math.max(BUDGET_BYTES, heap.bytes());
+    goalBytes = leastGoalBytes;
   }
 
   /** Call once in each {@link #PERIOD}. */
   void look() {
     long bytes = heap.bytes();
-    if (heap.oldBytes() < bytes / 100 * MARKED_AT_PERCENT) {
-      roomyAtCollections = heap.collections();
+    long oldBytes = heap.oldBytes();
+    goalBytes = Math.min(goalBytes, goalFor(oldBytes));
+    leastFullBytes = Math.min(leastFullBytes, oldBytes);
+    boolean roomy = oldBytes < bytes / 100 * MARKED_AT_PERCENT;
+    if (roomy) {
+      startCounting();
+    } else if (heap.collections() - roomyAtCollections
+        >= (long) CYCLES_TO_OUTGROW * COLLECTIONS_PER_CYCLE) {
+      goalBytes = goalFor(leastFullBytes);
+      growToGoal();
+      startCounting();
     }
-    if (heap.collections() - roomyAtCollections >= COLLECTIONS_PER_CYCLE) {
-      // Not at every marking: garbage counts as used, so that would grow the heap for ever.
-      heap.keepFree(AMPLE_FREE_PERCENT);
+
+    boolean tooLarge = heap.bytes() > goalBytes + goalBytes / SLACK_DIVISOR;
+    heap.keepFree(USUAL_FREE_PERCENT, tooLarge ? freePercentAtGoal() : 100);
+    // A full one is marked anyway, and a further marking would cut short what follows that.
+    if (tooLarge && roomy && heap.collections() - markedAtCollections >= COLLECTIONS_PER_CYCLE) {
       mark();
-      heap.keepFree(USUAL_FREE_PERCENT);
-      roomyAtCollections = heap.collections();
-    } else if (hasOutgrown(bytes, shrunkBytes) && heap.oldBytes() < bytes / 100 * LOW_PERCENT) {
-      // Garbage counts as used, so where there is much, only a marking just after its removal
-      // helps.
-      heap.markAndShrink(SHRUNK_FREE_PERCENT);
-      shrunkBytes = heap.bytes();
-      markedBytes = shrunkBytes;
-    } else if (hasOutgrown(bytes, markedBytes)) {
-      mark();
-    } else {
-      markedBytes = Math.min(markedBytes, bytes);
-      shrunkBytes = Math.min(shrunkBytes, bytes);
     }
   }
 
-  private static boolean hasOutgrown(long bytes, long earlierBytes) {
-    return bytes > earlierBytes + earlierBytes / GROWTH_DIVISOR;
+  private long goalFor(long liveBytes) {
+    return liveBytes <= MOST_LIVE_IN_BUDGET_BYTES
+        ? leastGoalBytes
+        : Math.max(leastGoalBytes, liveBytes * 100 / (100 - AMPLE_FREE_PERCENT));
+  }
+
+  private void growToGoal() {
+    if (heap.bytes() < goalBytes - goalBytes / SLACK_DIVISOR) {
+      heap.keepFree(freePercentAtGoal(), 100);
+      mark();
+    }
+  }
+
+  private int freePercentAtGoal() {
+    long usedBytes = heap.oldBytes() + YOUNG_IN_USE_BYTES;
+    return (int) Math.max(LEAST_FREE_PERCENT, 100 - 100 * usedBytes / goalBytes);
+  }
+
+  private void startCounting() {
+    roomyAtCollections = heap.collections();
+    leastFullBytes = Long.MAX_VALUE;
   }
 
   private void mark() {
     heap.mark();
-    markedBytes = heap.bytes();
+    markedAtCollections = heap.collections();
   }
 }

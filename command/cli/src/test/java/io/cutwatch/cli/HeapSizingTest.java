@@ -15,7 +15,12 @@ class HeapSizingTest implements HeapSizing.Heap {
   private long live = 400 * MIB;
   private long garbage;
   private long collections;
-  private int freePercent = HeapSizing.USUAL_FREE_PERCENT;
+  private int freePercent = 10;
+  private int mostFreePercent = MOST_FREE_PERCENT;
+
+  /** So much of the heap may stay garbage after a marking. */
+  private int wastePercent;
+
   private int markings;
   private final HeapSizing sizing = new HeapSizing(this);
 
@@ -44,6 +49,28 @@ class HeapSizingTest implements HeapSizing.Heap {
       collect(1, 0);
       assertThat(bytes).isLessThan(1_280 * MIB);
     }
+  }
+
+  /** The standard load keeps about so much, and a node has up to 400 MiB outside its heap. */
+  @Test
+  void theGarbageThatTheCollectorLeavesDoesNotTakeANodePastItsLimit() {
+    live = 650 * MIB;
+    wastePercent = 10;
+    for (int look = 0; look < 1_000; look++) {
+      bytes += look % 4 == 0 ? 16 * MIB : 0;
+      collect(1, 0);
+      assertThat(bytes).isLessThan((1_536 - 400) * MIB);
+    }
+  }
+
+  @Test
+  void aHeapThatBeganLargeIsNotMarkedInVain() {
+    bytes = 4_096 * MIB;
+    var ofLargeHeap = new HeapSizing(this);
+    for (; collections < 100; collections++) {
+      ofLargeHeap.look();
+    }
+    assertThat(markings).isZero();
   }
 
   @Test
@@ -85,20 +112,16 @@ class HeapSizingTest implements HeapSizing.Heap {
 
   @Override
   public void mark() {
-    markAndShrink(MOST_FREE_PERCENT);
-  }
-
-  @Override
-  public void markAndShrink(int mostFreePercent) {
     markings++;
     bytes = Math.max(bytes, oldBytes() * 100 / (100 - freePercent));
     bytes =
         Math.min(bytes, Math.max(INITIAL, (oldBytes() + YOUNG) * 100 / (100 - mostFreePercent)));
-    garbage = 0;
+    garbage = Math.min(garbage, bytes / 100 * wastePercent);
   }
 
   @Override
-  public void keepFree(int percent) {
-    freePercent = percent;
+  public void keepFree(int leastPercent, int mostPercent) {
+    mostFreePercent = Math.min(MOST_FREE_PERCENT, mostPercent);
+    freePercent = Math.min(leastPercent, mostFreePercent);
   }
 }
