@@ -20,7 +20,14 @@ It is late, and not lost: it comes when that clock reaches the match's start, or
 2. `c` and `d` break it. Five minutes later `a` and `b` do, and their clock is five minutes slow.
 
 Both leave the same histories. A checker that does not wait reports `a` and `b` in the first and `c` and `d` in the second, while one that starts afterwards must give one answer for both.
-A fix would have to record each host's offset from one clock in its histories, which is a new format.
+
+**Nor does an offset from the shipper.** The sweep needs only some fixed order, so a history could open with its host's offset from the nodes' clocks. That is sound, and would pass the case, but it moves the delay:
+
+- A clock that is slow at boot and then set right, the usual way of it, leaves its processes with a wrong offset for life. Their matches are then late, which today they are not.
+- A process that opens before its shipper has reached a node has no offset. If it is the nodes' clocks that are off, it delays the matches of all others.
+- The offset cannot be corrected later. An idle or paused process writes nothing, and a correction from outside its history reaches two checkers at different points of it.
+
+Only a clock that never steps, in every event of every probe, would do. That was not built.
 
 **Test.** `OpenLimitsTest.aSlowClockDelaysNoCountedCut`, expected to fail.
 

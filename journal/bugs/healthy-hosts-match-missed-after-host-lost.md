@@ -26,7 +26,17 @@ These two executions leave the same records once `c`'s are lost, since a send wr
 
 No checker can report the first without a false alarm in the second, so the gap stays. With `vector` stamps the same holds once `c` is tainted: its lost records may hold a damaged stamp from `a`.
 
-Recording the first send after each change of a flag would decide this example, and only while `a` stays silent. It would also make a send write, where it now takes no lock. That was not built.
+More in the records does not mend it:
+
+| addition | why not |
+| --- | --- |
+| `a` records its first stamp after each change | If `a` makes any stamp, nothing says who got it. If it makes none, the record's absence proves nothing while `a` lives: the record may be unshipped, and only wall clocks would say that `b`'s start came first |
+| `a` says as it closes that it made no stamp since | That would pass this example. But a closed probe still stamps, as a server does that answers while it shuts down, so both executions can go on from that same record. Such a stamp would have to be damage, which taints the run in plain use to spare one match after a lost host |
+| the seal says so, once `a` is dead | Sound, but only for a process that dies without closing, having sent nothing since its flag fell. Every stamp would write to the spool. Not built |
+| `c`'s stamp says whom it had heard from | That is a `vector` stamp. For each of n processes `c` may or may not have heard of an end, which takes n bits, and a `direct` stamp has none free |
+| the shipper adds something | `c`'s shipper is lost with it, and `a`'s knows no more than `a`'s history |
+
+The same two executions show why a match waits while `c`'s shipper is only away (`SlowWatchesTest.aSenderWhoseShipperIsAwayDelaysNoMatchOfOthers`). There `a` lives on, so only the first and fourth rows apply.
 
 **Test.** `OpenLimitsTest.aMatchOfHealthyProcessesSurvivesTheLossOfASender`, expected to fail.
 
@@ -41,12 +51,17 @@ Only wall clocks tell them apart, and a detection must not rest on those. A new 
 
 **Test.** `OpenLimitsTest.aProcessThatStartsAfterAHostWasLostMatchesAtOnce`, expected to fail.
 
-## With a retention: mended for the last eight losses of a process
+## With a retention: mended, but for one who heard only of old losses
 
 [A prelude now says](trimmed-gap-hides-damage.md) what a gap held, and who heard how much of it. With `direct` stamps, and for a lost host, lost records in trimmed history were still taken to precede every later start.
 
 **Fix.** The receives that a prelude keeps for damage already lead a search to those records. So only the losses whose news some prelude has dropped are taken to precede every start.
 
-**Open.** A prelude keeps eight such receives for each process, or losses that never stop would fill it.
+A prelude keeps eight such receives for each process, or losses that never stop would fill it. It now keeps the first too. So whoever follows any loss of a process is led to that process,
+and a start that is not is in the clear (`UntracedLosses`). That costs one more receive for each such pair, a flag in format 4 of a base, and a search from the start. A base of an earlier format, and all that descend from it, stay as they were.
 
-**Tests.** `AfterABaseTest.aTrimmedGapThatNoStartHasHeardOfHidesNoMatch` and `aTrimmedGapThatAStartFollowsMayHideAnEnd`. `norDoManyThatAnotherProcessHasHeardOf` is expected to fail.
+**Open.** A start that follows one of the older losses is taken to follow them all. A late message can name any moment of its sender's trimmed history, so to be exact a prelude would need the time at which it heard of every loss.
+A tainted start is still taken to follow all of them.
+
+**Tests.** `AfterABaseTest.aTrimmedGapThatNoStartHasHeardOfHidesNoMatch` and `aTrimmedGapThatAStartFollowsMayHideAnEnd`. For the first news: `norDoManyThatAnotherProcessHasHeardOf` and `aLateMessageFromBetweenManyTrimmedGapsMayBringAnEnd`.
+`oneFromBeforeTheGapsThatCouldHideTheEndBringsNone` is expected to fail.

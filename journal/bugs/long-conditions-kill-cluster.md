@@ -15,6 +15,7 @@ Found by the tester of the cases' twins, a model.
 ## Requests that came at once passed the limit together
 
 Found by a model that read the code. Each `watch add` was checked against a catalog that had none of the others yet. So were `start`, a late roster and `watch rearm`.
+A real node with room for three more requests accepted all of ten that came at once. It now accepts three.
 
 **Fix.** As [for terms](two-requests-pass-one-limit.md), the command says what it adds and how much room the node saw, and the ledger refuses it if others have taken that room. The node then checks again.
 

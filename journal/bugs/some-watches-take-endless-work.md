@@ -23,3 +23,12 @@ Known from the design: see [choosing processes](../choosing-processes.md#what-is
 **Open.** A rise of another flag has no cover, and goes through the other groups' intervals. It would need a record of where the count was ever met.
 
 **Tests.** `aCountOverGroupsThatNeverTalkTakesLinearWork`. `soDoesOneBesideAnotherFlag` is expected to fail.
+
+## A count over groups that never talk, as a backlog: open
+
+Found by a tester of crashes, a model, under `WHILE ALIVE`, which turned out to make no difference. Two processes take turns, a third never talks, a fourth is idle, and at last all hold the flag.
+Read as it comes, four times the history takes four times the effort. As one backlog it takes 24 times: 2,000 turns took over 100 s on a busy machine.
+
+**Cause, by reading.** Changes are taken by Lamport time and swept by the wall clock, so the idle process's last rise comes first, and every other rise then seems to complete a match. Each start that a sweep tries gathers all of the other group's intervals. No fix was built.
+
+**Test.** `aCountOverSuchGroupsCostsNoMoreAsABacklog`, expected to fail.

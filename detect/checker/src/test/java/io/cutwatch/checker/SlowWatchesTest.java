@@ -28,6 +28,14 @@ class SlowWatchesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "in a backlog, starts go through all of the other group's intervals",
+      withExceptions = AssertionError.class)
+  void aCountOverSuchGroupsCostsNoMoreAsABacklog() {
+    assertThat(effortOfSightingEvery(500)).isLessThan(3 * effortOfSightingEvery(50));
+  }
+
+  @Test
   void fourTimesTheTermsTakeLinearWork() {
     assertThat(effortOfTerms("f0@b", 2_000)).isLessThan(8 * effortOfTerms("f0@b", 500));
   }
@@ -121,6 +129,33 @@ class SlowWatchesTest {
       }
     }
     return effortToRuleOut(run, all);
+  }
+
+  /**
+   * Two processes take turns, a third never talks, and a fourth is idle. In the end all hold the
+   * flag.
+   */
+  private static long effortOfSightingEvery(int period) {
+    int turns = 500;
+    var run = new ScriptedRun(MEMORY_BYTES, "AT LEAST 3 up@*");
+    ScriptedProbe[] all = {
+      run.openLive("a"), run.openLive("b"), run.openLive("c"), run.openLive("d")
+    };
+    for (int turn = 0; turn <= turns; turn++) {
+      for (int holder = 0; holder < all.length; holder++) {
+        all[holder].setWall(1_000L * turn);
+        all[holder].probe().flag("up").set(holder < 3 || turn == turns);
+        all[holder].probe().flag("up").set(turn == turns);
+        if (holder < 2 && turn < turns) {
+          send(all[holder], all[1 - holder]);
+        }
+      }
+      if (turn % period == 0) {
+        run.sight(1_000L * turn + 1, all);
+      }
+    }
+    requireDetections(run, 1);
+    return run.checker.effort();
   }
 
   /** Eight processes hold all flags but the last two, which only the first process raises. */

@@ -139,6 +139,11 @@ public final class Base {
     return contents.untraced();
   }
 
+  /** Whether a search from a start that follows an {@link #untraced} time gets to that history. */
+  public boolean keepsFirstNews() {
+    return contents.keepsFirstNews() || untraced().isEmpty();
+  }
+
   public byte[] prelude(long history) {
     Contents.HistoryEntry entry = contents.histories().get(history);
     return entry == null

@@ -133,7 +133,15 @@ public final class BaseMaker {
     Map<Long, Long> untraced = new TreeMap<>(cut.untraced());
     parent.untraced().forEach((history, time) -> untraced.merge(history, time, Math::max));
     out.write(
-        new Contents(true, hidden, parent.hasUnnamedLosses(), untraced, counts, histories, watches)
+        new Contents(
+                true,
+                hidden,
+                parent.hasUnnamedLosses(),
+                untraced,
+                parent.keepsFirstNews(),
+                counts,
+                histories,
+                watches)
             .encode(out.offset()));
     return counts.layers().stream()
         .map(CountLayer::base)

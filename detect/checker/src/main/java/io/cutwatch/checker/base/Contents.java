@@ -25,17 +25,19 @@ import org.jspecify.annotations.Nullable;
  * @param unnamedLosses the preludes may lack the receives that name lost records, as in format 1
  * @param untraced by history, the latest time of which the preludes may not say who follows it,
  *     though it may have {@link DamageHeard} behind it
+ * @param keepsFirstNews the preludes do lead from whatever follows such a time to its history
  */
 record Contents(
     boolean wholeCounts,
     long hiddenThrough,
     boolean unnamedLosses,
     Map<Long, Long> untraced,
+    boolean keepsFirstNews,
     Counts counts,
     Map<Long, HistoryEntry> histories,
     Map<String, WatchEntry> watches) {
   static final Contents EMPTY =
-      new Contents(true, 0, false, Map.of(), Counts.NONE, Map.of(), Map.of());
+      new Contents(true, 0, false, Map.of(), true, Counts.NONE, Map.of(), Map.of());
 
   private static final int VERSION = 4;
 
@@ -64,6 +66,7 @@ record Contents(
     Packing out = new Packing().number(VERSION).number(hiddenThrough).flag(unnamedLosses);
     out.number(untraced.size());
     untraced.forEach((history, time) -> out.number(history).number(time));
+    out.flag(keepsFirstNews);
     out.number(counts.tables()).number(counts.layers().size());
     counts.layers().forEach(layer -> put(out, layer));
     out.number(histories.size());
@@ -87,6 +90,7 @@ record Contents(
     for (int left = version == 1 ? 0 : in.count(); left > 0; left--) {
       untraced.put(in.number(), in.number());
     }
+    boolean keepsFirstNews = version >= 4 && in.flag();
     Counts counts = version == 1 ? Counts.NONE : counts(in, base);
     Map<Long, FormatOneTable> formatOne = new HashMap<>();
     LongSupplier table = version == 1 ? () -> formatOneTable(in, base, formatOne) : in::number;
@@ -108,7 +112,14 @@ record Contents(
       counts = new Counts(formatOne.size(), List.of(), formatOne);
     }
     return new Contents(
-        version >= 3, hiddenThrough, unnamedLosses, untraced, counts, histories, watches);
+        version >= 3,
+        hiddenThrough,
+        unnamedLosses,
+        untraced,
+        keepsFirstNews,
+        counts,
+        histories,
+        watches);
   }
 
   /** Format 1 has the table's place where a later one has its number, so this gives it one. */

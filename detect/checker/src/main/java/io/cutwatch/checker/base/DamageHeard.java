@@ -11,7 +11,11 @@ import java.util.Map;
  * still finds the suspects behind a start, and can still show that an end follows them.
  */
 final class DamageHeard {
-  /** Of each other history's suspects. Damage that never stops must not fill the preludes. */
+  /**
+   * Of each other history's latest suspects. Damage that never stops must not fill the preludes.
+   * The first news is kept too, so a search from whatever follows any suspect still gets to its
+   * history.
+   */
   private static final int MAX_KEPT = 8;
 
   /** The history follows a suspect from its own time {@code since}. Offset 0 is no receive. */
@@ -69,8 +73,8 @@ final class DamageHeard {
     if (suspectTime > latest(origin, Long.MAX_VALUE)) {
       List<News> all = heard.computeIfAbsent(origin, unheard -> new ArrayList<>());
       all.add(new News(suspectTime, since, offset));
-      if (origin != this && all.size() > MAX_KEPT) {
-        origin.untracedThrough = Math.max(origin.untracedThrough, all.remove(0).suspectTime);
+      if (origin != this && all.size() > 1 + MAX_KEPT) {
+        origin.untracedThrough = Math.max(origin.untracedThrough, all.remove(1).suspectTime);
       }
       lastNews = since;
       version++;

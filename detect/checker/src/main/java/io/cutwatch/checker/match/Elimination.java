@@ -3,6 +3,7 @@ package io.cutwatch.checker.match;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.HiddenCauses;
 import io.cutwatch.checker.causality.Starts;
+import io.cutwatch.checker.causality.UntracedLosses;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.probe.internal.HistoryFormat;
@@ -46,6 +47,7 @@ final class Elimination {
   private final WallLimits limits;
   private final Starts starts;
   private final HiddenCauses hidden;
+  private final UntracedLosses untraced;
   private final PriorityQueue<Intervals> closed =
       new PriorityQueue<>(Comparator.comparingLong(Intervals::end));
   private long latestStartWall = HistoryFormat.NO_WALL;
@@ -66,6 +68,7 @@ final class Elimination {
     limits = watch.limits();
     starts = new Starts(watch.handoffs());
     hidden = new HiddenCauses(watch.run(), watch.handoffs().cones());
+    untraced = new UntracedLosses(watch.run(), watch.handoffs().cones());
   }
 
   /** Drops what it can from parts that it has not seen before, until one has no interval left. */
@@ -347,11 +350,9 @@ final class Elimination {
     for (Intervals part : parts) {
       long lastKnown = part.isOpen() ? part.through() : part.end();
       if (mayEnd(part)) {
-        Answer answer =
-            watch.origin().mayHide(part, parts)
-                ? Answer.LOST
-                : hidden.mayInclude(part.timeline(), lastKnown);
-        proved &= accept(part, answer, hidden.awaited());
+        proved &=
+            accept(part, untracedMayCarry(part, parts), untraced.awaited())
+                && accept(part, hidden.mayInclude(part.timeline(), lastKnown), hidden.awaited());
       }
     }
     return proved;
@@ -388,7 +389,18 @@ final class Elimination {
     return follows == Answer.YES
         || follows == Answer.LOST
         || hidden.mayInclude(open.timeline(), open.through()) == Answer.LOST
-        || watch.origin().mayHide(open, parts);
+        || untracedMayCarry(open, parts) == Answer.LOST;
+  }
+
+  private Answer untracedMayCarry(Intervals part, List<? extends Intervals> parts) {
+    Answer answer = Answer.NO;
+    if (watch.origin().mayHide(part.end())) {
+      for (int i = 0; i < parts.size() && answer != Answer.LOST; i++) {
+        Answer own = untraced.mayCarry(part.end(), parts.get(i).timeline(), parts.get(i).start());
+        answer = own == Answer.NO ? answer : own;
+      }
+    }
+    return answer;
   }
 
   /** A prelude leaves events out, so it says what holds only at its end. */

@@ -119,14 +119,9 @@ final class Origin {
     return blind + Objects.requireNonNullElse(condition.forMicros(), 0L);
   }
 
-  /**
-   * Whether lost records in the cut could carry a part's end to one of the starts, though no search
-   * can come across them.
-   */
-  boolean mayHide(Intervals part, List<? extends Intervals> parts) {
-    long end = part.end();
-    return end < base.untraceablyHiddenThrough()
-        && parts.stream().anyMatch(other -> other.start() > end);
+  /** Whether the cut has lost records that could carry this end, and that no search may find. */
+  boolean mayHide(long end) {
+    return end < base.untraceablyHiddenThrough();
   }
 
   /** Whether the base kept all that the process may still need. */

@@ -10,6 +10,8 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.internal.ScriptedProbe;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,9 +153,6 @@ class AfterABaseTest extends ScriptedBases {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a prelude keeps the news of only eight gaps of a process",
-      withExceptions = AssertionError.class)
   void norDoManyThatAnotherProcessHasHeardOf() {
     assertThat(matchesAfterTrimmed(12, false, AfterABaseTest::dropRecords)).isOne();
   }
@@ -162,6 +161,47 @@ class AfterABaseTest extends ScriptedBases {
   @ValueSource(ints = {1, 12})
   void aTrimmedGapThatAStartFollowsMayHideAnEnd(int gaps) {
     assertThat(matchesAfterTrimmed(gaps, true, AfterABaseTest::dropRecords)).isZero();
+  }
+
+  /** The news of that gap is in no prelude, and the gap may have had the end's stamp. */
+  @Test
+  void aLateMessageFromBetweenManyTrimmedGapsMayBringAnEnd() {
+    assertThat(matchesOnceBHearsOfGap(3)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "whoever follows one of a process's older gaps is taken to follow them all",
+      withExceptions = AssertionError.class)
+  void oneFromBeforeTheGapsThatCouldHideTheEndBringsNone() {
+    assertThat(matchesOnceBHearsOfGap(0)).isOne();
+  }
+
+  /** By its Lamport time, the end of a's interval can be in any of p's gaps but the first two. */
+  private int matchesOnceBHearsOfGap(int heardOf) {
+    checker.addWatch(new WatchSpec("w", "up@a AND up@b", null));
+    ScriptedProbe a = open("a");
+    ScriptedProbe b = open("b");
+    ScriptedProbe p = open("p");
+    ScriptedProbe relay = open("relay");
+    blink(a, "busy", 50);
+    a.probe().flag("up").set(true);
+    List<byte[]> stamps = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      blink(p, "busy", 20);
+      dropRecords(p);
+      relay.probe().accept(p.probe().stamp());
+      stamps.add(relay.probe().stamp());
+    }
+    blink(b, "busy", 100);
+    checker = checkerAt(makeBase());
+
+    checker.addWatch(new WatchSpec("w", "up@a AND up@b", null));
+    a.probe().flag("up").set(false);
+    b.probe().accept(stamps.get(heardOf));
+    b.probe().flag("up").set(true);
+    catchUp();
+    return detections.size();
   }
 
   /** After each of p's faults a relay hears from it. Then b overlaps an old interval of a. */

@@ -18,7 +18,7 @@ class ContentsTest {
         .usingRecursiveComparison()
         .isEqualTo(
             new Contents(
-                false, 7, true, Map.of(5L, 30L), Counts.NONE, Map.of(5L, entry), Map.of()));
+                false, 7, true, Map.of(5L, 30L), false, Counts.NONE, Map.of(5L, entry), Map.of()));
     assertThat(read(migrated.encode(0)))
         .usingRecursiveComparison()
         .ignoringFields("wholeCounts")
@@ -38,6 +38,7 @@ class ContentsTest {
   void formatThreeIsTakenToTraceNoDamageOnceItHasAGap() {
     assertThat(read(formatThree(0)).untraced()).isEmpty();
     assertThat(read(formatThree(1)).untraced()).isEqualTo(Map.of(5L, 30L));
+    assertThat(read(formatThree(1)).keepsFirstNews()).isFalse();
   }
 
   private static byte[] formatThree(int hiddenThrough) {
