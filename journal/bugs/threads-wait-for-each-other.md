@@ -12,6 +12,9 @@ failed three plays of three: 5.2 to 5.7 million calls of 12, with 10 in 1,000 ov
 **Fix.** A call takes a `RightOfWay` before its attempt, and the others look at that one word, some tens of microseconds apart. So a loser no longer reads the winner's lines.
 It is advisory: whoever sees the same holder three times takes it over, so a descheduled thread still holds up nobody. That replaces giving way.
 
-**Cost.** Two more atomic instructions in each call of a probe whose threads race. Vector stamps, and rare work with direct ones, still take a lock.
+On 32 idle cores the tester's program made the full 12 million calls in three runs of three, with 0.6 to 0.7 in 1,000 over 1 ms. Release 0.3.0, in turn with it, made 1.2 to 1.7 million, with 37 to 53 in 1,000.
+That is within the promise, but not by much.
+
+**Cost.** Two more atomic instructions in each call of a probe whose threads race, and [a longer p99.9 on three cores](../../docs/performance.md#what-the-fixes-since-030-cost). Vector stamps, and rare work with direct ones, still take a lock.
 
 **Test.** `RightOfWayTest`, and `RacingTest` for a stalled thread. The build has none for the delay, which is a matter of time: `measuring/benchmarks/run crowd` measures it. Expected to fail: `LockedWriterTest`.
