@@ -19,7 +19,17 @@ STAMP_HEADER = "cutwatch-stamp"
 T = TypeVar("T")
 
 
-class Probe:
+class _Handle:
+    """Stands for something of the process, so a copy of an object that holds one shares it, as it does a logger."""
+
+    def __copy__(self: T) -> T:
+        return self
+
+    def __deepcopy__(self: T, _: object) -> T:
+        return self
+
+
+class Probe(_Handle):
     """One process's connection to Cutwatch, from open_probe.
 
     Every method is thread-safe, may be called from a finalizer or a signal handler, and waits neither
@@ -69,11 +79,11 @@ class Probe:
         self._accept(stamp, None)
 
     @survives_teardown(lambda probe, *_, **__: probe._give_up())
-    def accept_text(self, stamp: str | None) -> None:
-        """As accept, for the text form."""
-        text = stamp or ""
+    def accept_text(self, stamp: str | bytes | None) -> None:
+        """As accept, for the text form. Some libraries give a header's text as bytes."""
         try:
-            decoded = base64.b64decode(text + "=" * (-len(text) % 4), b"-_", validate=True)
+            text = stamp.encode() if isinstance(stamp, str) else bytes(stamp or b"")
+            decoded = base64.b64decode(text + b"=" * (-len(text) % 4), b"-_", validate=True)
         except ValueError as error:
             if not is_own(error):
                 raise
@@ -141,7 +151,7 @@ class Probe:
         return self._lives.setdefault(process, child)
 
 
-class Flag:
+class Flag(_Handle):
     """A named boolean. Setting the value that it has does nothing."""
 
     def __init__(self, probe: Probe, name: str) -> None:
@@ -153,7 +163,7 @@ class Flag:
         self._probe._set(self._name, None, value, note)
 
 
-class KeyedFlag:
+class KeyedFlag(_Handle):
     """A family of flags such as lock[17]. The number 17 is the key "17", which is not "017"."""
 
     def __init__(self, probe: Probe, name: str) -> None:
@@ -167,7 +177,7 @@ class KeyedFlag:
         self._probe._set(self._name, storable(text), value, note)
 
 
-class Channel:
+class Channel(_Handle):
     """One end of an ordered, reliable connection, on which vector stamps carry only differences."""
 
     def __init__(self, probe: Probe) -> None:

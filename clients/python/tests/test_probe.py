@@ -1,5 +1,6 @@
 """The probe's edges. PythonProbeTest, in Java, holds its spools to the real reader."""
 
+import copy
 import enum
 import gc
 import os
@@ -69,6 +70,20 @@ class ProbeTest(unittest.TestCase):
             probe.accept(b"anything")
             self.assertEqual((probe.enabled, probe.stamp(), probe.stamp_text()), (False, b"", ""))
         self.assertFalse(self.root.exists())
+
+    def test_a_copy_of_an_object_shares_its_flags_and_its_probe(self) -> None:
+        probe = self.open("a")
+        held = [probe, probe.flag("x"), probe.keyed_flag("y"), probe.channel()]
+        self.assertEqual(copy.deepcopy(held), held)
+        self.assertEqual([copy.copy(each) for each in held], held)
+
+    def test_a_text_stamp_may_come_as_bytes(self) -> None:
+        sender, receiver = self.open("a"), self.open("b")
+        sender.flag("x").set(True)
+        receiver.accept_text(sender.stamp_text().encode())
+        self.assertEqual((time_of(receiver), is_tainted(receiver)), (2, False))
+        receiver.accept_text(b"\xff\xfe")
+        self.assertTrue(is_tainted(receiver))
 
     def test_bad_settings_are_refused(self) -> None:
         self.assertRaisesRegex(ValueError, "vector or direct", self.open, "a", "both")
