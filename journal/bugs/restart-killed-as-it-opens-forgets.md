@@ -2,7 +2,7 @@
 
 Suspected by a developer, a model, from reading the code, and then shown with real processes in both languages.
 
-**Showed as** a restart that had not heard the daemon which outlived its parent, so that their intervals could give a false alarm.
+**Showed as** a false alarm. A daemon had outlived its parent, and heard of a handover. Its first restart was killed, and the second had forgotten the handover.
 
 **Cause.** A restart chooses what to inherit by when each history was last alive. It wrote its own RESTART first, which made its history the latest. If it was killed before it had heard the others,
 the next restart saw nothing to inherit. In the same way it could take an ended copy for the real process, or lose the DAMAGE for a history whose owner is unknown.

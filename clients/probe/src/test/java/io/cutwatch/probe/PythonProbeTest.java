@@ -491,28 +491,19 @@ class PythonProbeTest {
     }
   }
 
-  @Test
-  void trueKeysThatExceedTheLimitAndTheSlotsCauseOneGap() throws Exception {
+  /** The first keys exceed the limit and the slots. The second are too many to remember. */
+  @ParameterizedTest
+  @CsvSource({"2000, 300, resume, 2001", "17000, 1, keys missing, 16385"})
+  void manyTrueKeysCauseOneGap(int keys, int digits, String ending, int known) throws Exception {
     start("", "16k");
-    tell("[probe.keyed_flag('held').set(f'{key:0300}', True) for key in range(2000)]");
+    tell("held = probe.keyed_flag('held')");
+    tell("[held.set(str(key).zfill(%d), True) for key in range(%d)]".formatted(digits, keys));
     try (Shipment shipment = new Shipment(root, "a")) {
       shipment.shipAll();
       tell("busy.set(True)");
 
-      assertThat(shipment.shipAll().last(2)).containsExactly("resume", "raise busy");
-      assertThat(shipment.shipAll().trueFlags).hasSize(2001);
-    }
-  }
-
-  @Test
-  void aGapEndsInPartOnceTooManyKeysHaveBeenTrue() throws Exception {
-    start("", "16k");
-    tell("[probe.keyed_flag('held').set(key, True) for key in range(17_000)]");
-    try (Shipment shipment = new Shipment(root, "a")) {
-      shipment.shipAll();
-      tell("busy.set(True)");
-
-      assertThat(shipment.shipAll().last(2)).containsExactly("keys missing", "raise busy");
+      assertThat(shipment.shipAll().last(2)).containsExactly(ending, "raise busy");
+      assertThat(shipment.shipAll().trueFlags).hasSize(known);
     }
   }
 
