@@ -6,7 +6,9 @@ Found by the tester of `operator`, a model.
 
 **Cause.** The ledger keeps every deleted name, and a store sent them all in each view, as one frame.
 
-**Fix.** `ViewParts` sends each name once on a link, in parts, ahead of the view. The shipper puts the view together again, so none of its rules changes.
+A developer, a model, then showed the same with 11,000 runs that were not deleted.
+
+**Fix.** `ViewParts` sends each run once on a link, and again when it changes, in parts. The shipper puts the view together again, so none of its rules changes.
 
 **Cost.** Wire 5, which is unreleased, has one more message. Each deleted name still takes heap, in every node and once for each of a shipper's links.
 

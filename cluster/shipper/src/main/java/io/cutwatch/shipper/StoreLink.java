@@ -51,7 +51,7 @@ final class StoreLink extends DialledLink {
     } else if (message instanceof Message.View shown && shown.view().cluster().equals(cluster)) {
       view = viewParts.join(shown);
       dispatcher.views.received(view);
-    } else if (message instanceof Message.DeletedRuns part) {
+    } else if (message instanceof Message.Runs part) {
       viewParts.add(part);
     } else if (message instanceof Message.Positions positions) {
       positions.positions().forEach(position -> dispatcher.streams.note(this, position));

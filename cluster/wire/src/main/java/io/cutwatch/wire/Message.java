@@ -66,16 +66,16 @@ public sealed interface Message {
 
   /**
    * The cluster as it concerns one shipper: it has no host of another name. It is the last of its
-   * {@link ViewParts}.
+   * {@link ViewParts}, and has only the last of the runs that have changed.
    */
   record View(ClusterView view) implements Message {}
 
   /**
-   * More deleted runs, for the link's next view and all later ones.
+   * Runs that are new or have changed, for the link's next view and all later ones.
    *
    * @param afresh those that the link has brought so far no longer count
    */
-  record DeletedRuns(List<String> names, boolean afresh) implements Message {}
+  record Runs(List<ClusterView.Run> changed, boolean afresh) implements Message {}
 
   /**
    * New pages from a shipper, or the answer to {@link FetchPages}.

@@ -64,7 +64,7 @@ public final class MessageReader {
                   in.list(this::member),
                   in.list(this::run),
                   in.list(this::host)));
-      case DELETED_RUNS -> new Message.DeletedRuns(in.list(in::text), in.flag());
+      case RUNS -> new Message.Runs(in.list(this::run), in.flag());
       case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)), in.signed());
       case POSITIONS -> new Message.Positions(in.list(this::position));
       case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));

@@ -26,7 +26,7 @@ enum MessageType {
   ALL_TOLD(26),
   DOUBT_LIST(27),
   CONFIRM_VIEW(28),
-  DELETED_RUNS(29);
+  RUNS(29);
 
   private static final MessageType[] ALL = values();
 

@@ -52,8 +52,8 @@ public final class MessageWriter {
       type(MessageType.WELCOME).text(m.cluster()).text(m.member());
     } else if (message instanceof Message.View m) {
       view(m.view());
-    } else if (message instanceof Message.DeletedRuns m) {
-      type(MessageType.DELETED_RUNS).list(m.names(), out::text).flag(m.afresh());
+    } else if (message instanceof Message.Runs m) {
+      type(MessageType.RUNS).list(m.changed(), this::run).flag(m.afresh());
     } else if (message instanceof Message.Request m) {
       request(m.id(), m.request());
     } else if (message instanceof Message.Reply m) {
@@ -81,14 +81,12 @@ public final class MessageWriter {
     out.list(
         view.members(),
         m -> out.text(m.id()).text(m.store().host()).number(m.store().port()).flag(m.leaving()));
-    out.list(
-        view.runs(),
-        r ->
-            out.text(r.name())
-                .number(r.state().ordinal())
-                .list(r.awaitedHosts(), this::host)
-                .signed(r.startedMicros()));
-    out.list(view.hosts(), this::host);
+    out.list(view.runs(), this::run).list(view.hosts(), this::host);
+  }
+
+  private void run(ClusterView.Run run) {
+    out.text(run.name()).number(run.state().ordinal());
+    out.list(run.awaitedHosts(), this::host).signed(run.startedMicros());
   }
 
   private Encoder host(HostId host) {

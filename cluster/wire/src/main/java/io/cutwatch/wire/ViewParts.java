@@ -1,67 +1,67 @@
 package io.cutwatch.wire;
 
 import io.cutwatch.wire.ClusterView.Run;
-import io.cutwatch.wire.ClusterView.RunState;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries views over one link. Deleted runs only ever pile up, and would outgrow a frame, so their
- * names go ahead of the view, each once and in parts. An instance is the receiving end.
+ * Carries views over one link. Runs pile up, and would outgrow a frame, so only those that have
+ * changed are sent, in parts. An instance is the receiving end.
  */
 public final class ViewParts {
   /** The longest names take 768 bytes. */
-  private static final int NAMES_PER_PART = 1_000;
+  private static final int RUNS_PER_PART = 1_000;
 
-  private final SortedSet<String> deleted = new TreeSet<>();
+  private final SortedMap<String, Run> runs = new TreeMap<>();
 
   /** The messages that take the other end from the last view that it got to the next. */
   public static List<Message> split(@Nullable ClusterView last, ClusterView next) {
-    Set<String> told = last == null ? Set.of() : deletedIn(last);
-    Set<String> untold = deletedIn(next);
+    Map<String, Run> before = last == null ? Map.of() : byName(last);
+    Map<String, Run> after = byName(next);
+    boolean afresh = !after.keySet().containsAll(before.keySet());
+    List<Run> changed =
+        after.values().stream()
+            .filter(run -> afresh || !run.equals(before.get(run.name())))
+            .toList();
     List<Message> parts = new ArrayList<>();
-    if (untold.containsAll(told)) {
-      untold.removeAll(told);
-    } else {
-      parts.add(new Message.DeletedRuns(List.of(), /* afresh= */ true));
+    if (afresh) {
+      parts.add(new Message.Runs(List.of(), /* afresh= */ true));
     }
-    List<String> names = untold.stream().sorted().toList();
-    for (int from = 0; from < names.size(); from += NAMES_PER_PART) {
-      List<String> part = names.subList(from, Math.min(names.size(), from + NAMES_PER_PART));
-      parts.add(new Message.DeletedRuns(part, /* afresh= */ false));
+    int from = 0;
+    for (; changed.size() - from > RUNS_PER_PART; from += RUNS_PER_PART) {
+      parts.add(new Message.Runs(changed.subList(from, from + RUNS_PER_PART), /* afresh= */ false));
     }
-    List<Run> kept = next.runs().stream().filter(run -> run.state() != RunState.DELETED).toList();
-    parts.add(new Message.View(withRuns(next, kept)));
+    parts.add(new Message.View(withRuns(next, changed.subList(from, changed.size()))));
     return parts;
   }
 
-  private static Set<String> deletedIn(ClusterView view) {
-    Set<String> names = new HashSet<>();
-    for (Run run : view.runs()) {
-      if (run.state() == RunState.DELETED) {
-        names.add(run.name());
-      }
-    }
-    return names;
+  /** A run that was deleted while the view was being made is in it twice, and the later counts. */
+  private static Map<String, Run> byName(ClusterView view) {
+    Map<String, Run> runs = new LinkedHashMap<>();
+    view.runs().forEach(run -> runs.put(run.name(), run));
+    return runs;
   }
 
-  public void add(Message.DeletedRuns part) {
+  public void add(Message.Runs part) {
     if (part.afresh()) {
-      deleted.clear();
+      runs.clear();
     }
-    deleted.addAll(part.names());
+    putAll(part.changed());
   }
 
-  /** The view with the deleted runs that came before it. */
+  /** The whole view, with its runs in the order of their names. */
   public ClusterView join(Message.View last) {
-    List<Run> runs = new ArrayList<>(last.view().runs());
-    deleted.forEach(name -> runs.add(new Run(name, RunState.DELETED, List.of())));
-    return withRuns(last.view(), runs);
+    putAll(last.view().runs());
+    return withRuns(last.view(), List.copyOf(runs.values()));
+  }
+
+  private void putAll(List<Run> changed) {
+    changed.forEach(run -> runs.put(run.name(), run));
   }
 
   private static ClusterView withRuns(ClusterView view, List<Run> runs) {

@@ -27,7 +27,8 @@ class MessageCodecTest {
           new Message.Follow("n1", -7, List.of("a", "../b"), List.of(0, 63)),
           new Message.Hints(List.of("a"), 20),
           new Message.Lag(-7_000),
-          new Message.DeletedRuns(List.of("a", "b"), true),
+          new Message.Runs(
+              List.of(new ClusterView.Run("a", ClusterView.RunState.DELETED, List.of())), true),
           new Message.Welcome("cluster", "n1"),
           new Message.View(
               new ClusterView(

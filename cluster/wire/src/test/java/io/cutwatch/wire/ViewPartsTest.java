@@ -1,36 +1,81 @@
 package io.cutwatch.wire;
 
+import static io.cutwatch.wire.ClusterView.RunState.DELETED;
+import static io.cutwatch.wire.ClusterView.RunState.FINISHED;
+import static io.cutwatch.wire.ClusterView.RunState.RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.wire.ClusterView.Run;
 import io.cutwatch.wire.ClusterView.RunState;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ViewPartsTest {
+  private final ViewParts receiver = new ViewParts();
+
   @Test
   void theOtherEndHasEachViewWholeThoughANameComesFreeAgain() {
-    var receiver = new ViewParts();
+    var awaiting = new Run("b", FINISHED, List.of(HostId.named("h")));
     ClusterView last = null;
-    for (ClusterView next : List.of(view("b"), view("a", "b"), view("a", "b"), view("a", "c"))) {
-      List<Message> parts = ViewParts.split(last, next);
-      parts.subList(0, parts.size() - 1).forEach(part -> receiver.add((Message.DeletedRuns) part));
-
-      assertThat(receiver.join((Message.View) parts.get(parts.size() - 1))).isEqualTo(next);
+    for (ClusterView next :
+        List.of(
+            view(run("b", RUNNING)),
+            view(run("a", DELETED), awaiting),
+            view(run("a", DELETED), run("b", FINISHED)),
+            view(run("a", DELETED), run("b", FINISHED)),
+            view(run("a", DELETED), run("c", DELETED)),
+            view())) {
+      assertThat(join(ViewParts.split(last, next))).isEqualTo(next);
       last = next;
     }
   }
 
   @Test
-  void aNameIsSentOnce() {
-    assertThat(ViewParts.split(view("a"), view("a", "b")))
-        .containsExactly(new Message.DeletedRuns(List.of("b"), false), new Message.View(view()));
+  void aRunIsSentOnce() {
+    assertThat(ViewParts.split(view(run("a", DELETED)), view(run("a", DELETED), run("b", DELETED))))
+        .containsExactly(new Message.View(view(run("b", DELETED))));
   }
 
-  private static ClusterView view(String... deleted) {
-    Stream<Run> gone = Stream.of(deleted).map(name -> new Run(name, RunState.DELETED, List.of()));
-    var live = new Run("live", RunState.RUNNING, List.of(), 7);
-    return new ClusterView("cluster", 1, List.of(), Stream.concat(Stream.of(live), gone).toList());
+  @Test
+  void aRunThatIsListedBothWaysIsDeleted() {
+    ClusterView torn = view(run("a", FINISHED), run("a", DELETED));
+
+    assertThat(join(ViewParts.split(null, torn))).isEqualTo(view(run("a", DELETED)));
+    assertThat(join(ViewParts.split(torn, torn))).isEqualTo(view(run("a", DELETED)));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void eachPartFitsAFrameHoweverManyRunsThereAre(RunState state) {
+    ClusterView many =
+        view(
+            IntStream.range(10_000, 22_001)
+                .mapToObj(number -> run("語".repeat(250) + number, state))
+                .toArray(Run[]::new));
+
+    List<Message> parts = ViewParts.split(null, many);
+
+    for (Message part : parts) {
+      var frame = new Encoder();
+      MessageWriter.write(part, frame);
+      assertThat(frame.size()).isLessThan(Transport.MAX_FRAME_BYTES);
+    }
+    assertThat(join(parts).equals(many)).isTrue();
+  }
+
+  private ClusterView join(List<Message> parts) {
+    parts.subList(0, parts.size() - 1).forEach(part -> receiver.add((Message.Runs) part));
+    return receiver.join((Message.View) parts.get(parts.size() - 1));
+  }
+
+  private static Run run(String name, RunState state) {
+    return new Run(name, state, List.of());
+  }
+
+  private static ClusterView view(Run... runs) {
+    return new ClusterView("cluster", 1, List.of(), List.of(runs));
   }
 }
