@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class Attempts extends ClientStreamTracer.Factory {
   private final List<Attempt> open = new CopyOnWriteArrayList<>();
   private final BiConsumer<Attempt, Metadata> onBegin;
+  private final Runnable onHeadersLeft;
   private final Runnable onEnd;
   private volatile byte @Nullable [] cancellationStamp;
 
   /**
    * @param onBegin may change the attempt's headers. It runs before any message is replayed
    */
-  Attempts(BiConsumer<Attempt, Metadata> onBegin, Runnable onEnd) {
+  Attempts(BiConsumer<Attempt, Metadata> onBegin, Runnable onHeadersLeft, Runnable onEnd) {
+    this.onHeadersLeft = onHeadersLeft;
     this.onBegin = onBegin;
     this.onEnd = onEnd;
   }
@@ -60,6 +62,7 @@ final class Attempts extends ClientStreamTracer.Factory {
     private final boolean hasCredentials;
     private volatile @Nullable Metadata authorised;
     private volatile boolean connected;
+    private volatile boolean headersLeft;
 
     private Attempt(CallOptions options) {
       this.room = new Room(options.getMaxOutboundMessageSize());
@@ -79,6 +82,10 @@ final class Attempts extends ClientStreamTracer.Factory {
       return id;
     }
 
+    boolean haveHeadersLeft() {
+      return headersLeft;
+    }
+
     boolean isOpen() {
       return open.contains(this);
     }
@@ -95,6 +102,12 @@ final class Attempts extends ClientStreamTracer.Factory {
       if (stamp != null) {
         Headers.putStamp(headers, stamp);
       }
+    }
+
+    @Override
+    public void outboundHeaders() {
+      headersLeft = true;
+      onHeadersLeft.run();
     }
 
     @Override

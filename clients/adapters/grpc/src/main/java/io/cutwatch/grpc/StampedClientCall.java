@@ -47,7 +47,8 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private final Executor afterAMoment;
   private final Context context = Context.current();
   private final Context.CancellationListener onContextCancelled = unused -> contextCancelled();
-  private final Attempts attempts = new Attempts(this::attemptBegan, this::attemptEnded);
+  private final Attempts attempts =
+      new Attempts(this::attemptBegan, this::headersLeft, this::attemptEnded);
   private final SentStamps sent = new SentStamps();
   private final ClientCall<Object, Object> wire;
   private final Outbox outbox = new Outbox(this::stepFailed);
@@ -72,7 +73,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private volatile boolean started;
   private volatile boolean halfClosedOnWire;
   private volatile boolean cancelCalled;
-  private boolean halfCloseCalled;
+  private volatile boolean halfCloseCalled;
 
   /** What the listener is to hear, once this end has cancelled the call. */
   private final AtomicReference<@Nullable Status> cancellation = new AtomicReference<>();
@@ -156,6 +157,24 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
         .putIn(itsHeaders, method);
     if (streams) {
       sent.putIn(itsHeaders);
+    }
+  }
+
+  private void headersLeft() {
+    if (mayNeverHearOfReadiness()) {
+      afterAMoment.execute(this::askIfHeadersLeft);
+    }
+  }
+
+  /** A blocking stub runs callbacks only in a read or a write, and a half-close is neither. */
+  private boolean mayNeverHearOfReadiness() {
+    return streams && halfCloseCalled && options.getExecutor() != null;
+  }
+
+  private void askIfHeadersLeft() {
+    Attempt to = attempts.sole();
+    if (to != null && to.haveHeadersLeft() && mustAsk.getAndSet(false)) {
+      askAboutEnvelopes();
     }
   }
 
@@ -280,6 +299,9 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
         () -> {
           if (started) {
             inTurn(stamp, unused -> halfCloseInTurn(stamp));
+            if (mayNeverHearOfReadiness()) {
+              askIfHeadersLeft();
+            }
           } else {
             streams = false;
             leaveWhole();

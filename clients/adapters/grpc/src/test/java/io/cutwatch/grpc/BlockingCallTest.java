@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Handover;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
+import io.grpc.ConnectivityState;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
@@ -20,6 +22,7 @@ import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.ClientCalls;
 import java.lang.reflect.Method;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -92,6 +95,30 @@ class BlockingCallTest {
         },
         Verdict.NEVER_HELD,
         0);
+  }
+
+  @Test
+  void theHalfCloseOfAnEmptyStreamLeavesWithNoRead() throws Exception {
+    Handover.Program program =
+        handover -> {
+          CountDownLatch started = new CountDownLatch(1);
+          var atServer =
+              Script.on("headers", started::countDown)
+                  .andThen(Script.on("half-close", handover::take));
+          var server = Script.server((event, call) -> atServer.accept(event));
+          try (Loopback link =
+              new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
+            while (link.channel().getState(true) != ConnectivityState.READY) {
+              Thread.sleep(5); // Or gRPC itself would start the call only in a read.
+            }
+            BlockingClientCall<String, String> call = link.streamBlocking();
+            Handover.await(started);
+            handover.release();
+            call.halfClose();
+            handover.awaitTaken();
+          }
+        };
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.NEVER_HELD);
   }
 
   @Test
