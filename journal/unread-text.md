@@ -25,4 +25,4 @@ of another event's, which [missed most cuts](bugs/log-cut-in-its-last-text.md). 
 
 `raise: error` on a clean log matches nothing, and `never-held` is right, so that alone is no gap. A pattern is refused
 when the same pattern without a known slip (`PatternSlips`) does match. The correction is never applied, since `/api/`
-may be meant as written. It is also refused when it matches a line that no event has, in a log with no gap.
+may be meant as written.

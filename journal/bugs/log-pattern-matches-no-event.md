@@ -1,15 +1,16 @@
 # A pattern that matched no event gave `never-held`
 
-Found by a model that read the docs of `check`.
+Found by a model that read the docs of `check`, and by the tester of `operator`, a model.
 
-**How it showed.** The words of a pattern stood on the second line of a message, which the expression did not take. Or they were misspelt.
+**How it showed.** The words of a pattern stood on the second line of a message, or after a line of standard error, where the expression did not take them. Or they were misspelt.
 
-**Fix.** A pattern that matches no event, but a line that belongs to none, is refused with that line.
+**Fix.** A line that belongs to no event is a gap if it would set a flag on a neighbouring event's host, unless an event of that host beside it does the same, as when a console echoes it.
+The line may be mere output, so the events stay as they were read, and detections stand. A release on such a line can thus still give a false alarm, beside the gap.
 
-**Cost.** A pattern that matches only a banner or console output must be narrowed.
+**Cost.** A log in which other output matches a pattern ends `incomplete`, with that line named.
 
 **Open.** No fix is possible for a misspelling. One user means `raise: lost` and has a log in which nothing was lost; another meant `last`, and has the same log.
 Their files are equal, and `never-held` is right for the first. To make every such pattern a gap would deny that verdict to each clean log that is searched for an error.
 Standard error names the pattern.
 
-**Tests.** `UnreadTextTest.aPatternThatMatchesOnlyALineOfNoEventIsRefused`; expected to fail: `aMisspeltPatternPreventsNeverHeld`.
+**Tests.** `UnreadTextTest.aLineOfNoEventThatWouldSetAFlagIsAGapUntilTheExpressionTakesIt` and `anEventThatWasNotReadIsAGap`; expected to fail: `aMisspeltPatternPreventsNeverHeld` and `aReleaseOnALineOfNoEventRaisesNoFalseAlarm`.

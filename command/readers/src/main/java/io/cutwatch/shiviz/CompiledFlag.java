@@ -40,8 +40,8 @@ final class CompiledFlag {
   }
 
   /** See {@link Trigger#checkMatched}. */
-  List<String> checkMatched(boolean hasGaps) {
-    return triggers().flatMap(trigger -> trigger.checkMatched(hasGaps).stream()).toList();
+  List<String> checkMatched() {
+    return triggers().flatMap(trigger -> trigger.checkMatched().stream()).toList();
   }
 
   Stream<CompiledPattern> patterns() {

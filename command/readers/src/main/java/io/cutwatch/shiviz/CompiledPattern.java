@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.mozilla.javascript.EcmaError;
 
@@ -28,9 +27,6 @@ final class CompiledPattern {
 
   /** Why it failed to match an event that it was plainly meant for. */
   private @Nullable String slip;
-
-  /** The place of a line that it matches, and that is no part of an event. */
-  private @Nullable String unreadMatch;
 
   CompiledPattern(RegexEngine engine, FlagRule.Pattern pattern) {
     this.engine = engine;
@@ -117,28 +113,6 @@ final class CompiledPattern {
 
   boolean hasMatched() {
     return matched;
-  }
-
-  /** Tries it on a line that is no part of an event. */
-  void tryOnUnreadLine(String line, Supplier<String> place) {
-    if (!matched
-        && unreadMatch == null
-        && pattern.group().equals("event")
-        && regex.find(line, 0) != null) {
-      unreadMatch = place.get();
-    }
-  }
-
-  /** Refuses a pattern that has matched only outside the events. */
-  void refuseUnreadMatch() {
-    if (!matched && unreadMatch != null) {
-      throw new BadInputException(
-          matchesNothing()
-              + ", but it matches "
-              + unreadMatch
-              + ", which is no part of an event; give a --regex whose group `event` takes that"
-              + " line, or narrow the pattern");
-    }
   }
 
   /** Refuses a pattern that only a slip has kept from matching. */

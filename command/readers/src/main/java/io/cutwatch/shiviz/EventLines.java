@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text has {@link TerminalText#RETURN} for each of those returns
  * @param match of the expression in that text, for its groups only
- * @param end where the text ends in its file
+ * @param start where the text starts in its file
  */
-record EventLines(Regex regex, String text, Regex.Match match, int end) {
+record EventLines(Regex regex, String text, Regex.Match match, int start, int end) {
   /**
    * @param unreadFrom where the event before it ends
    */
@@ -24,16 +24,18 @@ record EventLines(Regex regex, String text, Regex.Match match, int end) {
     var around = new Surroundings(section.source(), window);
     Regex regex = section.events();
     String own = around.text(event.start(), event.end());
-    EventLines lines = new EventLines(regex, own, event, event.end());
+    EventLines lines = new EventLines(regex, own, event, event.start(), event.end());
     int end = event.end() - (own.endsWith("\n") && around.isReturn(event.end() - 1) ? 1 : 0);
     if (around.isReturn(end) && lines.takesMore(around.text(event.start(), end) + RETURN + "x")) {
       Regex.Match next = regex.find(window.text, event.next() - window.offset);
       int to = around.lineEnd(end, next == null ? window.end() : window.offset + next.start());
-      lines = lines.widenedTo(around.text(event.start(), end) + around.joined(end, to), to);
+      lines =
+          lines.widenedTo(
+              around.text(event.start(), end) + around.joined(end, to), lines.start, to);
     }
     if (around.isReturn(event.start() - 1) && lines.takesMore("x" + RETURN + lines.text)) {
       int from = around.lineStart(event.start(), Math.max(unreadFrom, window.offset));
-      lines = lines.widenedTo(around.joined(from, event.start()) + lines.text, lines.end);
+      lines = lines.widenedTo(around.joined(from, event.start()) + lines.text, from, lines.end);
     }
     return lines;
   }
@@ -47,7 +49,7 @@ record EventLines(Regex regex, String text, Regex.Match match, int end) {
         .toList();
   }
 
-  private EventLines widenedTo(String wider, int widerEnd) {
+  private EventLines widenedTo(String wider, int widerStart, int widerEnd) {
     if (wider.length() >= LogText.MAX_LINE_CHARS) {
       throw new BadInputException(
           "an event's line has at most "
@@ -55,7 +57,7 @@ record EventLines(Regex regex, String text, Regex.Match match, int end) {
               + " characters, with all that its carriage returns part");
     }
     Regex.Match found = longerEventIn(wider);
-    return found == null ? this : new EventLines(regex, wider, found, widerEnd);
+    return found == null ? this : new EventLines(regex, wider, found, widerStart, widerEnd);
   }
 
   /** A short sample spares a search of a long line that no group would take. */

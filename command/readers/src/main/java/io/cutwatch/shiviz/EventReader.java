@@ -19,6 +19,7 @@ final class EventReader {
   private static final String CUT_TEXT =
       "the file seems cut off in this event's text; if it is whole, end it with a line break";
 
+  private final Regex asEvent;
   private final Hosts hosts;
   private final Function<String, HostFlags> flagsOf;
   private final Collection<CompiledFlag> flags;
@@ -37,11 +38,13 @@ final class EventReader {
   private record LastEvent(Event event, String text, boolean isDecided, UnreadText unread) {}
 
   EventReader(
+      RegexEngine engine,
       Hosts hosts,
       Function<String, HostFlags> flagsOf,
       Collection<CompiledFlag> flags,
       @Nullable String timeFormat,
       IntConsumer progress) {
+    asEvent = new Regex(engine, StrayLines.AS_EVENT, "");
     this.hosts = hosts;
     this.flagsOf = flagsOf;
     this.flags = flags;
@@ -75,7 +78,8 @@ final class EventReader {
     flags.forEach(flag -> flag.rule().requireGroups(regex.groups()));
     String timeGroup = times == null ? "" : timeGroup(section);
     LogText file = section.source();
-    UnreadText unread = new UnreadText(section, hosts, patterns);
+    UnreadText unread =
+        new UnreadText(section, hosts, new StrayLines(asEvent, hosts, flags, flagsOf));
     sections.put(section, unread);
     Search search = new Search(section, regex, section.start());
     Regex.Match last = null;
@@ -106,7 +110,7 @@ final class EventReader {
           noteLastEvent(event, lines, unread);
         }
         events.add(event);
-        unread.wasRead(event);
+        unread.wasRead(event, lines);
       } catch (BadInputException e) {
         throw InputFiles.refusal(file.file(), line, String.valueOf(e.getMessage()));
       }

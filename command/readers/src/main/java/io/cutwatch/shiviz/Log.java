@@ -46,14 +46,14 @@ public record Log(
       Map<String, HostFlags> flagsByHost = new HashMap<>();
       Function<String, HostFlags> flagsOf =
           host -> flagsByHost.computeIfAbsent(host, name -> new HostFlags(name, flags, watches));
-      EventReader reader = new EventReader(hosts, flagsOf, flags, format.timeFormat(), progress);
+      EventReader reader =
+          new EventReader(engine, hosts, flagsOf, flags, format.timeFormat(), progress);
       Sections sections = new Sections(engine, format);
       files.forEach(file -> reader.read(sections.choose(file)));
       List<Unread> unread = reader.unread();
       Causality causality = new Causality(hosts, reader.events(), unread);
-      boolean hasGaps = !causality.gaps().isEmpty();
       List<String> unmatched =
-          flags.stream().flatMap(flag -> flag.checkMatched(hasGaps).stream()).toList();
+          flags.stream().flatMap(flag -> flag.checkMatched().stream()).toList();
       var roster = new RosterCheck(hosts.names());
       watches.forEach(watch -> watch.checkRoster(roster));
       Playback playback = new Playback(files, hosts.names(), flagsOf, watches);

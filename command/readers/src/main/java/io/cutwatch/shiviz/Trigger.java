@@ -58,16 +58,14 @@ final class Trigger {
   /**
    * After the last event, refuses a mistyped pattern, and returns a sentence for any other that
    * kept the trigger from ever firing. That one may be right, as for an error that never occurred.
-   *
-   * @param hasGaps the log is known to lack events, so its unread lines prove no mistake
    */
-  List<String> checkMatched(boolean hasGaps) {
+  List<String> checkMatched() {
     patterns.forEach(CompiledPattern::refuseSlip);
-    var unmatched = patterns.stream().filter(pattern -> !pattern.hasMatched()).findFirst();
-    if (!hasGaps) {
-      unmatched.ifPresent(CompiledPattern::refuseUnreadMatch);
-    }
-    return unmatched.map(CompiledPattern::matchesNothing).stream().toList();
+    return patterns.stream()
+        .filter(pattern -> !pattern.hasMatched())
+        .limit(1)
+        .map(CompiledPattern::matchesNothing)
+        .toList();
   }
 
   /** Keys that differ only in their stray bytes would pass for one. */

@@ -22,7 +22,7 @@ final class UnreadText {
 
   private final Section section;
   private final Hosts hosts;
-  private final List<CompiledPattern> patterns;
+  private final StrayLines strays;
   private final Set<Integer> ownHosts = new LinkedHashSet<>();
   private final List<Candidate> candidates = new ArrayList<>();
   private final List<Unread> certain = new ArrayList<>();
@@ -37,9 +37,9 @@ final class UnreadText {
   private record Candidate(
       ClockText clock, int line, List<String> named, String wordBefore, boolean alone) {}
 
-  UnreadText(Section section, Hosts hosts, List<CompiledPattern> patterns) {
+  UnreadText(Section section, Hosts hosts, StrayLines strays) {
     this.section = section;
-    this.patterns = patterns;
+    this.strays = strays;
     this.hosts = hosts;
     readTo = section.start();
   }
@@ -50,8 +50,9 @@ final class UnreadText {
     readTo = match.end();
   }
 
-  void wasRead(Event event) {
+  void wasRead(Event event, EventLines lines) {
     ownHosts.add(event.host);
+    strays.wasRead(event, lines);
   }
 
   /** Notes an event of which only a part is there. */
@@ -74,6 +75,7 @@ final class UnreadText {
   /** Takes in the text after the last match. */
   void finish(Window window) {
     scanTo(section.end(), window);
+    strays.finish();
     LogText file = section.source();
     if (file.isUnterminated() && section.end() == file.length()) {
       Window tail = section.around(section.end());
@@ -115,37 +117,11 @@ final class UnreadText {
       Window window = section.around(from);
       int end = Math.min(to, window.middleEnd);
       scan(window, from, end);
-      tryPatterns(window, from, end);
+      strays.scan(window, from, end);
       from = end;
     }
     scan(latest, from, to);
-    tryPatterns(latest, from, to);
-  }
-
-  /** Tries the flags' patterns on the whole lines of a stretch. */
-  private void tryPatterns(Window window, int from, int to) {
-    String text = window.text;
-    int start = from - window.offset;
-    if (start > 0 && text.charAt(start - 1) != '\n') {
-      start = text.indexOf('\n', start) + 1;
-    }
-    for (int end = text.indexOf('\n', start);
-        end >= 0 && end < to - window.offset;
-        start = end + 1, end = text.indexOf('\n', start)) {
-      String line = TerminalText.plain(text.substring(start, end));
-      if (!line.isBlank()) {
-        tryPatterns(line, window.lineAt(window.offset + start));
-      }
-    }
-  }
-
-  private void tryPatterns(String line, int number) {
-    String file = section.source().file();
-    try {
-      patterns.forEach(each -> each.tryOnUnreadLine(line, () -> InputFiles.place(file, number)));
-    } catch (Regex.TooSlow e) {
-      throw InputFiles.refusal(file, number, String.valueOf(e.getMessage()));
-    }
+    strays.scan(latest, from, to);
   }
 
   /** Call it when every file has been read. It adds the hosts of which no event was. */
@@ -162,6 +138,7 @@ final class UnreadText {
       }
     }
     events.addAll(certain);
+    events.addAll(strays.gaps());
     return events;
   }
 

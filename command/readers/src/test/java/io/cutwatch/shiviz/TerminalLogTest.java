@@ -66,8 +66,7 @@ class TerminalLogTest {
         "a {'a':1}|took x|10%\rb {'b':1}|up|",
         "b {'b':1}|up\ra {'a':1}|took x|",
         "a {'a':1}|\rtook x|\rb {'b':1}|\rup|\r",
-        "a {'a':1}\rtook x\rb {'b':1}\rup\rtook x\r",
-        "a {'a':1}|took x|b {'b':1}|up|10%\rtook x|",
+        "a {'a':1}|took x|b {'b':1}|up|10%\r20%|",
         "a {'a':1}|took x|\033[0mb {'b':1}|up|\033[0m"
       })
   void otherLinesStayApart(String lines) {
@@ -85,6 +84,12 @@ class TerminalLogTest {
     Checked checked = check(lines);
     assertThat(checked.verdict()).isEqualTo("incomplete");
     assertThat(checked.log.gaps().get(0)).contains("a blank line parts");
+  }
+
+  @Test
+  void inAFileWithNoLineFeedAReturnEndsALine() {
+    Checked checked = check("a {'a':1}\rtook x\rb {'b':1}\rup\rtook x\r");
+    assertThat(checked.log.gaps()).singleElement().asString().startsWith("log:5: this line would");
   }
 
   @Test

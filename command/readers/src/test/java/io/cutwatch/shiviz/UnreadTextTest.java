@@ -60,6 +60,8 @@ class UnreadTextTest {
         A_HOLDS + "b {'b':2}||took door|; log:5: a blank line parts",
         A_HOLDS + "b {'b':2}| ||took door||a {'a':2}|up|; log:5: a blank line parts",
         TEXT_FIRST + "took door|a {'a':1}|took door||b {'b':1}|; log:7: a blank line parts",
+        A_HOLDS + "b {'b':2}|WARNING: slow disk|took door|; log:7: this line would set a flag",
+        TEXT_FIRST + "took door|a {'a':1}|took door|slow disk|b {'b':1}|; log:5: this line would",
         A_HOLDS + "b; log:5: the file seems cut off",
         TEXT_FIRST + "up|b {'b':1}|took door|a {'a':1}|took door|; log:7: the log is cut off"
       })
@@ -74,6 +76,7 @@ class UnreadTextTest {
       strings = {
         A_HOLDS + "b {'b':2}|bye|",
         A_HOLDS + "b {'b':2}||",
+        A_HOLDS + "console: took key|b {'b':2}|took key|console: took key|",
         A_HOLDS + "b {'b':2}||bye|",
         A_HOLDS + "b {'b':2}||a {'a':2}|took door|",
         TEXT_FIRST + "took door|a {'a':1}||b {'b':1}|took key|a {'a':2}|",
@@ -126,6 +129,7 @@ class UnreadTextTest {
         "(?<host>\\w+) (?<clock>{.*}) (?<event>.*?)||a {'a':1} took door|b {'b':1} took door|",
         LogFormat.GOVECTOR + "|a {'a':1}|took door|b {'b':1}|took door|",
         LogFormat.GOVECTOR + "||17 a {'a':1}|took door|not b {'x':1}|18 b {'b':1}|took door|",
+        A_HOLDS + "b {'b':2}|took door|b {'b':3}|up|console: took key|",
         A_HOLDS + "b {'b':2}|took door|b {'b"
       })
   void findsTheOverlap(String text) {
@@ -198,10 +202,9 @@ class UnreadTextTest {
   }
 
   @Test
-  void aPatternThatMatchesOnlyALineOfNoEventIsRefused() {
+  void aLineOfNoEventThatWouldSetAFlagIsAGapUntilTheExpressionTakesIt() {
     String text = log("a {'a':1}|request 7:|  took door|b {'b':1}|request 8:|  took door|");
-    assertThatThrownBy(() -> Checked.of(text, LogFormat.DEFAULT, FLAGS, TWO))
-        .hasMessageContainingAll("flags:1: ", "log:3", "--regex");
+    assertThat(check(text).verdict()).isEqualTo("incomplete");
     LogFormat longer =
         new LogFormat(LogFormat.GOVECTOR.replace(".*)", ".*\\n.*)"), null, null, null);
     assertThat(Checked.of(text, longer, FLAGS, TWO).verdict()).isEqualTo("detected");
@@ -214,6 +217,15 @@ class UnreadTextTest {
   void aMisspeltPatternPreventsNeverHeld() {
     Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, "f: {raise: tok}", "f@$p");
     assertThat(checked.verdict()).isNotEqualTo("never-held");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the line may be mere output, so the events beside it are played as they were read",
+      withExceptions = AssertionError.class)
+  void aReleaseOnALineOfNoEventRaisesNoFalseAlarm() {
+    String text = A_HOLDS + "a {'a':2}|slow disk|left door|b {'a':2,'b':2}|took door|";
+    assertThat(check(text).verdict()).isNotEqualTo("detected");
   }
 
   @Test
