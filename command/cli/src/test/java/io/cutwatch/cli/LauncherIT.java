@@ -66,6 +66,18 @@ class LauncherIT {
   }
 
   @Test
+  void aProgramKeepsItsShellsFunctionsAndOptions() throws Exception {
+    String script = "fail \"$UNSET\"; echo $SHELLOPTS";
+    ProcessBuilder command =
+        Launcher.command("run", "--watches=" + watches, "--", "bash", "-c", script);
+    command.environment().put("BASH_FUNC_fail%%", "() { echo mine; }");
+    command.environment().put("SHELLOPTS", "errexit:pipefail");
+    try (Running running = new Running(command, directory)) {
+      assertThat(running.outcome().expect(3).out()).contains("mine", "errexit", "pipefail");
+    }
+  }
+
+  @Test
   void aProgramThatSignalsItsGroupAsItFailsHasFailed() throws Exception {
     try (Running run = run(List.of("sh", "-c", "trap '' TERM; kill $PPID; sleep 2; exit 7"))) {
       run.outcome().expect(5);
