@@ -409,10 +409,13 @@ class PythonProbeTest {
     tell(child);
     tell("busy.set(False)");
     tell(child);
+    Shipment.probe(root, "b", StampKind.DEFAULT).open().close();
 
     try (Shipment own = new Shipment(root, "b")) {
       DecodedHistory history = own.shipAll();
-      assertThat(history.records).containsSubsequence("resume", "restart", "resume");
+      assertThat(history.records).containsSubsequence("resume", "restart", "resume", "restart");
+      // The third life is no child, so it has nothing to wait for.
+      assertThat(history.last(2)).containsExactly("restart", "closed");
       assertThat(history.count("resume")).isEqualTo(2);
       assertThat(history.heard.values()).containsExactly(2L);
     }
