@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** Delivers each detection at least once, and those of one run in order. */
 public final class Notifier {
   private static final long POLL_MILLIS = 500;
-  private static final long MAX_PAUSE_MILLIS = 60_000;
 
   /** Runs take turns, so that a flood in one does not hold up the others. */
   private static final int DETECTIONS_PER_TURN = 20;
@@ -37,12 +36,12 @@ public final class Notifier {
     /** The run as it was when it last had nothing to deliver. */
     @Nullable RunInfo levelWith;
 
-    long pauseMillis;
+    final RetryPause pause = new RetryPause();
     long failedNanos = System.nanoTime();
 
     boolean isDue(RunInfo run) {
       return !run.equals(levelWith)
-          && System.nanoTime() - failedNanos >= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+          && System.nanoTime() - failedNanos >= TimeUnit.MILLISECONDS.toNanos(pause.millis());
     }
   }
 
@@ -75,24 +74,23 @@ public final class Notifier {
     cursors.save();
     Terminal.tell("waiting for detections");
     Finality finality = onlyRun == null ? null : new Finality(debugger, onlyRun);
+    RetryPause pause = new RetryPause();
     long pauseMillis = 0;
     while (!stopped.await(pauseMillis, TimeUnit.MILLISECONDS)) {
       try {
         boolean isFinal = finality != null && finality.await(Duration.ZERO);
-        boolean hadAny = onlyRun == null ? deliverForEachRun() : deliver(next(onlyRun), onlyRun);
+        boolean hadAny =
+            onlyRun == null ? deliverForEachRun() : deliver(next(onlyRun), onlyRun, pause);
         if (isFinal && !hadAny) {
           return;
         }
+        pause.succeeded();
         pauseMillis = hadAny ? 0 : POLL_MILLIS;
       } catch (IOException | DebuggerException e) {
-        pauseMillis = pauseAfter(e, pauseMillis);
+        pause.failed(e);
+        pauseMillis = pause.millis();
       }
     }
-  }
-
-  private static long pauseAfter(Exception failure, long lastPauseMillis) {
-    Terminal.tell(failure.getMessage() + "; trying again");
-    return Math.min(MAX_PAUSE_MILLIS, Math.max(POLL_MILLIS, 2 * lastPauseMillis));
   }
 
   private void skipToEnd(RunInfo run) {
@@ -113,12 +111,12 @@ public final class Notifier {
       Turn turn = turns.computeIfAbsent(run.name(), name -> new Turn());
       if (turn.isDue(run)) {
         try {
-          boolean hadSome = deliver(unlessDeleted(() -> next(run.name())), run.name());
+          boolean hadSome = deliver(unlessDeleted(() -> next(run.name())), run.name(), turn.pause);
           hadAny |= hadSome;
           turn.levelWith = hadSome ? null : run;
-          turn.pauseMillis = 0;
+          turn.pause.succeeded();
         } catch (IOException e) {
-          turn.pauseMillis = pauseAfter(e, turn.pauseMillis);
+          turn.pause.failed(e);
           turn.failedNanos = System.nanoTime();
         }
       }
@@ -149,7 +147,7 @@ public final class Notifier {
     return pages.read(0, DETECTIONS_PER_TURN);
   }
 
-  private boolean deliver(List<Reported> page, String run)
+  private boolean deliver(List<Reported> page, String run, RetryPause pause)
       throws IOException, InterruptedException {
     for (Reported detection : page) {
       if (stopped.getCount() == 0) {
@@ -165,6 +163,7 @@ public final class Notifier {
       }
       cursors.moveTo(run, detection);
       cursors.save();
+      pause.succeeded();
     }
     return !page.isEmpty();
   }

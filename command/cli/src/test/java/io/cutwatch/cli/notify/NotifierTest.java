@@ -10,6 +10,7 @@ import io.cutwatch.cli.RestoredCluster;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.Probe;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 @Timeout(120)
 class NotifierTest {
@@ -46,6 +49,27 @@ class NotifierTest {
     new Notifier(cluster.debugger(), "r", hook, Cursors.open(null)).run();
 
     assertThat(delivered).containsExactly("old", "first", "second");
+  }
+
+  @Test
+  @StdIo
+  void thePauseGrowsOnlyWhileNothingGetsThrough(StdErr told) throws Exception {
+    List<String> watches = List.of("a", "b", "c");
+    var cluster = new RestoredCluster(watches, watches);
+    var accepts = List.of(false, false, true, false, true, false, true).iterator();
+    Hook hook =
+        body -> {
+          if (!accepts.next()) {
+            throw new IOException("429");
+          }
+        };
+
+    new Notifier(cluster.debugger(), "r", hook, Cursors.open(null)).run();
+
+    assertThat(told.capturedLines())
+        .filteredOn(line -> line.contains("429"))
+        .extracting(line -> line.replaceFirst(".* in ", ""))
+        .containsExactly("500 ms", "1000 ms", "500 ms", "500 ms");
   }
 
   private static Debugger withPagesOfOne(Debugger node) {
