@@ -8,7 +8,7 @@ Found by the tester of `history`, a model.
 
 **Fix.** If history is lost, or is late after the finish, the gap says so, and its advice points to the other gaps first.
 
-If none of the run's history is there, nothing is known of any flag, and that gap is left out.
+If the run's history is lost and none is there, nothing is known of any flag, and that gap is left out. It stays, as in 0.3.0, while the processes are only late.
 
 **Cost.** None.
 

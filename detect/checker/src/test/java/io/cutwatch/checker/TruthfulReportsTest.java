@@ -100,6 +100,17 @@ class TruthfulReportsTest {
     assertThat(run.conclusions.get(0).gaps()).isNotEmpty().allMatch(gap -> gap.lost());
   }
 
+  @Test
+  void aFlagIsStillNamedWhileAllHistoryIsOnlyLate() {
+    ScriptedRun run = new ScriptedRun("up@a");
+    run.open("a");
+    run.finish(List.of());
+    run.settle();
+    assertThat(run.conclusions.get(0).gaps())
+        .map(gap -> gap.reason())
+        .contains("no process has declared the flag up, but some history is missing");
+  }
+
   /** Of what c did, the checker gets only so much. */
   enum Loss {
     ALL,

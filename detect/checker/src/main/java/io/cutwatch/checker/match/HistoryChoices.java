@@ -153,12 +153,11 @@ final class HistoryChoices {
 
   /** What keeps this watch, though not the run as a whole, from ending never held. */
   List<Gap> gaps(RunGaps runGaps) {
-    boolean missing = runGaps.mayHideADeclaration();
-    // With all history missing, nothing is known of any flag, and the run's gaps say why.
-    if (flagsUndeclared.isEmpty() || (missing && run.opened().isEmpty())) {
+    // With all history lost, nothing is known of any flag, and the run's gaps say why.
+    if (flagsUndeclared.isEmpty() || (runGaps.someAreLost() && run.opened().isEmpty())) {
       return gaps;
     }
-    String doubt = missing ? ", but some history is missing" : "";
+    String doubt = runGaps.mayHideADeclaration() ? ", but some history is missing" : "";
     return Stream.concat(
             flagsUndeclared.stream()
                 .map(

@@ -12,18 +12,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RunGaps {
   private final List<Gap> all;
+  private final boolean someAreLost;
   private final boolean mayHideADeclaration;
   private @Nullable Set<Gap> forLookUp;
 
   public RunGaps(List<Gap> all, boolean finished) {
     this.all = all;
+    someAreLost = all.stream().anyMatch(Gap::lost);
     // Until the finish, it goes without saying that more history may come.
     mayHideADeclaration =
-        all.stream().anyMatch(gap -> gap.lost() || (finished && !gap.equals(Gap.NO_ROSTER)));
+        someAreLost || (finished && all.stream().anyMatch(gap -> !gap.equals(Gap.NO_ROSTER)));
   }
 
   List<Gap> all() {
     return all;
+  }
+
+  boolean someAreLost() {
+    return someAreLost;
   }
 
   boolean mayHideADeclaration() {
