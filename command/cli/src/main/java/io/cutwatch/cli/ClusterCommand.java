@@ -72,17 +72,20 @@ final class ClusterCommand {
         Optional<LocalCluster> existing = LocalCluster.find(directory.path);
         cluster = existing.isPresent() ? restart(existing.get()) : found();
       }
-      if (json) {
-        List<NodeInfo> infos = new ArrayList<>();
-        for (Address address : cluster.addresses()) {
-          int node = infos.size();
+      List<NodeInfo> infos = new ArrayList<>();
+      for (int node = 0; node < cluster.addresses().size(); node++) {
+        String address = cluster.addresses().get(node).toString();
+        Path data = cluster.dataDirectory(node);
+        if (cluster.hasLeft(node)) {
+          Terminal.tell(
+              address + " has left the cluster. Delete " + data + " to have it join again");
+        } else {
           infos.add(
               new NodeInfo(
-                  address.toString(),
-                  cluster.pid(node),
-                  cluster.dataDirectory(node).toString(),
-                  cluster.log(node).toString()));
+                  address, cluster.pid(node), data.toString(), cluster.log(node).toString()));
         }
+      }
+      if (json) {
         Terminal.printJson(Map.of("cluster", cluster.addressList(), "nodes", infos));
       } else {
         Terminal.printLine(cluster.addressList());

@@ -92,6 +92,25 @@ class ClusterIT {
   }
 
   @Test
+  void aNodeThatHasLeftStaysOutOfTheNextUp() throws IOException {
+    Path other = directory.resolve("shrunk");
+    String nodes =
+        Outcome.of("cluster", "up", "--dir", other, "--nodes", 2).expect(0).out().strip();
+    try {
+      Outcome.of("start", "used", "--cluster", nodes).expect(0);
+      Outcome.of("cluster", "leave", Address.parseList(nodes).get(0), "--cluster", nodes).expect(0);
+      Outcome.of("cluster", "down", "--dir", other).expect(0);
+
+      Outcome again = Outcome.of("cluster", "up", "--dir", other, "--json").expect(0);
+
+      assertThat(again.err()).contains("has left the cluster");
+      assertThat(again.json().get("nodes")).hasSize(1);
+    } finally {
+      Outcome.of("cluster", "down", "--dir", other);
+    }
+  }
+
+  @Test
   void aProcessThatNeverAppearsIsAGapUntilAndAfterItIsAbandoned() throws IOException {
     on("start", "absent", "--roster", "ghost").expect(0);
     on("watch", "add", "absent", "w", "up@ghost").expect(0);

@@ -171,11 +171,11 @@ public final class LocalCluster {
         node.start(detached ? Launcher.detachedCommand(arguments) : Launcher.command(arguments)));
   }
 
-  /** Waits until every node can serve. */
+  /** Waits until every node can serve, or has found that it has left the cluster. */
   public void awaitReady() throws IOException, InterruptedException {
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
     for (int node = 0; node < nodes.size(); node++) {
-      while (!nodes.get(node).isReady()) {
+      while (!nodes.get(node).isReady() && !hasLeft(node)) {
         requireAllRunning();
         if (System.nanoTime() - deadline > 0) {
           throw exited(node, "is not ready after " + START_TIMEOUT.toSeconds() + " s");
@@ -185,9 +185,14 @@ public final class LocalCluster {
     }
   }
 
+  /** Whether it was started, only to find that a user has taken it out of the cluster. */
+  public boolean hasLeft(int node) throws IOException {
+    return process(node).isEmpty() && nodes.get(node).lastWords().contains("is not a member");
+  }
+
   private void requireAllRunning() throws IOException {
     for (int node = 0; node < nodes.size(); node++) {
-      if (process(node).isEmpty()) {
+      if (process(node).isEmpty() && !hasLeft(node)) {
         throw exited(node, "has exited (" + nodes.get(node).lastWords() + ")");
       }
     }
