@@ -12,9 +12,13 @@ So an abandoned history could count as lost from before bytes that were only out
 and the next start uses that up (`StopMark`). The file `refilling` is gone. One rule, `Witnesses`, replaces the two guards of `CopyHandover` and the count in `StoreCensus`:
 a silent node may have the last copy if a second node does not vouch either, or if it was once alone.
 
+**A flipped bit,** found by the tester of `operator`, a model, lost history in the same way: only a read error counted as a doubt. Now each file that the store finds damaged starts one, and the mark has a checksum of the log, where damage passes for a torn end.
+
+**After an upgrade,** the same tester found, a node that was dead already cannot leave during a run. That stays: a store that 0.3.0 has stopped and a backup of it are the same files. Remove dead nodes before the upgrade.
+
 A mark that also covers `kill -9` would have to be written at each sync of the log, and follow its files as they are reused. That was not tried.
 
 **Cost.** If one node is dead for good and another crashes or reboots, the dead one leaves only once the runs have their verdicts, or an empty node is started at its address.
-The verdict on an abandoned history of theirs waits for that node too. Each stopped node leaves an empty file in `/dev/shm`.
+The verdict on an abandoned history of theirs waits for that node too. Each stopped node leaves a few bytes in `/dev/shm`, and a stop and a start each read the log once more.
 
 **Tests.** `LeaveTest.aStoppedNodeStaysIfTheOtherCopyHasGone` and `aDeadNodeCanGoThoughTheOthersHaveBeenRestartedSince`, `RefillTest`, `StoreCensusTest.oneSilentHolderIsADoubtBesideARefillOrIfItWasAlone`.

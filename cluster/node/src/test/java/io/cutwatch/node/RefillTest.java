@@ -7,46 +7,74 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RefillTest {
+  @TempDir Path store;
+
   @Test
-  void anUnreadableFileIsADoubtUntilEveryStoreHasBeenHeard(@TempDir Path store) {
+  void aBadFileIsADoubtUntilEveryStoreHasBeenHeard() {
     var refill = new Refill(store);
     refill.end();
+    assertThat(refill.mayLackCopies(status(0, "silent"))).isFalse();
 
-    assertThat(refill.mayLackCopies(status(List.of("silent"), List.of("pages-0")))).isTrue();
-    assertThat(refill.mayLackCopies(status(List.of(), List.of("pages-0")))).isFalse();
-    assertThat(refill.mayLackCopies(status(List.of("silent"), List.of()))).isFalse();
+    for (int round = 0; round < 3; round++) {
+      assertThat(refill.mayLackCopies(status(1, "silent"))).isTrue();
+      refill.review(status(1, "silent"), false);
+    }
+    refill.review(status(1), true);
+    assertThat(refill.mayLackCopies(status(1))).as("while it is leaving").isTrue();
+
+    refill.review(status(1), false);
+    assertThat(refill.mayLackCopies(status(1, "silent"))).isFalse();
   }
 
   @Test
-  void onlyTheVeryFilesOfAStopInGoodOrderStartWithNoDoubt(@TempDir Path store) throws IOException {
+  void onlyTheVeryFilesOfAStopInGoodOrderStartWithNoDoubt() throws IOException {
     Path mark = store.resolve("last-stop");
     new Refill(store).close();
-    try (var first = new Refill(store)) {
-      assertThat(first.isUnderWay()).as("after a stop in doubt").isTrue();
-      first.end();
-    }
+    assertThat(startsInDoubt()).as("after a stop in doubt").isTrue();
+    stopWithNoDoubt();
     byte[] backup = Files.readAllBytes(mark);
-    try (var second = new Refill(store)) {
-      assertThat(second.isUnderWay()).isFalse();
-    }
+    stopWithNoDoubt();
     byte[] latest = Files.readAllBytes(mark);
 
     Files.write(mark, backup);
-    assertThat(new Refill(store).isUnderWay()).as("after a restore").isTrue();
+    assertThat(startsInDoubt()).as("after a restore").isTrue();
 
     Files.write(mark, latest);
-    assertThat(new Refill(store).isUnderWay()).isFalse();
-    assertThat(new Refill(store).isUnderWay()).as("after a crash").isTrue();
+    assertThat(startsInDoubt()).isFalse();
+    assertThat(startsInDoubt()).as("after a crash").isTrue();
   }
 
-  private static StoreStatus status(List<String> unheard, List<String> unreadable) {
-    var share = new StoreStatus.Share(Set.of(1), List.of());
-    var doubts = new StoreStatus.Doubts(unheard, unreadable);
-    return new StoreStatus(0, 0, 0, 0, share, null, doubts, List.of());
+  @ParameterizedTest
+  @CsvSource({"pages-0, sound, false", "pages-0, round, true", "run-0/segment, cut, true"})
+  void filesThatChangeDuringTheStopAreADoubt(String name, String content, boolean doubt)
+      throws IOException {
+    Files.createDirectory(store.resolve("run-0"));
+    Files.writeString(store.resolve(name), "sound");
+    stopWithNoDoubt();
+
+    Files.writeString(store.resolve(name), content);
+
+    assertThat(startsInDoubt()).isEqualTo(doubt);
+  }
+
+  private void stopWithNoDoubt() {
+    try (var refill = new Refill(store)) {
+      refill.end();
+    }
+  }
+
+  private boolean startsInDoubt() {
+    return new Refill(store).mayLackCopies(status(0));
+  }
+
+  private static StoreStatus status(int badFiles, String... unheard) {
+    var doubts = new StoreStatus.Doubts(List.of(unheard), List.of());
+    return new StoreStatus(0, 0, 0, 0, StoreStatus.Share.NONE, null, doubts, badFiles, List.of());
   }
 }

@@ -259,7 +259,7 @@ public final class Node implements AutoCloseable {
     try {
       if (!entered) {
         membership.enter();
-        if (!store.setAsideUnknownRuns()) {
+        if (!store.undoWhatTheLedgerLacks()) {
           return;
         }
         store.followLedger();
@@ -289,10 +289,7 @@ public final class Node implements AutoCloseable {
 
   private void reviewRefill() {
     try {
-      // Nothing belongs on a leaving store, so it would never miss anything.
-      if (refill.isUnderWay() && !membership.isLeaving()) {
-        refill.endIfComplete(store.status());
-      }
+      refill.review(store.status(), membership.isLeaving());
     } catch (CompletionException e) {
       LOG.log(Level.DEBUG, "The store is too busy to answer", e);
     }

@@ -16,6 +16,7 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.Refill;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
@@ -34,6 +35,7 @@ import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -135,12 +137,13 @@ class LeaveTest {
   enum Disk {
     KEPT,
     REPLACED,
-    SET_BACK
+    SET_BACK,
+    FLIPPED
   }
 
   /** Nothing is listed of a run that goes on, so only the disk's own doubt shows the danger. */
   @ParameterizedTest
-  @CsvSource({"REPLACED, true", "REPLACED, false", "SET_BACK, false"})
+  @CsvSource({"REPLACED, true", "REPLACED, false", "SET_BACK, false", "FLIPPED, false"})
   @Tag("slow")
   void aStoppedNodeStaysIfTheOtherCopyHasGone(Disk disk, boolean finished) throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
@@ -165,10 +168,15 @@ class LeaveTest {
     cluster.stop(2);
     cluster.stop(1);
     for (int node = 1; node <= 2; node++) {
-      for (Path file : Directories.list(cluster.directory(node).resolve("store"))) {
-        if (file.getFileName().toString().matches("(pages|run)-.*")) {
-          Directories.deleteTree(file);
+      Path store = cluster.directory(node).resolve("store");
+      // As if the files had gone before the stop.
+      try (var refill = new Refill(store)) {
+        for (Path file : Directories.list(store)) {
+          if (file.getFileName().toString().matches("(pages|run)-.*")) {
+            Directories.deleteTree(file);
+          }
         }
+        refill.end();
       }
     }
     cluster.start(1, Start.RESTART);
@@ -245,7 +253,9 @@ class LeaveTest {
     }
     cluster.stop(0);
     cluster.stop(1);
-    if (disk != Disk.KEPT) {
+    if (disk == Disk.FLIPPED) {
+      flipABitInEachLogAndSegment(store);
+    } else if (disk != Disk.KEPT) {
       Directories.deleteTree(store);
     }
     if (disk == Disk.SET_BACK) {
@@ -254,6 +264,19 @@ class LeaveTest {
     cluster.start(1, Start.RESTART);
     restart(cluster, 2);
     return confirmed;
+  }
+
+  private static void flipABitInEachLogAndSegment(Path store) throws IOException {
+    try (var files = Files.walk(store)) {
+      for (Path file :
+          files.filter(f -> f.toString().matches(".*/(pages|segment)-[^/]*")).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 0) {
+          bytes[bytes.length - 1] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+    }
   }
 
   private static void restart(TestCluster cluster, int node) {

@@ -136,8 +136,7 @@ final class FollowedStore extends DialledLink {
         ahead.stream()
             .filter(
                 stream ->
-                    now >= stream.fetchAgainAtMillis
-                        && stream.shippedAtMillis < shippedBefore)
+                    now >= stream.fetchAgainAtMillis && stream.shippedAtMillis < shippedBefore)
             .filter(stream -> isWanted(stream.partition) && stream.heldBy(this) > stream.next())
             // One answer may not serve them all, so those that have waited longest come first.
             .sorted(Comparator.comparingLong(stream -> stream.fetchedAtMillis))

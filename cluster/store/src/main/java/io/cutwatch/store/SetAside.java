@@ -3,6 +3,7 @@ package io.cutwatch.store;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ final class SetAside {
 
   private final Disk disk;
   private final List<DamagedFile> files = new CopyOnWriteArrayList<>();
+  private final AtomicInteger everFound = new AtomicInteger();
 
   SetAside(Disk disk) {
     this.disk = disk;
@@ -26,6 +28,7 @@ final class SetAside {
   /** Takes up a file that was found at the start, if it had been set aside. */
   void recover(String directory, String name) {
     if (NAME.matcher(name).matches()) {
+      everFound.incrementAndGet();
       files.add(new DamagedFile(disk, directory + "/" + name));
     }
   }
@@ -33,6 +36,7 @@ final class SetAside {
   /** Returns once the new name is durable, or a later merge could pass for the file's successor. */
   void add(Segment segment, DamageException cause) throws IOException {
     LOG.warn("{}. The store will read what it can, and fetch the rest", cause.getMessage());
+    everFound.incrementAndGet();
     if (disk.size(segment.file()) == 0) {
       disk.delete(segment.file());
       return;
@@ -54,6 +58,10 @@ final class SetAside {
   @Nullable DamagedFile due(long nowMillis) {
     files.removeIf(DamagedFile::isGone);
     return files.stream().filter(file -> file.isDue(nowMillis)).findFirst().orElse(null);
+  }
+
+  int everFound() {
+    return everFound.get();
   }
 
   List<DamagedFile> files() {

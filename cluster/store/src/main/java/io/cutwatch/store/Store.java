@@ -13,6 +13,7 @@ import io.cutwatch.wire.Undecided;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +150,25 @@ public final class Store {
       unknownRuns.clear();
     }
     return unknownRuns.isEmpty();
+  }
+
+  /**
+   * Takes back the trims that a restored ledger has lost. Their bytes are holes from now on, which
+   * peers may fill. It counts only before the first view.
+   *
+   * @param offsets where the ledger says that each history starts
+   */
+  public void untrimBeyond(String name, Map<Long, Long> offsets) {
+    RunStorage run = catalog.run(name);
+    if (run == null || view != null) {
+      return;
+    }
+    Map<Long, Long> starts = new HashMap<>(run.starts);
+    starts.replaceAll((history, start) -> Math.min(start, offsets.getOrDefault(history, 0L)));
+    if (!starts.equals(run.starts)) {
+      run.starts = starts;
+      run.partitions.values().forEach(Partition::recount);
+    }
   }
 
   /** Takes the ledger's view, unless it is older than the last. */
@@ -441,6 +461,7 @@ public final class Store {
         new StoreStatus.Share(catalog.ownGroups(), missing.lacks()),
         problem,
         doubts,
+        catalog.setAside.everFound() + log.unreadable().size(),
         shippers.status());
   }
 }

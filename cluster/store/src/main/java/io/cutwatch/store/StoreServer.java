@@ -107,6 +107,11 @@ public final class StoreServer implements AutoCloseable {
     thread.execute(() -> store.mirror(run, wanted));
   }
 
+  /** As {@link Store#untrimBeyond}. Does not block. */
+  public void untrimBeyond(String run, Map<Long, Long> offsets) {
+    thread.execute(() -> store.untrimBeyond(run, offsets));
+  }
+
   /** As {@link Store#trim}. Does not block. */
   public void trim(String run, Map<Long, Long> offsets) {
     thread.execute(() -> store.trim(run, offsets));
@@ -179,6 +184,7 @@ public final class StoreServer implements AutoCloseable {
           StoreStatus.Share.NONE,
           "the store has stopped: " + failure,
           StoreStatus.Doubts.NONE,
+          0,
           List.of());
     }
     return CompletableFuture.supplyAsync(store::status, thread)

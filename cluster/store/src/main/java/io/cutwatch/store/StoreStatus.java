@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param share what belongs here, and which of it is missing
  * @param problem why it takes no writes just now, such as a full disk
  * @param doubts why more may be missing than it can tell
+ * @param badFiles how many it has found damaged or unreadable since its start
  * @param hosts the shippers that are connected
  */
 public record StoreStatus(
@@ -22,6 +23,7 @@ public record StoreStatus(
     Share share,
     @Nullable String problem,
     Doubts doubts,
+    int badFiles,
     List<Host> hosts) {
   /**
    * The groups that belong on a store, and their histories of which it knows bytes to be missing.

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +81,26 @@ class LostRunsTest {
     try (var node = SteppedStore.withNoView(new CountingDisk(directory), LIMITS)) {
       assertThat(node.store.catalog.runNames()).isEmpty();
       assertThat(node.disk.list("")).anyMatch(name -> name.matches("set-aside-.*pages-0"));
+    }
+  }
+
+  @Test
+  void aTrimThatTheLedgerHasLostLeavesAHole() throws IOException {
+    try (var before = new SteppedStore(new CountingDisk(directory), LIMITS)) {
+      before.store.trim("kept", Map.of(HISTORY, 50L));
+      var stream = new StreamId("kept", Placement.groupOf(HISTORY), 7);
+      var stretch = new Stretch(stream, 0, 0, List.of(page(HISTORY, 50, 10, 0)));
+      before.shipper(new TestLink()).received(new Message.Pages(List.of(stretch)));
+      before.fileAll();
+    }
+    try (var node = SteppedStore.withNoView(new CountingDisk(directory), LIMITS)) {
+      node.store.untrimBeyond("kept", Map.of(HISTORY, 50L));
+      assertThat(node.lengths("kept")).containsEntry(HISTORY, 60L);
+
+      node.store.untrimBeyond("kept", Map.of(HISTORY, 20L));
+
+      assertThat(node.store.copies("kept"))
+          .containsExactly(new Copy(HISTORY, 20, List.of(new Copy.Part(50, 60))));
     }
   }
 

@@ -50,6 +50,7 @@ class ReadErrorTest {
     node.disk.unreadable = (file, position) -> true;
     meetTheError();
     assertThat(node.store.status().doubts().unreadable()).isNotEmpty();
+    assertThat(node.store.status().badFiles()).isPositive();
 
     node.disk.unreadable = (file, position) -> false;
 

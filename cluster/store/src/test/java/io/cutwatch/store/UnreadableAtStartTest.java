@@ -39,6 +39,7 @@ class UnreadableAtStartTest {
       node.fileAll();
       assertThat(node.lengths(RUN)).containsExactly(Map.entry(HISTORY, 10L));
       assertThat(node.store.status().doubts().unreadable()).containsExactly("pages-0");
+      assertThat(node.store.status().badFiles()).isOne();
     }
 
     try (var node = start((file, position) -> false)) {

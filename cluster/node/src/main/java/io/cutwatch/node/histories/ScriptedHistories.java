@@ -86,6 +86,7 @@ public final class ScriptedHistories implements Histories {
         StoreStatus.Share.NONE,
         null,
         StoreStatus.Doubts.NONE,
+        0,
         List.of());
   }
 

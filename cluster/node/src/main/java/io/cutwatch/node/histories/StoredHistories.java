@@ -14,6 +14,7 @@ import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,8 +62,8 @@ public final class StoredHistories implements Histories, LedgerListener {
     }
   }
 
-  /** As {@link StoreServer#setAsideAllBut}, for the runs of the ledger. */
-  public boolean setAsideUnknownRuns() {
+  /** Undoes the runs and trims that a restored ledger has lost. Repeat it until it returns true. */
+  public boolean undoWhatTheLedgerLacks() {
     // A ledger whose table fails starts over from nothing, so one look could miss sound runs.
     Map<String, Long> known = new HashMap<>();
     Set<String> deleted = new HashSet<>();
@@ -78,7 +79,17 @@ public final class StoredHistories implements Histories, LedgerListener {
     }
     known.entrySet().removeIf(run -> !starts.mayBe(run.getKey(), run.getValue()));
     return store.setAsideAllBut(known.keySet(), deleted, starts.names())
-        && starts.forgetUnlessAllAmong(known);
+        && starts.forgetUnlessAllAmong(known)
+        && takeBackLostTrims(known.keySet());
+  }
+
+  private boolean takeBackLostTrims(Set<String> runs) {
+    try {
+      runs.forEach(run -> store.untrimBeyond(run, Bases.oldest(ledger.view(), run).offsets()));
+      return true;
+    } catch (UncheckedIOException ledgersTableFailed) {
+      return false;
+    }
   }
 
   /** Lets the store start its work. Call it once the ledger has caught up. */
