@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.HostId;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,6 +28,9 @@ public final class LedgerState implements LedgerView {
   private final DetectionTable detections;
   private final BaseTable bases;
   private Catalog catalog = new Catalog();
+
+  /** What readers see while the state is refilled, so that they never see it go back. */
+  private @Nullable Catalog beforeRefill;
 
   public LedgerState(Table table) {
     detections = new DetectionTable(table);
@@ -227,6 +231,41 @@ public final class LedgerState implements LedgerView {
   /** Forgets everything. {@code clearTable} empties the table. */
   public void clear(Runnable clearTable) {
     restore(Codec.encode(new Catalog()), clearTable);
+    showRefillAsItIs();
+  }
+
+  /**
+   * Forgets everything, to be given the same commands again. Until it is as far as it was, it looks
+   * like a ledger that lags, and detections cannot be read.
+   */
+  public void clearForRefill(Runnable clearTable) {
+    restore(
+        Codec.encode(new Catalog()),
+        () -> {
+          Catalog last = shown();
+          clearTable.run();
+          beforeRefill = last;
+        });
+  }
+
+  /** For when the commands turn out not to be the same. */
+  public synchronized void showRefillAsItIs() {
+    beforeRefill = null;
+  }
+
+  /** Call with the lock held. */
+  private Catalog shown() {
+    if (beforeRefill != null && catalog.version >= beforeRefill.version) {
+      beforeRefill = null;
+    }
+    return beforeRefill == null ? catalog : beforeRefill;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void requireWholeTable() {
+    if (shown() != catalog) {
+      throw new UncheckedIOException(new IOException("its ledger is recovering from a disk fault"));
+    }
   }
 
   /** Takes over a saved state. {@code restoreTable} puts the table's part of it in place. */
@@ -250,99 +289,103 @@ public final class LedgerState implements LedgerView {
 
   @Override
   public synchronized List<Run> runs() {
-    return catalog.runs.values().stream().map(RunRecord::toRun).toList();
+    return shown().runs.values().stream().map(RunRecord::toRun).toList();
   }
 
   @Override
   public synchronized Optional<Run> findRun(String name) {
-    return Optional.ofNullable(catalog.runs.get(name)).map(RunRecord::toRun);
+    return Optional.ofNullable(shown().runs.get(name)).map(RunRecord::toRun);
   }
 
   @Override
   public synchronized Run run(String name) {
-    return catalog.run(name).toRun();
+    return shown().run(name).toRun();
   }
 
   @Override
   public synchronized long factsVersion(String run) {
-    RunRecord record = catalog.runs.get(run);
+    RunRecord record = shown().runs.get(run);
     return record == null ? 0 : record.factsVersion();
   }
 
   @Override
   public synchronized DetectionExtent extent(String run) {
-    return catalog.run(run).extent();
+    return shown().run(run).extent();
   }
 
   @Override
   public synchronized List<String> deletedRuns() {
-    return List.copyOf(catalog.deletedRuns);
+    return List.copyOf(shown().deletedRuns);
   }
 
   @Override
   public synchronized long version() {
-    return catalog.version;
+    return shown().version;
   }
 
   @Override
   public synchronized long termsEverAdded() {
-    return catalog.termsEverAdded;
+    return shown().termsEverAdded;
   }
 
   @Override
   public synchronized long catalogBytesEverAdded() {
-    return catalog.bytesEverAdded;
+    return shown().bytesEverAdded;
   }
 
   @Override
   public synchronized long clusterId() {
-    return catalog.clusterId;
+    return shown().clusterId;
   }
 
   @Override
   public synchronized List<HostId> hosts() {
-    return catalog.registry.all();
+    return shown().registry.all();
   }
 
   @Override
   public synchronized List<HostId> awaitedHosts(String run) {
-    RunRecord record = catalog.runs.get(run);
+    RunRecord record = shown().runs.get(run);
     return record == null ? List.of() : record.awaitedHosts();
   }
 
   @Override
   public synchronized Optional<String> outcome(UUID request) {
-    return Optional.ofNullable(catalog.outcomes.get(request));
+    return Optional.ofNullable(shown().outcomes.get(request));
   }
 
   @Override
   public synchronized List<Member> members() {
-    return List.copyOf(catalog.members.values());
+    return List.copyOf(shown().members.values());
   }
 
   @Override
   public synchronized Set<String> leaving() {
-    return Set.copyOf(catalog.leaving);
+    return Set.copyOf(shown().leaving);
   }
 
   @Override
   public synchronized boolean wasAloneWith(String member, String run) {
-    RunRecord record = catalog.runs.get(run);
-    return record != null && record.id <= catalog.aloneUpToRun.getOrDefault(member, 0L);
+    RunRecord record = shown().runs.get(run);
+    return record != null && record.id <= shown().aloneUpToRun.getOrDefault(member, 0L);
   }
 
-  // Detections never change, so they are read and decoded without the lock.
+  // Detections never change, so they are read and decoded without the lock. The table may be
+  // cleared meanwhile.
 
   @Override
   public List<RecordedDetection> detections(String run, long after, int limit) {
     long runId;
     long last;
     synchronized (this) {
-      RunRecord record = catalog.run(run);
+      requireWholeTable();
+      RunRecord record = shown().run(run);
       runId = record.id;
       last = record.detections;
     }
-    return detections.pageOfRun(runId, after, last, limit);
+    List<RecordedDetection> page = detections.pageOfRun(runId, after, last, limit);
+    requireWholeTable();
+    return page;
   }
 
   @Override
@@ -351,21 +394,24 @@ public final class LedgerState implements LedgerView {
     long series;
     long last;
     synchronized (this) {
-      RunRecord record = catalog.run(run);
+      requireWholeTable();
+      RunRecord record = shown().run(run);
       runId = record.id;
       series = record.watch(watch).series();
       last = record.watch(watch).detections;
     }
-    return detections.pageOfWatch(runId, series, skip, last, limit);
+    List<RecordedDetection> page = detections.pageOfWatch(runId, series, skip, last, limit);
+    requireWholeTable();
+    return page;
   }
 
   @Override
   public boolean isSettled(String run, long watchId, String instance) {
     long runId;
     synchronized (this) {
-      RunRecord record = catalog.runs.get(run);
+      RunRecord record = shown().runs.get(run);
       if (record == null) {
-        return catalog.deletedRuns.contains(run);
+        return shown().deletedRuns.contains(run);
       } else if (record.isGone(watchId)) {
         return true;
       }
@@ -376,7 +422,7 @@ public final class LedgerState implements LedgerView {
 
   @Override
   public synchronized byte @Nullable [] basePiece(String run, long base, long offset) {
-    RunRecord record = catalog.runs.get(run);
+    RunRecord record = shown().runs.get(run);
     Long draft = record == null || record.retention == null ? null : record.retention.draftOf(base);
     return record == null || draft == null ? null : bases.get(record.id, draft, offset);
   }

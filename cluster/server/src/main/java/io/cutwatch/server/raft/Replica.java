@@ -33,6 +33,7 @@ final class Replica implements AutoCloseable {
   private volatile long applied = -1;
   private volatile @Nullable EntryPrint lastEntry;
   private volatile Eras eras = Eras.NONE;
+  private long eraBeforeRefill = Long.MAX_VALUE;
 
   Replica(Path scratch, Submitter submitter) {
     this.table = DiskTable.unopened(scratch);
@@ -86,7 +87,7 @@ final class Replica implements AutoCloseable {
     return index > applied ? Eras.UNKNOWN : eras.at(index);
   }
 
-  /** The table has failed, perhaps in the middle of a command. Only {@link #clear} helps. */
+  /** The table has failed, perhaps in the middle of a command. Only clearing helps. */
   boolean isDamaged() {
     return table.hasFailed();
   }
@@ -106,6 +107,7 @@ final class Replica implements AutoCloseable {
       throw new IllegalStateException("entry " + index + " cannot be applied after " + applied);
     }
     eras = eras.with(position);
+    noteEraAt(index);
     if (bytes.length == 0) {
       applied = index;
       return;
@@ -157,19 +159,42 @@ final class Replica implements AutoCloseable {
       throw e.getCause();
     }
     eras = saved;
+    noteEraAt(index);
     applied = index;
     lastEntry = null;
     submitter.resendAll(); // Their entries may be among those that were skipped.
   }
 
+  /** In a later era, the refill has either passed what was shown, or follows a restored log. */
+  private void noteEraAt(long index) {
+    if (eras.at(index) > eraBeforeRefill) {
+      eraBeforeRefill = Long.MAX_VALUE;
+      state.showRefillAsItIs();
+    }
+  }
+
   void clearIfDamaged() {
     if (isDamaged()) {
-      clear();
+      clearForRefill();
     }
+  }
+
+  synchronized void clearForRefill() {
+    if (eraAt(applied) != Eras.UNKNOWN) {
+      long earlier = eraBeforeRefill == Long.MAX_VALUE ? 0 : eraBeforeRefill;
+      eraBeforeRefill = Math.max(earlier, eraAt(applied));
+    }
+    state.clearForRefill(this::emptyTable);
+    forgetLog();
   }
 
   synchronized void clear() {
     state.clear(this::emptyTable);
+    eraBeforeRefill = Long.MAX_VALUE;
+    forgetLog();
+  }
+
+  private void forgetLog() {
     applied = -1;
     eras = Eras.NONE;
     lastEntry = null;
