@@ -20,4 +20,4 @@ It no longer does. Simulated seeds with tiny limits, outside the test's 30, stil
 **Cost.** A run's first pages wait for one small synced file on each store, and up to 0.1 s more for a store whose ledger lags.
 
 **Tests.** `DispatcherTest.aStoreGetsNoPagesUntilItKnowsThisVeryRun`, `LostRunsTest`, `RunStartsTest` and `NamesakeRunsTest.thosePagesStayOut`.
-That last one used to delete `runs-started` from a backup, to stand for a state that can no longer arise. It now plays the shipper's way.
+That last one used to delete `runs-started` from a backup, to stand for a state that can no longer arise. It now plays the shipper's way, but that is a race which one node can win without the fix, so `DispatcherTest` is the proof.
