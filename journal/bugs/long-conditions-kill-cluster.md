@@ -8,9 +8,19 @@ Found by the tester of the cases' twins, a model.
 
 **Fix.** An addition is refused if the watches of all stored runs would take an eighth of the heap.
 
-**Cost.** With 1 GiB that is about 30 million characters of conditions, or 160,000 short watches.
+**Cost.** With 1 GiB that is about 16 million ASCII characters of conditions, or 130,000 short watches.
 
 **Test.** `CatalogLimitTest.theTextOfOneRunsWatchesIsBoundedAndRemovingOneMakesRoom`.
+
+## Keys in other scripts still did
+
+Found by the tester of the newest fixes, a model. 179 accepted watches with Chinese keys ran a node of 1 GiB out of heap, again after each restart. In ASCII it lived, with 780 MiB in use.
+
+**Cause.** Each character counted 4 bytes, whatever it took in a string or a buffer, and a checker's copies of a condition did not count.
+
+**Fix.** Text counts by the larger of its two forms, and a condition eight times.
+
+**Test.** `CatalogLimitTest.textCountsByItsBytesInAnyScript`. Its other tests' keys are half as long, so they weigh what they did.
 
 ## Requests that came at once passed the limit together
 

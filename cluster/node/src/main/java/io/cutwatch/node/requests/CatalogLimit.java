@@ -1,5 +1,7 @@
 package io.cutwatch.node.requests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
@@ -21,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogLimit {
   /** Once in the catalog, and three times in the buffers of a snapshot. */
-  private static final int BYTES_PER_CHARACTER = 4;
+  private static final int COPIES_OF_TEXT = 4;
+
+  /** A checker has it too: parsed, in its terms' names and in its own snapshot. */
+  private static final int COPIES_OF_A_CONDITION = 8;
 
   private static final int ROSTER_NAME_BYTES = 64;
   private static final int HISTORY_BYTES = 300;
@@ -133,10 +138,18 @@ final class CatalogLimit {
   }
 
   private static long armingBytes(WatchSpec watch) {
-    return ARMING_BYTES + bytesOf(watch.name()) + bytesOf(watch.condition());
+    return ARMING_BYTES
+        + bytesOf(watch.name())
+        + COPIES_OF_A_CONDITION * copyBytes(watch.condition());
   }
 
   private static long bytesOf(String text) {
-    return (long) BYTES_PER_CHARACTER * text.length();
+    return COPIES_OF_TEXT * copyBytes(text);
+  }
+
+  /** The larger of its two forms. One letter beyond Latin-1 doubles a whole string. */
+  private static long copyBytes(String text) {
+    boolean isCompact = text.chars().allMatch(letter -> letter <= 0xff);
+    return Math.max(text.getBytes(UTF_8).length, (isCompact ? 1L : 2L) * text.length());
   }
 }

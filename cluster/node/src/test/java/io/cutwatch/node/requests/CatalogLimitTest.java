@@ -64,6 +64,17 @@ class CatalogLimitTest {
   }
 
   @Test
+  void textCountsByItsBytesInAnyScript() {
+    var limit = new CatalogLimit(ledger.view(), 1 << 20);
+    limit.checkAdding("r", watches("w", 20, "k".repeat(450)));
+
+    for (String key : List.of("键".repeat(450), "ж" + "k".repeat(449))) {
+      assertThatThrownBy(() -> limit.checkAdding("r", watches("w", 20, key)))
+          .hasMessageContaining("remove a watch");
+    }
+  }
+
+  @Test
   void ofTwoAdditionsAtOnceThatDoNotFitTogetherOneIsRefused() {
     commit(new Command.StartRun("r", null, List.of(), List.of(), 1));
     WatchRequests requests = overtakenBy(1 << 20, other -> other.add(id(), "r", watches("a", 20)));
@@ -108,7 +119,11 @@ class CatalogLimitTest {
   }
 
   private static List<WatchSpec> watches(String prefix, int count) {
-    String condition = "f[\"" + "k".repeat(900) + "\"]@a";
+    return watches(prefix, count, "k".repeat(450));
+  }
+
+  private static List<WatchSpec> watches(String prefix, int count, String key) {
+    String condition = "f[\"" + key + "\"]@a";
     return IntStream.range(0, count)
         .mapToObj(i -> new WatchSpec(prefix + i, condition, null))
         .toList();
