@@ -22,6 +22,9 @@ final class Offers {
     /** Offers that no page has met, in the order in which to fetch them. */
     final Map<Long, Message.Holding> lacking = new LinkedHashMap<>();
 
+    /** Offers that the mirror cannot use until this node hears of a trim that the peer has made. */
+    private final Map<Long, Message.Holding> beyondMirror = new LinkedHashMap<>();
+
     long askAgainAtMillis;
     private int losses;
 
@@ -80,6 +83,8 @@ final class Offers {
             waiting.add(new News(partition, List.copyOf(offers.latestBySlot), nowMillis));
           }
           offers.lacking.values().removeIf(holding -> !isLacking(partition, holding));
+          // A history that has ended is never offered again.
+          offers.beyondMirror.values().removeIf(holding -> tellMirror(partition, holding));
           if (!partition.belongsHere) {
             // The bytes after a hole may have come since the peer's last offer.
             partition.coverage.withHoles().stream()
@@ -104,13 +109,26 @@ final class Offers {
     } else if (!offers.lacking.isEmpty()) {
       offers.lacking.remove(holding.history());
     }
-    Mirror mirror = partition.run.mirror;
-    // A peer that has trimmed more than this node knows of cannot serve the bytes between.
-    if (mirror != null
-        && (holding.start() == 0
-            || mirror.coverage.firstMissing(holding.history(), 0) >= holding.start())) {
-      mirror.raise(holding.history(), holding.length(), holding.aliveMicros());
+    if (!tellMirror(partition, holding)) {
+      offers.beyondMirror.put(holding.history(), holding);
+    } else if (!offers.beyondMirror.isEmpty()) {
+      offers.beyondMirror.remove(holding.history());
     }
+  }
+
+  /** Returns false if the run has a mirror that cannot use the offer yet. */
+  private static boolean tellMirror(Partition partition, Message.Holding holding) {
+    Mirror mirror = partition.run.mirror;
+    if (mirror == null) {
+      return true; // A new mirror is told everything again.
+    }
+    // A peer that has trimmed more than this node knows of cannot serve the bytes between.
+    if (holding.start() > 0
+        && mirror.coverage.firstMissing(holding.history(), 0) < holding.start()) {
+      return false;
+    }
+    mirror.raise(holding.history(), holding.length(), holding.aliveMicros());
+    return true;
   }
 
   /**

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -178,6 +179,32 @@ class MirrorTest {
   }
 
   @Test
+  void anOfferThatComesBeforeTheNewsOfItsTrimCountsOnceThatHasCome() {
+    offer(400, 1_000);
+    assertThat(node.lengths(RUN)).isEmpty();
+
+    node.store.trim(RUN, Map.of(history, 300L));
+    node.ticks(3);
+    assertThat(node.lengths(RUN)).containsEntry(history, 300L);
+
+    node.store.trim(RUN, Map.of(history, 400L));
+    node.ticks(3);
+    assertThat(node.growth).endsWith("1000 alive 0");
+    assertThat(requestsToRead(400, 600)).isPositive();
+  }
+
+  @Test
+  void anOfferThatWaitsForATrimIsReplacedByALaterOne() {
+    offer(400, 1_000);
+    offer(400, 700);
+
+    node.store.trim(RUN, Map.of(history, 400L));
+    node.ticks(3);
+
+    assertThat(node.lengths(RUN)).containsEntry(history, 700L);
+  }
+
+  @Test
   void itFillsAHoleOfItsOwnOnlyIfTheOwnersNeedTheBytesAfterIt() {
     var afterAHole = new Stretch(stream, 2, 1, List.of(page(history, 50, 10, 0)));
     node.shipper(new SteppedStore.TestLink()).received(new Message.Pages(List.of(afterAHole)));
@@ -197,7 +224,11 @@ class MirrorTest {
   }
 
   private void offer(long length) {
-    var holding = new Message.Holding(history, 0, length, length, 0);
+    offer(0, length);
+  }
+
+  private void offer(long start, long length) {
+    var holding = new Message.Holding(history, start, length, length, 0);
     owners.forEach(
         owner -> node.fromPeer(owner, new Message.Holdings(RUN, stream.group(), List.of(holding))));
     node.ticks(3);

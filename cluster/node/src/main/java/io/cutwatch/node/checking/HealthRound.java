@@ -46,9 +46,12 @@ final class HealthRound {
     }
     NodeHealth.Checking checking = node.checking(job);
     if (checking != null && checking.problem() != null) {
+      if (checking.failures() > 0) {
+        return NodeState.DOWN;
+      }
       // One that has just stepped in waits for its mirror. So would the next, and so on to the
       // last.
-      return checking.failures() == 0 ? NodeState.BEHIND : NodeState.DOWN;
+      return checking.behind() ? NodeState.HELD_UP : NodeState.BEHIND;
     }
     boolean supplied = node.store().missingCopies() == 0;
     return checking != null && !checking.behind() && supplied

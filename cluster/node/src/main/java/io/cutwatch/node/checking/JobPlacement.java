@@ -27,6 +27,8 @@ public final class JobPlacement {
   enum NodeState {
     KEEPING_UP,
     BEHIND,
+    /** Behind, and waiting for something, such as history or memory. */
+    HELD_UP,
     DOWN
   }
 
@@ -57,8 +59,9 @@ public final class JobPlacement {
   /** Whether a node must do a job, given how the nodes ahead of it are doing. */
   static boolean mustCheck(Job job, List<NodeState> ahead) {
     int keepingUp = Collections.frequency(ahead, NodeState.KEEPING_UP);
+    boolean goesOn = keepingUp > 0 || ahead.contains(NodeState.BEHIND);
     // A third racer would have to borrow and catch up on a node that is busy with other shares.
-    int most = job.isWhole() ? MAX_CHECKERS : RACERS;
+    int most = job.isWhole() || !goesOn ? MAX_CHECKERS : RACERS;
     return keepingUp < RACERS && ahead.size() - Collections.frequency(ahead, NodeState.DOWN) < most;
   }
 }

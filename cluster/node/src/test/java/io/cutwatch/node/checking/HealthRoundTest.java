@@ -19,8 +19,8 @@ class HealthRoundTest {
 
   /** Or each node that stepped in, and waited for its mirror, would call in the next. */
   @Test
-  void aCheckerThatWaitsForItsStoreIsBehindAndNotDown() {
-    assertThat(HealthRound.state(troubled(0), JOB)).isEqualTo(JobPlacement.NodeState.BEHIND);
+  void aCheckerThatWaitsForItsStoreIsHeldUpAndNotDown() {
+    assertThat(HealthRound.state(troubled(0), JOB)).isEqualTo(JobPlacement.NodeState.HELD_UP);
     assertThat(HealthRound.state(troubled(1), JOB)).isEqualTo(JobPlacement.NodeState.DOWN);
   }
 

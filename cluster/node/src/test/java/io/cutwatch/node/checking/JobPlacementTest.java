@@ -32,6 +32,7 @@ class JobPlacementTest {
   private final Map<Address, Standby> standbys = new HashMap<>();
   private final Set<Address> down = new HashSet<>();
   private BiPredicate<Address, Job> behind = (node, job) -> false;
+  private BiPredicate<Address, Job> troubled = (node, job) -> false;
   private List<Address> ranked;
   private int questions;
   private long nowNanos;
@@ -180,6 +181,40 @@ class JobPlacementTest {
     assertThat(jobs(ranking.get(2))).contains(share);
   }
 
+  @Test
+  void oneMoreNodeTakesUpAShareWhileNeitherRacerCanGoOn() {
+    raise(2);
+    Job share = plan().split().jobs().get(0);
+    behind = (node, job) -> true;
+    troubled = behind;
+    assertThat(checkersAfter(10, share)).containsExactly(0, 1);
+    assertThat(checkersAfter(60, share)).containsExactly(0, 1, 2);
+
+    List<Address> racers = plan().racers(share);
+    behind = (node, job) -> racers.contains(node);
+    troubled = behind;
+    assertThat(checkersAfter(60, share)).containsExactly(0, 1, 2);
+
+    behind = (node, job) -> false;
+    troubled = behind;
+    assertThat(checkersAfter(60, share)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aShareGetsNoThirdRacerWhileOneGoesOn() {
+    raise(2);
+    Job share = plan().split().jobs().get(0);
+    Address first = plan().ranking(share).get(0);
+    behind = (node, job) -> true;
+    troubled = (node, job) -> node.equals(first);
+    assertThat(checkersAfter(60, share)).containsExactly(0, 1);
+
+    // As when some watches wait for memory, and the others are checked.
+    behind = (node, job) -> false;
+    troubled = (node, job) -> true;
+    assertThat(checkersAfter(60, share)).containsExactly(0, 1);
+  }
+
   private void join(int count) {
     for (int i = 0; i < count; i++) {
       var node = new Address(Address.LOOPBACK, 7000 + 3 * members.size());
@@ -223,10 +258,14 @@ class JobPlacementTest {
   }
 
   private List<Integer> checkersAfter(int seconds) {
+    return checkersAfter(seconds, WHOLE);
+  }
+
+  private List<Integer> checkersAfter(int seconds, Job job) {
     pass(seconds);
     return members.stream()
-        .filter(node -> jobs(node).contains(WHOLE))
-        .map(ranked::indexOf)
+        .filter(node -> jobs(node).contains(job))
+        .map(plan().ranking(job)::indexOf)
         .sorted()
         .toList();
   }
@@ -239,7 +278,13 @@ class JobPlacementTest {
         0,
         new NodeHealth.Store(0, 0, null, false),
         jobs(node).stream()
-            .map(job -> new NodeHealth.Checking(job, behind.test(node, job), null, 0))
+            .map(
+                job ->
+                    new NodeHealth.Checking(
+                        job,
+                        behind.test(node, job),
+                        troubled.test(node, job) ? "waiting for the store" : null,
+                        0))
             .toList());
   }
 }
