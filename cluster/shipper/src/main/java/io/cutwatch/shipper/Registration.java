@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a host on the cluster's list, under the newest id of its spool, until it retires. */
 final class Registration {
+  /** The longest names of so many runs fit in a frame. */
+  private static final int MAX_RUNS_PER_REQUEST = 1_000;
+
   private final String name;
   private final boolean registers;
   private final Spools spools;
@@ -79,7 +82,13 @@ final class Registration {
   void retire(List<String> runs, boolean stays, Runnable then) {
     leaving = true;
     if (registers) {
-      requests.add(new HostRequest.Retire(id(), runs, stays), then);
+      // The host stays on the list until the last part is in.
+      List<String> rest = runs;
+      while (rest.size() > MAX_RUNS_PER_REQUEST) {
+        requests.add(new HostRequest.Retire(id(), rest.subList(0, MAX_RUNS_PER_REQUEST), true));
+        rest = rest.subList(MAX_RUNS_PER_REQUEST, rest.size());
+      }
+      requests.add(new HostRequest.Retire(id(), rest, stays), then);
     } else {
       then.run();
     }

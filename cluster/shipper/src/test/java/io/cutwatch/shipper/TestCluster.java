@@ -60,10 +60,14 @@ final class TestCluster implements AutoCloseable {
     publish();
   }
 
-  synchronized void setRun(ClusterView.RunState state, String... awaitedHosts) {
-    runs =
+  void setRun(ClusterView.RunState state, String... awaitedHosts) {
+    setRuns(
         List.of(
-            new ClusterView.Run(RUN, state, Stream.of(awaitedHosts).map(HostId::named).toList()));
+            new ClusterView.Run(RUN, state, Stream.of(awaitedHosts).map(HostId::named).toList())));
+  }
+
+  synchronized void setRuns(List<ClusterView.Run> all) {
+    runs = all;
     publish();
   }
 
