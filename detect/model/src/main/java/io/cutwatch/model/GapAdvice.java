@@ -24,7 +24,9 @@ final class GapAdvice {
           rule(
               "still being checked|history not yet checked",
               "Wait for the checkers, as with `cutwatch report RUN --wait 5m`."
-                  + " `cutwatch status` shows how far behind they are, and names a history that they cannot get."),
+                  + " `cutwatch status` shows how far behind they are, and names a history that they cannot get."
+                  + " A node that is down may have some of it: start that node, with an empty directory if"
+                  + " its disk is lost."),
           rule(
               "host .* has not listed its histories",
               "If `cutwatch status` shows that host's shipper as failing, mend what it names. If it is"
