@@ -7,11 +7,13 @@ Found by the tester of `clients`, a model.
 **Cause.** `kill 0` reaches `run` too, and any signal excused any status. Neither the JVM nor bash is told a signal's sender,
 and a process group of its own would take the terminal from the program.
 
-**Fix.** Only SIGINT, which is Ctrl-C, excuses every status. After SIGTERM or SIGHUP, `run` stops the program and reads its status.
+**Fix.** Only SIGINT, which is Ctrl-C, excuses every status. After SIGTERM or SIGHUP, `run` reads the status of a program that [ends by itself](run-failed-a-program-that-it-stopped.md).
 It excuses only a death by a signal that stops a program.
 
-**Cost.** A program that answers SIGTERM by exiting with an error has failed, whoever sent it.
+**Cost.** A program that answers SIGTERM by exiting with an error at once has failed, whoever sent it.
 
 **Limit.** A script that dies of its own `kill 0` has the status 143, whether it had failed or not, just as under `timeout`. That counts as stopped, and so does `kill -INT 0`.
 
-**Tests.** `LauncherIT.aProgramThatSignalsItsGroupAsItFailsHasFailed` and `aProgramThatIsStoppedHasNotFailed`.
+**Open.** A script that goes on for longer than `run` waits is stopped and forgiven. Without the signal's sender, it is like a server that was never signalled and must be stopped.
+
+**Tests.** `LauncherIT.aProgramThatSignalsItsGroupAsItFailsHasFailed` and `aProgramThatIsStoppedHasNotFailed`; expected to fail: `RunSignalsIT.aScriptThatFailsLongAfterItsOwnSignalHasFailed`.

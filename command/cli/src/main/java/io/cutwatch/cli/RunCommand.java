@@ -123,7 +123,7 @@ final class RunCommand implements Callable<Integer> {
     return "the program exited with status " + status;
   }
 
-  /** Returns the program's exit status, or 0 if it was stopped at a detection. */
+  /** Returns the program's exit status, or 0 if it had to be stopped, which may cause an error. */
   private int watchProgram(Debugger node, String run, Path spool)
       throws IOException, InterruptedException {
     Map<String, String> environment = new HashMap<>();
@@ -145,7 +145,9 @@ final class RunCommand implements Callable<Integer> {
         }
       }
       Terminal.tell("stopping the program");
-      return signalledAt == null ? 0 : program.stop().orElse(0);
+      return signalledAt == null || Lifetime.isEndingOfCtrlC()
+          ? 0
+          : program.awaitOwnEnd().orElse(0);
     }
   }
 
