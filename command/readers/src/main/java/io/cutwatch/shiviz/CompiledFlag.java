@@ -52,6 +52,13 @@ final class CompiledFlag {
     return triggers().anyMatch(trigger -> !trigger.match(event, host).isEmpty());
   }
 
+  /** Whether the event's text has what a pattern looks for, and the other patterns agree. */
+  boolean isTriggeredByText(Regex.Match event, String host) {
+    return triggers()
+        .filter(trigger -> trigger.patterns().stream().anyMatch(CompiledPattern::needsEventText))
+        .anyMatch(trigger -> !trigger.match(event, host).isEmpty());
+  }
+
   private Stream<Trigger> triggers() {
     return lower == null ? Stream.of(raise) : Stream.of(raise, lower);
   }

@@ -23,6 +23,7 @@ final class CompiledPattern {
   private final Map<String, Regex> withHosts = new HashMap<>();
   private final PatternSlips.@Nullable Correction correction;
   private final boolean isAscii;
+  private final boolean needsEventText;
   private boolean matched;
 
   /** Why it failed to match an event that it was plainly meant for. */
@@ -34,6 +35,7 @@ final class CompiledPattern {
     regex = new Regex(engine, pattern.source(), pattern.origin());
     correction = validCorrection(engine, pattern);
     isAscii = pattern.source().chars().allMatch(c -> c < 0x80);
+    needsEventText = pattern.group().equals("event") && regex.find("", 0) == null;
   }
 
   private static PatternSlips.@Nullable Correction validCorrection(
@@ -109,6 +111,11 @@ final class CompiledPattern {
       matches.add(match);
     }
     return matches;
+  }
+
+  /** Whether it looks for something in the group {@code event}, unlike {@code ^(?!ERROR)}. */
+  boolean needsEventText() {
+    return needsEventText;
   }
 
   boolean hasMatched() {

@@ -19,10 +19,10 @@ final class EventReader {
   private static final String CUT_TEXT =
       "the file seems cut off in this event's text; if it is whole, end it with a line break";
 
-  private final Regex asEvent;
   private final Hosts hosts;
   private final Function<String, HostFlags> flagsOf;
   private final Collection<CompiledFlag> flags;
+  private final Map<CompiledFlag, CompiledFlag> copies = new LinkedHashMap<>();
   private final List<CompiledPattern> patterns;
   private final @Nullable TimeFormat times;
   private final IntConsumer progress;
@@ -44,10 +44,10 @@ final class EventReader {
       Collection<CompiledFlag> flags,
       @Nullable String timeFormat,
       IntConsumer progress) {
-    asEvent = new Regex(engine, StrayLines.AS_EVENT, "");
     this.hosts = hosts;
     this.flagsOf = flagsOf;
     this.flags = flags;
+    flags.forEach(flag -> copies.put(flag, new CompiledFlag(engine, flag.rule())));
     patterns = flags.stream().flatMap(CompiledFlag::patterns).toList();
     this.times = timeFormat == null ? null : new TimeFormat(timeFormat);
     this.progress = progress;
@@ -78,8 +78,7 @@ final class EventReader {
     flags.forEach(flag -> flag.rule().requireGroups(regex.groups()));
     String timeGroup = times == null ? "" : timeGroup(section);
     LogText file = section.source();
-    UnreadText unread =
-        new UnreadText(section, hosts, new StrayLines(asEvent, hosts, flags, flagsOf));
+    UnreadText unread = new UnreadText(section, hosts, new StrayLines(hosts, copies, flagsOf));
     sections.put(section, unread);
     Search search = new Search(section, regex, section.start());
     Regex.Match last = null;
@@ -148,7 +147,7 @@ final class EventReader {
   }
 
   /** A code that ends one line's colour often stands at the start of the next. */
-  private static String hostOf(Regex.Match event) {
+  static String hostOf(Regex.Match event) {
     return TerminalText.plain(event.group("host"));
   }
 

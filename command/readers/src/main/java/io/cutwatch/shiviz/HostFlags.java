@@ -55,6 +55,10 @@ final class HostFlags {
     return changes;
   }
 
+  boolean isWatched(CompiledFlag flag) {
+    return trueFlags.containsKey(flag);
+  }
+
   Effects effectsOf(Regex.Match event) {
     return Effects.of(event, host, trueFlags.keySet());
   }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.mozilla.javascript.EcmaError;
+import org.mozilla.javascript.NativeObject;
 import org.mozilla.javascript.Scriptable;
 
 /**
@@ -18,6 +19,7 @@ final class Regex {
 
   private static final long MAX_SAVED_STEPS = 300_000_000;
   private static final long STEPS_EARNED_PER_CHAR = 5000;
+  private static final long STEPS_AFTER_TOO_SLOW = 1_000_000;
 
   private final RegexEngine engine;
   private final String source;
@@ -36,6 +38,20 @@ final class Regex {
       return groups != null && groups.get(name, groups) instanceof CharSequence text
           ? text.toString()
           : "";
+    }
+
+    /** The same, had one group captured other text. */
+    Match with(String name, String text) {
+      Scriptable changed = new NativeObject();
+      changed.put(name, changed, text);
+      if (groups != null) {
+        for (Object other : groups.getIds()) {
+          if (!other.equals(name)) {
+            changed.put(other.toString(), changed, group(other.toString()));
+          }
+        }
+      }
+      return new Match(start, end, changed);
     }
 
     /** Where the next search starts. */
@@ -111,6 +127,7 @@ final class Regex {
           return search(compiled, text, start, MAX_SAVED_STEPS, end);
         }
       } catch (RegexEngine.OutOfSteps e) {
+        savedSteps = STEPS_AFTER_TOO_SLOW; // The caller may go on with other lines.
         throw new TooSlow(source, start);
       }
       start = end + 1;

@@ -2,7 +2,6 @@ package io.cutwatch.shiviz;
 
 import io.cutwatch.model.BadInputException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,36 +14,36 @@ import org.jspecify.annotations.Nullable;
  * line of a message, or text that other output parted from its clock.
  */
 final class StrayLines {
-  static final String AS_EVENT = "(?<event>[^]*)";
-
   private static final String CAUSE =
       "this line would set a flag, but is no part of an event; give a --regex whose group `event`"
           + " takes it, or remove it";
 
-  private record Stray(Regex.Match text, int index, int line) {}
+  private record Stray(String text, int index, int line) {}
 
-  private final Regex asEvent;
+  /** A line is tried as this event's text, with its host and its other groups. */
+  private record Neighbour(Event event, Regex.Match match) {}
+
   private final Hosts hosts;
-  private final Collection<CompiledFlag> flags;
+  private final Map<CompiledFlag, CompiledFlag> copies;
   private final Function<String, HostFlags> flagsOf;
   private final List<Stray> sincePrevious = new ArrayList<>();
   private final List<Unread> gaps = new ArrayList<>();
-  private @Nullable Event previous;
+  private @Nullable Neighbour previous;
   private int readTo;
 
+  /**
+   * @param copies one for each watched flag, since a pattern remembers its matches and its work,
+   *     and those of stray lines must not count against the events
+   */
   StrayLines(
-      Regex asEvent,
-      Hosts hosts,
-      Collection<CompiledFlag> flags,
-      Function<String, HostFlags> flagsOf) {
-    this.asEvent = asEvent;
+      Hosts hosts, Map<CompiledFlag, CompiledFlag> copies, Function<String, HostFlags> flagsOf) {
     this.hosts = hosts;
-    this.flags = flags;
+    this.copies = copies;
     this.flagsOf = flagsOf;
   }
 
-  /** Takes in the whole lines of a stretch that no event has. */
-  void scan(Window window, int from, int to) {
+  /** Takes in the whole lines of a stretch that no event has, before the match {@code next}. */
+  void scan(Window window, int from, int to, Regex.@Nullable Match next) {
     String text = window.text;
     int start = from - window.offset;
     if (start > 0 && text.charAt(start - 1) != '\n') {
@@ -54,10 +53,12 @@ final class StrayLines {
         end >= 0 && end < to - window.offset;
         start = end + 1, end = text.indexOf('\n', start)) {
       String line = text.substring(start, end);
-      Regex.Match stray = TerminalText.isBlank(line) ? null : asEvent.find(line, 0);
-      if (stray != null && window.offset + start >= readTo && setsAFlag(stray)) {
-        sincePrevious.add(
-            new Stray(stray, window.offset + start, window.lineAt(window.offset + start)));
+      int index = window.offset + start;
+      if (index >= readTo
+          && !TerminalText.isBlank(line)
+          && ((previous != null && setsAFlag(line, previous.match()))
+              || (next != null && setsAFlag(line, next)))) {
+        sincePrevious.add(new Stray(line, index, window.lineAt(index)));
       }
     }
   }
@@ -65,7 +66,7 @@ final class StrayLines {
   /** What a carriage return parts from an event's match is its text, and no stray line. */
   void wasRead(Event event, EventLines lines) {
     sincePrevious.removeIf(stray -> stray.index() >= lines.start());
-    reach(event);
+    reach(new Neighbour(event, lines.match()));
     readTo = lines.end();
   }
 
@@ -73,16 +74,16 @@ final class StrayLines {
     reach(null);
   }
 
-  private void reach(@Nullable Event next) {
+  private void reach(@Nullable Neighbour next) {
     for (Stray stray : sincePrevious) {
-      List<Event> beside = Stream.of(previous, next).filter(Objects::nonNull).toList();
+      List<Neighbour> beside = Stream.of(previous, next).filter(Objects::nonNull).toList();
       List<Integer> suspects =
           beside.stream()
-              .map(event -> event.host)
-              .filter(host -> isNews(stray, host, beside))
+              .filter(owner -> isNews(stray, owner, beside))
+              .map(owner -> owner.event().host)
               .toList();
       if (!suspects.isEmpty()) {
-        gaps.add(new Unread(beside.get(0).file, stray.line(), CAUSE, Map.of(), suspects));
+        gaps.add(new Unread(beside.get(0).event().file, stray.line(), CAUSE, Map.of(), suspects));
       }
     }
     sincePrevious.clear();
@@ -93,10 +94,15 @@ final class StrayLines {
     return gaps;
   }
 
-  private boolean setsAFlag(Regex.Match text) {
-    String host = previous == null ? "" : hosts.names().get(previous.host);
+  private boolean setsAFlag(String line, Regex.Match owner) {
+    Regex.Match text = owner.with("event", line);
+    String host = EventReader.hostOf(owner);
+    return copies.values().stream().anyMatch(copy -> sets(copy, text, host));
+  }
+
+  private static boolean sets(CompiledFlag copy, Regex.Match text, String host) {
     try {
-      return flags.stream().anyMatch(flag -> flag.isTriggeredBy(text, host));
+      return copy.isTriggeredByText(text, host);
     } catch (BadInputException e) {
       return false; // Noise, such as binary output, is no reason to refuse a log.
     }
@@ -105,14 +111,23 @@ final class StrayLines {
   /**
    * Whether it would do to a host what none of these events of it does, unlike a console's echo.
    */
-  private boolean isNews(Stray stray, int number, List<Event> beside) {
+  private boolean isNews(Stray stray, Neighbour owner, List<Neighbour> beside) {
+    int number = owner.event().host;
     String host = hosts.names().get(number);
-    List<Event> own = beside.stream().filter(event -> event.host == number).toList();
+    Regex.Match text = owner.match().with("event", stray.text());
+    List<Event> own =
+        beside.stream().map(Neighbour::event).filter(event -> event.host == number).toList();
     try {
-      return flagsOf.apply(host).effectsOf(stray.text()).byFlag().entrySet().stream()
-          .filter(set -> set.getKey().isTriggeredBy(stray.text(), host))
-          .anyMatch(
-              set -> own.stream().noneMatch(event -> does(event, set.getKey(), set.getValue())));
+      for (Map.Entry<CompiledFlag, CompiledFlag> entry : copies.entrySet()) {
+        CompiledFlag flag = entry.getKey();
+        if (flagsOf.apply(host).isWatched(flag) && sets(entry.getValue(), text, host)) {
+          CompiledFlag.Effect effect = entry.getValue().effectOf(text, host);
+          if (own.stream().noneMatch(event -> does(event, flag, effect))) {
+            return true;
+          }
+        }
+      }
+      return false;
     } catch (BadInputException e) {
       return true; // It both raises and lowers a flag.
     }

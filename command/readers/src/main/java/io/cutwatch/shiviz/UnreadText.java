@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for events in the text that the expression left of one section. A log has no end marker, so
@@ -46,7 +47,7 @@ final class UnreadText {
 
   /** Takes in the text before a match that the window has. */
   void skipTo(Regex.Match match, Window window) {
-    scanTo(match.start(), window);
+    scanTo(match.start(), window, match);
     readTo = match.end();
   }
 
@@ -74,7 +75,7 @@ final class UnreadText {
 
   /** Takes in the text after the last match. */
   void finish(Window window) {
-    scanTo(section.end(), window);
+    scanTo(section.end(), window, null);
     strays.finish();
     LogText file = section.source();
     if (file.isUnterminated() && section.end() == file.length()) {
@@ -111,17 +112,17 @@ final class UnreadText {
     }
   }
 
-  private void scanTo(int to, Window latest) {
+  private void scanTo(int to, Window latest, Regex.@Nullable Match next) {
     int from = readTo;
     while (from < Math.min(to, latest.offset)) {
       Window window = section.around(from);
       int end = Math.min(to, window.middleEnd);
       scan(window, from, end);
-      strays.scan(window, from, end);
+      strays.scan(window, from, end, next);
       from = end;
     }
     scan(latest, from, to);
-    strays.scan(latest, from, to);
+    strays.scan(latest, from, to, next);
   }
 
   /** Call it when every file has been read. It adds the hosts of which no event was. */

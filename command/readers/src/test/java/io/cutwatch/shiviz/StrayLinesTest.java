@@ -1,0 +1,58 @@
+package io.cutwatch.shiviz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A line of no event is tried as the text of the events beside it, and changes nothing else. */
+class StrayLinesTest {
+  private static final String LEVELS =
+      "(?<host>\\S*) (?<clock>{.*}) (?<level>\\w+)\\n(?<event>.*)||";
+  private static final String TEXT_FIRST = "(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})||";
+
+  @Test
+  void aLineThatIsTooSlowSpoilsNeitherEventsNorLaterLines() {
+    String dump = ("lorem ipsum ".repeat(4000) + "|").repeat(2);
+    String words = "word ".repeat(60);
+    String text =
+        "a {'a':1}|up|" + dump + "a {'a':2}|" + words + "|" + words + "took|b {'b':1}|up|";
+    Checked checked = check(text, "raise: '.*took'");
+    assertThat(checked.log.gaps()).singleElement().asString().startsWith("log:7: this line would");
+  }
+
+  @Test
+  void aBannerShowsNoSlip() {
+    Checked checked = check("admin console|a {'a':1}|GET /index|b {'b':1}|up|", "raise: /admin/");
+    assertThat(checked.verdict()).isEqualTo("never-held");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"while: {level: '^(?!INFO)'}", "while: '^(?!up)'", "raise: '^(?!up)'"})
+  void aPatternThatNeedsNoTextMakesNoGap(String rule) {
+    Checked checked = check(LEVELS + "a {'a':1} INFO|up|noise|b {'b':1} INFO|up|", rule);
+    assertThat(checked.verdict()).isEqualTo("never-held");
+  }
+
+  @Test
+  void aLineIsTriedWithTheNextEventsHost() {
+    String text = TEXT_FIRST + "a leads|a {'a':1}|b leads|slow disk|b {'b':1}|";
+    assertThat(check(text, "raise: '${host} leads'").verdict()).isEqualTo("incomplete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raise: {level: INFO, event: took}", "raise: {event: took, level: INFO}"})
+  void aLineIsTriedWithItsNeighboursGroups(String rule) {
+    String text = LEVELS + "a {'a':1} INFO|up|b {'b':1} INFO|slow disk|took|";
+    Checked checked = check(text, rule);
+    assertThat(checked.verdict()).isEqualTo("incomplete");
+    assertThat(checked.log.unmatched()).singleElement().asString().contains("took");
+    assertThat(check(text.replace("INFO", "DEBUG"), rule).verdict()).isEqualTo("never-held");
+  }
+
+  private static Checked check(String lines, String rule) {
+    String text = lines.replace('|', '\n').replace('\'', '"');
+    return Checked.of(text, LogFormat.DEFAULT, "f: {" + rule + "}", "f@a AND f@b");
+  }
+}
