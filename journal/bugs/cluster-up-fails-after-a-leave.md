@@ -8,4 +8,7 @@ Suspected by a reader of the code, a model, and shown on the real programs.
 
 **Fix.** It says that the node has left, and goes on without it. It costs nothing.
 
-**Test.** `ClusterIT.aNodeThatHasLeftStaysOutOfTheNextUp`.
+The first fix read the whole log. A tester of it, a model, showed that a node which had left, joined again and later crashed while starting passed for one that had left,
+with the advice to delete its data. Only what the present process wrote counts now.
+
+**Tests.** `ClusterIT.aNodeThatHasLeftStaysOutOfTheNextUp` and `LocalNodeTest`.

@@ -1,11 +1,16 @@
 package io.cutwatch.launch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,8 +19,28 @@ import java.util.List;
 import java.util.Optional;
 
 /** One node of a {@link LocalCluster}: its files, and the process that may be running it. */
-record LocalNode(Address address, Path dataDirectory) {
+final class LocalNode {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Address address;
+  private final Path dataDirectory;
+
+  /** The log keeps what earlier processes wrote, even after their data is deleted. */
+  private volatile long oldLogBytes;
+
+  LocalNode(Address address, Path dataDirectory) {
+    this.address = address;
+    this.dataDirectory = dataDirectory;
+    oldLogBytes = log().toFile().length();
+  }
+
+  Address address() {
+    return address;
+  }
+
+  Path dataDirectory() {
+    return dataDirectory;
+  }
 
   Path log() {
     return Path.of(dataDirectory + ".log");
@@ -26,6 +51,7 @@ record LocalNode(Address address, Path dataDirectory) {
   }
 
   Process start(ProcessBuilder command) throws IOException {
+    oldLogBytes = log().toFile().length();
     Process process =
         command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile())).start();
     process.getOutputStream().close();
@@ -57,8 +83,12 @@ record LocalNode(Address address, Path dataDirectory) {
 
   /** The last thing that it wrote, which is the cause if it has just exited. */
   String lastWords() throws IOException {
-    try (var lines = Files.lines(log())) {
-      return lines.filter(line -> line.startsWith("cutwatch:")).reduce("", (a, b) -> b);
+    try (var file = Files.newByteChannel(log())) {
+      var text = new InputStreamReader(Channels.newInputStream(file.position(oldLogBytes)), UTF_8);
+      return new BufferedReader(text)
+          .lines()
+          .filter(line -> line.startsWith("cutwatch:"))
+          .reduce("", (a, b) -> b);
     }
   }
 }
