@@ -3,6 +3,7 @@ package io.cutwatch.server;
 import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.ClusterClient;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of members, by an operator who does not wait for a clean status. */
 @Timeout(240)
@@ -199,6 +201,32 @@ class LeaveTest {
 
   @Test
   @Tag("slow")
+  @ExpectedToFail(
+      value = "Only a stop in good order proves a store current",
+      withExceptions = AssertionError.class)
+  void aDeadNodeCanGoThoughTheOtherHolderHasBeenKilledSince() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    awaitClean(cluster.client, 3);
+    cluster.stop(1);
+    NodeProcess second = resources.add(new NodeProcess(cluster, 1));
+    awaitClean(cluster.client, 3);
+    awaitNoDoubt(cluster);
+    cluster.startShipper();
+    cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
+    cluster.stop(2);
+    long confirmed = confirmAHistory(cluster, false);
+    cluster.stop(0);
+    second.kill();
+    cluster.start(1, Start.RESTART);
+    restart(cluster, 2);
+
+    assertThatNoException().isThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)));
+
+    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+  }
+
+  @Test
+  @Tag("slow")
   void aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
     long confirmed = stopTheTwoWithCopies(cluster, Disk.REPLACED, false);
@@ -239,18 +267,7 @@ class LeaveTest {
     restart(cluster, 1);
     awaitNoDoubt(cluster);
     cluster.stop(2);
-    long confirmed;
-    try (Probe probe = cluster.probe(RUN, "a")) {
-      probe.flag("f").set(true);
-      eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
-      if (finished) {
-        probe.close();
-        cluster.client.finishRun(RUN, RunFinish.of(List.of("a")));
-        cluster.finalReport(RUN);
-      }
-      cluster.stopShipper();
-      confirmed = storedBytes(cluster);
-    }
+    long confirmed = confirmAHistory(cluster, finished);
     cluster.stop(0);
     cluster.stop(1);
     if (disk == Disk.FLIPPED) {
@@ -264,6 +281,20 @@ class LeaveTest {
     cluster.start(1, Start.RESTART);
     restart(cluster, 2);
     return confirmed;
+  }
+
+  private static long confirmAHistory(TestCluster cluster, boolean finished) throws Exception {
+    try (Probe probe = cluster.probe(RUN, "a")) {
+      probe.flag("f").set(true);
+      eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
+      if (finished) {
+        probe.close();
+        cluster.client.finishRun(RUN, RunFinish.of(List.of("a")));
+        cluster.finalReport(RUN);
+      }
+      cluster.stopShipper();
+      return storedBytes(cluster);
+    }
   }
 
   private static void flipABitInEachLogAndSegment(Path store) throws IOException {
