@@ -92,7 +92,9 @@ class TransportTest {
         try (Socket client = new Socket(address.host(), address.port())) {
           new DataOutputStream(client.getOutputStream())
               .writeLong((long) length << 32 | 0x7F7F7F7F);
-          assertThat(client.getInputStream().read()).isEqualTo(-1);
+          // A pulse may be due first. A close for silence would follow four of them.
+          assertThat(client.getInputStream().readAllBytes())
+              .isIn(new byte[0], new byte[Integer.BYTES]);
         }
       }
       assertThat(isAnswered(address, null)).isTrue();
