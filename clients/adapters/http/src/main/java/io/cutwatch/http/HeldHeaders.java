@@ -99,8 +99,11 @@ final class HeldHeaders {
     headers.clear();
     headers.putAll(response.headers());
     boolean allIsKept = response.length() > 0 && response.length() == response.kept().size();
-    String ofHeaders = Objects.requireNonNull(headers.getFirst(Probe.STAMP_HEADER));
-    new BodyStamp(ofHeaders, probe.stampText(), bodyIsWhole || allIsKept).putIn(headers::set);
+    String ofBody = probe.stampText();
+    // A server that keeps the headers itself would not have sent them any earlier.
+    String ofHeaders =
+        afterAWhile == null ? ofBody : Objects.requireNonNull(headers.getFirst(Probe.STAMP_HEADER));
+    new BodyStamp(ofHeaders, ofBody, bodyIsWhole || allIsKept).putIn(headers::set);
     exchange.sendResponseHeaders(response.status(), response.length());
     if (response.kept().size() > 0) {
       response.kept().writeTo(body);

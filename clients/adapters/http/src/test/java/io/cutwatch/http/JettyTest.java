@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.DispatcherType;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,5 +98,45 @@ class JettyTest extends ServletVerdicts {
   @Test
   void aRedirectLeavesAtOnce() throws Exception {
     assertLeavesAtOnce((request, response) -> response.sendRedirect("/elsewhere"));
+  }
+
+  @Test
+  void anErrorBeforeStartAsyncIsStamped() throws Exception {
+    assertOrdered(
+        409,
+        (request, response, release) -> {
+          response.sendError(409);
+          request.startAsync().setTimeout(1000);
+          release.run();
+        });
+  }
+
+  @Test
+  @Tag("servlet-6.1")
+  void anErrorThatIsFlushedIsStamped() throws Exception {
+    assertOrdered(
+        409,
+        (request, response, release) -> {
+          response.sendError(409);
+          release.run();
+          response.getOutputStream().flush();
+        });
+  }
+
+  @Test
+  @Tag("servlet-6.1")
+  @ExpectedToFail(
+      value = "Jetty clears the headers and makes its own answer, after the last filter",
+      withExceptions = AssertionError.class)
+  void theAnswerToAWrongLengthIsStamped() throws Exception {
+    assertOrdered(
+        500,
+        (request, response, release) -> {
+          if (request.getDispatcherType() == DispatcherType.REQUEST) {
+            response.setContentLength(10);
+            release.run();
+            request.getRequestDispatcher("/empty").forward(request, response);
+          }
+        });
   }
 }

@@ -90,6 +90,19 @@ class ResponseBodyTest {
         1);
   }
 
+  @Test
+  void headersThatALaterServerSendsOnlyWithTheBodyCoverIt() throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler = asSinceJdk23(handover, giving(handover, 0, false));
+          try (Site site = Site.jdk(null, handler)) {
+            takeAtTheHeaders(site, handover);
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
   private static HttpHandler asSinceJdk23(Handover handover, HttpHandler handler) {
     return HttpStamps.handler(requireNonNull(handover.giver()), handler, null);
   }

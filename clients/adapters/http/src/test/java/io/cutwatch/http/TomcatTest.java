@@ -8,6 +8,7 @@ import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Servlet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TomcatTest extends ServletVerdicts {
   TomcatTest() {
@@ -76,6 +77,20 @@ class TomcatTest extends ServletVerdicts {
             request.getRequestDispatcher("/other").forward(request, response);
             release.run();
           }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Tomcat fixes the headers at the write, but sends them when the servlet returns",
+      withExceptions = AssertionError.class)
+  void aTextFarBeyondItsDeclaredLengthIsStamped() throws Exception {
+    assertOrdered(
+        200,
+        (request, response, release) -> {
+          response.setContentLength(5);
+          response.getWriter().print("x".repeat(40_000));
+          release.run();
         });
   }
 }

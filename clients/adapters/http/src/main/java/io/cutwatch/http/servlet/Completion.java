@@ -32,11 +32,15 @@ final class Completion implements AsyncListener {
   }
 
   synchronized void wentAsynchronous() {
-    state = State.ASYNCHRONOUS;
+    state = header.wasErrorSent() ? State.ENDING : State.ASYNCHRONOUS;
   }
 
   /** Jetty sends an error when its call returns, even if the request is never completed. */
-  synchronized void errorSent() {
+  synchronized void errorSent(int status) {
+    if (status / 100 == 1) {
+      return; // An interim response, such as early hints, ends nothing.
+    }
+    header.errorSent();
     if (state == State.ASYNCHRONOUS) {
       state = State.ENDING;
     }

@@ -64,6 +64,7 @@ final class StampHeader {
 
   private final Probe probe;
   private final HttpServletResponse unwrapped;
+  private volatile boolean errorWasSent;
 
   StampHeader(Probe probe, HttpServletResponse response) {
     this.probe = probe;
@@ -75,10 +76,19 @@ final class StampHeader {
     this.unwrapped = (HttpServletResponse) inner;
   }
 
+  /** Jetty calls the response committed from now on, though a write may yet send the headers. */
+  void errorSent() {
+    errorWasSent = true;
+  }
+
+  boolean wasErrorSent() {
+    return errorWasSent;
+  }
+
   /** For a call that may send the headers. It costs little once they have left. */
   void renewUnlessCommitted() {
     try {
-      if (!target().isCommitted()) {
+      if (errorWasSent || !target().isCommitted()) {
         renew();
       }
     } catch (RuntimeException recycled) {

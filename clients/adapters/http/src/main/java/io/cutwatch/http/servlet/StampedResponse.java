@@ -98,14 +98,14 @@ final class StampedResponse extends HttpServletResponseWrapper {
   public void sendError(int status) throws IOException {
     restamp();
     super.sendError(status);
-    completion.errorSent();
+    completion.errorSent(status);
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
     restamp();
     super.sendError(status, message);
-    completion.errorSent();
+    completion.errorSent(status);
   }
 
   @Override
