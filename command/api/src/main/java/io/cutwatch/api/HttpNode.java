@@ -29,6 +29,9 @@ public final class HttpNode {
   /** A change that is sent again with the same value of this header is made only once. */
   public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
+  /** The name by which the caller knows the node. Unlike {@code Host}, it keeps its case. */
+  public static final String CALLED_NAME = "Cutwatch-Node";
+
   private static final int CONNECT_TIMEOUT_MS = 2_000;
 
   private final Address address;
@@ -136,6 +139,7 @@ public final class HttpNode {
       throws IOException {
     URI uri = URI.create((tls == null ? "http://" : "https://") + address + target);
     HttpURLConnection http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    http.setRequestProperty(CALLED_NAME, address.toString());
     if (http instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(tls);
       // Holding the cluster's credential is what makes a peer a node, whatever its host's name.

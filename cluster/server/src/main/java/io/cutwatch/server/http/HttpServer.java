@@ -46,7 +46,7 @@ public final class HttpServer implements AutoCloseable {
       tls.setNeedClientAuth(true);
     }
     var guard = new SameSiteGuard(List.of(self, listen), credential != null);
-    return new HttpServer(listen, tls, List.of(guard), routes);
+    return new HttpServer(listen, tls, List.of(guard, new PeerNameGuard(self)), routes);
   }
 
   /**

@@ -99,7 +99,7 @@ final class VoteAdmission {
     if (!quorumAnswers()) {
       return Optional.of("a majority of the voters " + voters.addresses());
     }
-    if (proof == Proof.COPY && usable.size() < voters.all().size()) {
+    if (proof == Proof.COPY && ids(usable.stream()).size() < voters.all().size()) {
       return Optional.of("all of the voters " + voters.addresses() + ", as its files are a copy");
     }
     if (proof == Proof.RESTORED && oldDisk().isPresent()) {

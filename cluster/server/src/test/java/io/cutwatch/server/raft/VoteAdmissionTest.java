@@ -60,6 +60,16 @@ class VoteAdmissionTest {
     assertThat(admission.obstacle(Proof.COPY, Duration.ofDays(1))).isPresent();
   }
 
+  /** It is asked under its name, and under another spelling that the user gave as a peer. */
+  @Test
+  void aVoterThatAnswersTwiceDoesNotStandInForALostDisk() {
+    PeerState self = peer(0, 3, Standing.RETURNING, new Position(1, 5));
+    PeerState voting = peer(1, 3, Standing.VOTING, new Position(1, 5));
+    PeerState wiped = peer(2, 3, Standing.OBSERVING, Position.NONE);
+    var admission = new VoteAdmission(self, List.of(voting, voting, wiped));
+    assertThat(admission.obstacle(Proof.COPY, Duration.ofDays(1))).isPresent();
+  }
+
   @Test
   void withoutProofAVoterWaitsUntilEveryOtherAnswersWithOrWithoutADisk() {
     PeerState self = peer(0, 3, Standing.RETURNING, new Position(1, 5));
