@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -171,9 +172,9 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
   private void connect(InetSocketAddress address, TcpLink link, Link.Handler handler) {
     boolean allowed =
         !address.isUnresolved() && (credential != null || address.getAddress().isLoopbackAddress());
-    if (!allowed && refused.add(address)) {
+    if (!allowed) {
       String why = address.isUnresolved() ? "no such host" : "only loopback needs no credential";
-      LOG.warn("Cannot connect to {}: {}", address, why);
+      warnOnce(address, why);
     }
     if (allowed && !link.isClosed()) {
       Channel channel =
@@ -186,6 +187,7 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                       configure(channel, link, true);
+                      warnIfRefused(channel, address);
                     }
                   })
               .connect(address)
@@ -197,6 +199,27 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     }
     link.close();
     handler.closed();
+  }
+
+  private void warnIfRefused(Channel channel, InetSocketAddress address) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.handshakeFuture()
+          .addListener(
+              done -> {
+                if (done.isSuccess()) {
+                  refused.remove(address);
+                } else if (done.cause().getCause() instanceof CertificateException cause) {
+                  warnOnce(address, "it seems to have another credential (" + cause + ")");
+                }
+              });
+    }
+  }
+
+  private void warnOnce(InetSocketAddress address, String why) {
+    if (refused.add(address)) {
+      LOG.warn("Cannot connect to {}: {}", address, why);
+    }
   }
 
   private void attach(TcpLink link, Channel channel, Link.Handler handler) {

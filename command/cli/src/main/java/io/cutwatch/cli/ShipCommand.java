@@ -73,7 +73,8 @@ final class ShipCommand implements Callable<Integer> {
   private void announce(Shipper shipper, Path root, String name) {
     try {
       if (!shipper.awaitReady(cluster.patience.duration)) {
-        Terminal.tell("no answer from the cluster yet; still trying, while spools wait on disk");
+        Terminal.tell(
+            "no answer from the cluster yet; still trying, while spools wait on disk. If its nodes are up, check --credential");
         if (!shipper.awaitReady(Duration.ofDays(365))) {
           return;
         }

@@ -5,6 +5,7 @@ import io.cutwatch.server.transport.Durability;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +114,12 @@ final class SyncGate implements Durability {
   void throwIfFailed() throws IOException {
     Throwable cause = failure;
     if (cause != null) {
-      throw new IOException(cause.getMessage(), cause);
+      throw failureOf(cause);
     }
+  }
+
+  /** A cause with no message, such as a closed channel, is named by its class. */
+  static IOException failureOf(Throwable cause) {
+    return new IOException(Objects.toString(cause.getMessage(), cause.toString()), cause);
   }
 }

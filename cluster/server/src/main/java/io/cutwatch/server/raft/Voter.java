@@ -164,7 +164,7 @@ final class Voter implements AutoCloseable {
     gate.throwIfFailed();
     Throwable failure = machine.failure();
     if (failure != null) {
-      throw new IOException(failure.getMessage(), failure);
+      throw SyncGate.failureOf(failure);
     }
   }
 
