@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A host's part in one run: it finds the histories, and tells the ledger about them. */
 final class RunShipping {
   static final String REBOOT = "its host restarted before the history was stored in full";
-  static final String DELETED = "its spool was deleted before the history had ended";
+  static final String DELETED = "its spool was deleted before the history was stored in full";
 
   /** After this long a history is listed though unconfirmed, so that the gap can name it. */
   static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
@@ -164,6 +164,17 @@ final class RunShipping {
     reportedLost.add(shipment.id);
   }
 
+  /** This waits until the host must account for them, since a file may yet be put back. */
+  private void giveUpCutShort() {
+    for (Shipment shipment : shipments.values()) {
+      if (shipment.isCutShort()) {
+        dispatcher.streams.remove(shipment);
+        shipment.giveUp();
+        reportLoss(shipment, DELETED);
+      }
+    }
+  }
+
   private boolean isWhole() throws IOException {
     return directory.isWhole(id -> shipments.containsKey(id) || reportedLost.contains(id));
   }
@@ -188,6 +199,9 @@ final class RunShipping {
 
   /** Does the next step of what a finish calls for. */
   void finish(boolean review) throws IOException {
+    if (review) {
+      giveUpCutShort();
+    }
     if (listed) {
       if (markListed && dispatcher.requests.isEmpty()) {
         markListed = false;
@@ -306,6 +320,7 @@ final class RunShipping {
 
   /** Whether nothing is left to ship or list, so that the host can leave. It lists if it can. */
   boolean prepareToRetire() throws IOException {
+    giveUpCutShort();
     checkAll();
     if (behind
         || !(listed || (!directory.isFinished() && isWhole()))

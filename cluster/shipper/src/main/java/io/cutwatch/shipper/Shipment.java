@@ -4,6 +4,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import io.cutwatch.wire.PageBuilder;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 
 /** One history on its way from its spool to the stores. */
 final class Shipment {
@@ -25,6 +26,11 @@ final class Shipment {
   private boolean lost;
   private boolean foundEnded;
   private long confirmed;
+
+  /** The latest try to read its next bytes, or to seal it, found a file missing. */
+  private boolean readLackedFile;
+
+  private boolean sealLackedFile;
 
   private long paged;
   private long pagedAliveMicros;
@@ -93,12 +99,13 @@ final class Shipment {
 
   /** Finds out whether the process lives, and seals its history if it has died. */
   void checkProcess(long wallMicros) throws IOException {
-    if (state == State.EARLIER_BOOT) {
+    if (!isShippable()) {
       return;
     }
+    sealLackedFile = false;
     long before = spool.length();
     State found = spool.state();
-    if (found == State.DEAD && spool.seal()) {
+    if (found == State.DEAD && seal()) {
       before = spool.length();
       found = spool.state();
     }
@@ -116,6 +123,15 @@ final class Shipment {
     advance(after, alive ? wallMicros : 0);
   }
 
+  private boolean seal() throws IOException {
+    try {
+      return spool.seal();
+    } catch (NoSuchFileException e) {
+      sealLackedFile = true;
+      throw e;
+    }
+  }
+
   private void advance(long newLength, long seenAliveMicros) {
     if (newLength > length || seenAliveMicros > aliveMicros) {
       length = newLength;
@@ -131,7 +147,13 @@ final class Shipment {
       return false;
     }
     int count = (int) Math.min(maxBytes, length - paged);
-    spool.read(paged, page.room(count), page.position(), count);
+    readLackedFile = false;
+    try {
+      spool.read(paged, page.room(count), page.position(), count);
+    } catch (NoSuchFileException e) {
+      readLackedFile = true;
+      throw e;
+    }
     boolean more = paged + count < length;
     page.add(id, paged, count, more ? 0 : aliveMicros);
     paged += count;
@@ -162,7 +184,18 @@ final class Shipment {
 
   /** Whether the history's bytes can be trusted and sent. */
   boolean isShippable() {
-    return state != State.EARLIER_BOOT;
+    return state != State.EARLIER_BOOT && !lost;
+  }
+
+  /** Whether its process is gone, and the rest cannot be sent since a file has been deleted. */
+  boolean isCutShort() {
+    return !lost && confirmed >= paged && (sealLackedFile || (readLackedFile && isOver()));
+  }
+
+  /** Gives up the rest. Its length stays, since its latest sighting holds for no shorter one. */
+  void giveUp() {
+    lost = true;
+    state = State.ENDED;
   }
 
   boolean isLost() {
@@ -176,12 +209,12 @@ final class Shipment {
 
   /** Whether the history is over and nothing is left to send. */
   boolean isDelivered() {
-    return isOver() && confirmed >= length;
+    return lost || (isOver() && confirmed >= length);
   }
 
   /** Whether the history's spool may be put away until its process restarts. */
   boolean isArchivable() {
-    return state == State.ENDED && released >= length && spool.isArchivable();
+    return state == State.ENDED && !lost && released >= length && spool.isArchivable();
   }
 
   /**

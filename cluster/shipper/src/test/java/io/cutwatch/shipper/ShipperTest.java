@@ -171,12 +171,7 @@ class ShipperTest {
 
   @Test
   void sealsTheHistoryOfAProcessThatDied() throws Exception {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    String classes = System.getProperty("java.class.path");
-    Process victim =
-        new ProcessBuilder(java, "-cp", classes, DyingProcess.class.getName(), spool().toString())
-            .start();
-    assertThat(victim.waitFor()).isZero();
+    DyingProcess.end(DyingProcess.start(spool()));
     int unsealedLength = spooled().values().iterator().next().length;
     try (TestCluster cluster = new TestCluster(directory, 1, null);
         Shipper shipper = ship(cluster, null)) {

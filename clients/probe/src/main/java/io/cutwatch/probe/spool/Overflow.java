@@ -2,10 +2,12 @@ package io.cutwatch.probe.spool;
 
 import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.invoke.VarHandle;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
@@ -69,11 +71,22 @@ final class Overflow {
   int read(long offset, byte[] into, int at, int most) throws IOException {
     int count = (int) Math.min(most, FILE_BYTES - offset % FILE_BYTES);
     Path path = entry.overflowFile(offset / FILE_BYTES);
-    try (RandomAccessFile in = new RandomAccessFile(path.toFile(), "r")) {
+    try (RandomAccessFile in = openToRead(path)) {
       in.seek(offset % FILE_BYTES);
       in.readFully(into, at, count);
     }
     return count;
+  }
+
+  /**
+   * @throws NoSuchFileException only if the file is gone, and not for want of a handle or a right
+   */
+  static RandomAccessFile openToRead(Path path) throws IOException {
+    try {
+      return new RandomAccessFile(path.toFile(), "r");
+    } catch (FileNotFoundException e) {
+      throw Files.notExists(path) ? new NoSuchFileException(path.toString()) : e;
+    }
   }
 
   /** Deletes the files that a release from one offset to another has emptied. */

@@ -104,7 +104,11 @@ public final class SpoolReader implements AutoCloseable {
     return released;
   }
 
-  /** Copies bytes that lie between {@link #released} and {@link #length}. */
+  /**
+   * Copies bytes that lie between {@link #released} and {@link #length}.
+   *
+   * @throws java.nio.file.NoSuchFileException if a file that had them has been deleted
+   */
   public void read(long offset, byte[] into, int at, int count) throws IOException {
     if (offset < released() || count < 0 || isPastEnd(offset + count)) {
       throw new IndexOutOfBoundsException(
@@ -315,7 +319,7 @@ public final class SpoolReader implements AutoCloseable {
       return;
     }
     if (unmapped == null) {
-      unmapped = new RandomAccessFile(entry.file().toFile(), "r");
+      unmapped = Overflow.openToRead(entry.file());
     }
     unmapped.seek(address);
     unmapped.readFully(into, at, count);
