@@ -43,7 +43,7 @@ public record SpoolEntry(String run, long id, Path file) {
     return new SpoolReader(this, SpoolReader.MAPPED_SLOTS);
   }
 
-  /** As {@link #open}, but in 4 KiB of resident memory, not 28, and with a system call a read. */
+  /** As {@link #open}, but in 4 KiB of resident memory, not 20, and with a system call a read. */
   public SpoolReader openFrugally() throws IOException {
     return new SpoolReader(this, 0);
   }

@@ -46,7 +46,7 @@ public final class SpoolReader implements AutoCloseable {
    * Later slots are read with system calls, so that those which only a backlog uses never count
    * toward the shipper's resident memory.
    */
-  static final int MAPPED_SLOTS = 3;
+  static final int MAPPED_SLOTS = 2;
 
   private final SpoolEntry entry;
   private final SpoolFile file;
