@@ -99,6 +99,20 @@ class LauncherIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"ignore, 5", "default, 0"})
+  void aProgramIgnoresTheSignalsThatItsCallerDoes(String action, int ignored) throws Exception {
+    String file = watches.toString();
+    ProcessBuilder command =
+        Launcher.command("run", "--watches", file, "--", "env", "--list-signal-handling", "true");
+    String chosen = "--" + action + "-signal=HUP,QUIT,PIPE,USR2,XFSZ";
+    command.command().addAll(0, List.of("env", "--default-signal", chosen));
+    try (Running running = new Running(command, directory)) {
+      assertThat(running.outcome().expect(3).err().lines().filter(l -> l.endsWith(": IGNORE")))
+          .hasSize(ignored);
+    }
+  }
+
   @Test
   void aProgramHasNoSignalBlocked() throws Exception {
     String file = watches.toString();

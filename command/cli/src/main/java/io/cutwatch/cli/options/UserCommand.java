@@ -19,7 +19,9 @@ public final class UserCommand {
     List<String> command = new ArrayList<>(ExactArguments.command(words));
     // Java 17 passes on its block of SIGQUIT. A name with = in it would be a variable to env.
     if (Boolean.getBoolean("cutwatch.envUnblocksSignals") && !command.get(0).contains("=")) {
-      command.addAll(0, List.of("env", "--default-signal=QUIT", "--"));
+      // The JVM handles some signals that the caller ignored, and a child gets their defaults.
+      String ignored = "--ignore-signal=" + System.getProperty("cutwatch.ignoredSignals", "");
+      command.addAll(0, List.of("env", "--default-signal=QUIT", ignored, "--"));
     }
     ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
     restore(builder.environment());
