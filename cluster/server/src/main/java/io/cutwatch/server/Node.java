@@ -17,7 +17,6 @@ import io.cutwatch.node.checking.LedgerRoom;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.Plans;
-import io.cutwatch.node.checking.ReplicaSets;
 import io.cutwatch.node.checking.Standby;
 import io.cutwatch.node.checking.StoreCensus;
 import io.cutwatch.node.checking.ThreadScheduler;
@@ -70,7 +69,6 @@ public final class Node implements AutoCloseable {
   private final Membership membership;
   private final StoredHistories store;
   private final Refill refill;
-  private final ReplicaSets holders = new ReplicaSets();
   private final CheckerHost host;
   private final Retainer retainer;
   private final Standby standby;
@@ -137,7 +135,7 @@ public final class Node implements AutoCloseable {
             store,
             saved,
             MemoryAccount.ofNode(),
-            run -> StoreCensus.take(peers, holders, ledger.view(), run));
+            run -> StoreCensus.take(peers, ledger.view(), run));
     host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
     retainer =
         resources.add(
@@ -263,7 +261,6 @@ public final class Node implements AutoCloseable {
           return;
         }
         store.followLedger();
-        updateHolders();
         host.start();
         retainer.start();
         entered = true;
@@ -273,7 +270,6 @@ public final class Node implements AutoCloseable {
         LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.self());
       }
       if (!membership.wasRemoved()) {
-        updateHolders();
         standby.review(peers, System.nanoTime());
         host.clusterChanged();
         reviewRefill();
@@ -297,10 +293,6 @@ public final class Node implements AutoCloseable {
 
   RaftLedger ledger() {
     return ledger;
-  }
-
-  private void updateHolders() {
-    holders.membersAre(membership.stores(), System.nanoTime());
   }
 
   /**

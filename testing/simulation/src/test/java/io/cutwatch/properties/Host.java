@@ -150,7 +150,7 @@ final class Host implements Findings {
     recording.histories().stream()
         .filter(history -> history.bytes().length > 0)
         .forEach(history -> lengths.put(history.id(), (long) history.bytes().length));
-    stored = new StoredLengths(lengths, history -> true);
+    stored = new StoredLengths(lengths, true);
     checker.storesHold(stored);
   }
 

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** Asks every node how much it holds of a run's histories. */
@@ -24,8 +23,7 @@ public final class StoreCensus {
 
   record Answer(NodeHealth.Store store, List<Peer.Held> histories) {}
 
-  public static CompletableFuture<StoredLengths> take(
-      Peers peers, ReplicaSets holders, LedgerView ledger, String run) {
+  public static CompletableFuture<StoredLengths> take(Peers peers, LedgerView ledger, String run) {
     return CompletableFuture.supplyAsync(
         () -> {
           List<Address> nodes = peers.addresses();
@@ -33,17 +31,17 @@ public final class StoreCensus {
           var answers =
               peers.ask(
                   nodes, peer -> new Answer(peer.health().store(), peer.histories(run)), PATIENCE);
-          return of(answers, nodes.size(), holders::of, node -> ledger.wasAloneWith(node, run));
+          return of(answers, nodes, node -> ledger.wasAloneWith(node, run));
         },
         task -> Daemons.named("census").newThread(task).start());
   }
 
+  /**
+   * Any node counts as a holder: it may have a history that no other knows, or one that has moved.
+   */
   static StoredLengths of(
-      Map<Address, Answer> answers,
-      int nodes,
-      LongFunction<List<String>> holders,
-      Predicate<String> wasAlone) {
-    if (2 * answers.size() <= nodes) {
+      Map<Address, Answer> answers, List<Address> nodes, Predicate<String> wasAlone) {
+    if (2 * answers.size() <= nodes.size()) {
       return StoredLengths.UNKNOWN;
     }
     Map<Long, Long> lengths = new HashMap<>();
@@ -54,7 +52,8 @@ public final class StoreCensus {
           answer.histories().forEach(h -> lengths.merge(h.history(), h.length(), Math::max));
         });
     var witnesses = new Witnesses(stores, wasAlone);
-    return new StoredLengths(
-        lengths, history -> !witnesses.mayMissCopiesAmong(holders.apply(history)));
+    return witnesses.mayMissCopiesAmong(nodes.stream().map(Address::toString).toList())
+        ? StoredLengths.UNKNOWN
+        : new StoredLengths(lengths, true);
   }
 }

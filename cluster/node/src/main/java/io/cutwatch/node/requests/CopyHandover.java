@@ -129,7 +129,13 @@ public final class CopyHandover {
         // Fixed at the first look, or a live run would never be caught up with.
         if (targets == null) {
           Map<Long, Long> joint = jointLengths(copies);
-          requireLiveCopies(run, joint);
+          // A store may have lost bytes since the start, and these lengths would then lack them.
+          var healthNow = peers.ask(live, Peer::health, ANSWER_PATIENCE);
+          if (healthNow.size() < live.size()) {
+            return false;
+          }
+          requireLiveCopies(run, joint, healthAtStart);
+          requireLiveCopies(run, joint, healthNow);
           if (!covers(joint, owed)) {
             pause(
                 ("it is silent, and the others lack listed history of run %s (start it, with an"
@@ -168,9 +174,10 @@ public final class CopyHandover {
     }
 
     /** A node that may have lost bytes stays too, since it alone knows of that doubt. */
-    private void requireLiveCopies(String name, Map<Long, Long> joint) {
+    private void requireLiveCopies(
+        String name, Map<Long, Long> joint, Map<Address, NodeHealth> healths) {
       Map<String, NodeHealth.Store> stores = new HashMap<>();
-      healthAtStart.forEach((node, health) -> stores.put(node.toString(), health.store()));
+      healths.forEach((node, health) -> stores.put(node.toString(), health.store()));
       var witnesses = new Witnesses(stores, node -> ledger.wasAloneWith(node, name));
       List<String> nodes = peers.addresses().stream().map(Address::toString).toList();
       Run run = ledger.findRun(name).orElse(null);

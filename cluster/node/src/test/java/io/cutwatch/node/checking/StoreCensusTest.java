@@ -14,6 +14,7 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.wire.Address;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,36 +29,26 @@ class StoreCensusTest implements Findings {
       IntStream.range(0, 5).mapToObj(i -> Address.parse("127.0.0.1:" + (7000 + 10 * i))).toList();
 
   @Test
-  void takesTheLongestCopyAndDoubtsAHistoryWithTwoSilentHolders() {
-    StoredLengths lengths =
-        StoreCensus.of(
-            Map.of(NODES.get(0), held(10), NODES.get(1), held(30), NODES.get(2), holding(false)),
-            NODES.size(),
-            StoreCensusTest::holders,
-            node -> false);
-    assertThat(lengths.byHistory()).isEqualTo(Map.of(1L, 30L));
-    assertThat(lengths.isCertain()).accepts(0, 1).rejects(2);
+  void takesTheLongestCopyThoughOneNodeIsSilent() {
+    assertThat(census(5, false, held(10), held(30), holding(false), holding(false)))
+        .isEqualTo(new StoredLengths(Map.of(1L, 30L), true));
+  }
+
+  @Test
+  void twoSilentNodesMayHaveAHistoryThatNoOtherKnows() {
+    assertThat(census(5, false, holding(false), holding(false), holding(false)))
+        .isEqualTo(StoredLengths.UNKNOWN);
   }
 
   @ParameterizedTest
   @CsvSource({"true, false", "false, true"})
-  void oneSilentHolderIsADoubtBesideARefillOrIfItWasAlone(boolean refilling, boolean alone) {
-    StoredLengths lengths =
-        StoreCensus.of(
-            Map.of(
-                NODES.get(0), held(10), NODES.get(1), held(10), NODES.get(2), holding(refilling)),
-            NODES.size(),
-            StoreCensusTest::holders,
-            node -> alone);
-    assertThat(lengths.isCertain()).accepts(0).rejects(1);
+  void oneSilentNodeIsADoubtBesideARefillOrIfItWasAlone(boolean refilling, boolean alone) {
+    assertThat(census(3, alone, held(10), holding(refilling))).isEqualTo(StoredLengths.UNKNOWN);
   }
 
   @Test
   void aNodeThatIsCutOffKnowsNothing() {
-    assertThat(
-            StoreCensus.of(
-                Map.of(NODES.get(0), held(10)), 3, StoreCensusTest::holders, node -> false))
-        .isEqualTo(StoredLengths.UNKNOWN);
+    assertThat(census(3, false, held(10))).isEqualTo(StoredLengths.UNKNOWN);
   }
 
   @Test
@@ -84,7 +75,7 @@ class StoreCensusTest implements Findings {
     survey.factsChanged(facts);
     // The only copy that had those bytes goes before this node has fetched them.
     List<StoredLengths> answers =
-        List.of(new StoredLengths(Map.of(1L, 30L), id -> true), StoredLengths.NO_MORE);
+        List.of(new StoredLengths(Map.of(1L, 30L), true), StoredLengths.NO_MORE);
     for (int i = 0; i < answers.size(); i++) {
       assertThat(checker.lacksLostHistory()).isTrue();
       asked.get(i).complete(answers.get(i));
@@ -103,8 +94,13 @@ class StoreCensusTest implements Findings {
     return new StoreCensus.Answer(new NodeHealth.Store(0, 0, null, refilling), List.of(histories));
   }
 
-  private static List<String> holders(long history) {
-    return NODES.subList((int) history, (int) history + 3).stream().map(Address::toString).toList();
+  /** The first nodes answer, and the rest are silent. */
+  private static StoredLengths census(int nodes, boolean alone, StoreCensus.Answer... answers) {
+    Map<Address, StoreCensus.Answer> byNode = new HashMap<>();
+    for (int node = 0; node < answers.length; node++) {
+      byNode.put(NODES.get(node), answers[node]);
+    }
+    return StoreCensus.of(byNode, NODES.subList(0, nodes), node -> alone);
   }
 
   @Override

@@ -373,14 +373,14 @@ public final class RunIndex {
 
   /** The most that the stores may hold of a history. */
   long storedLength(long history) {
-    return stored.isCertain().test(history)
+    return stored.isCertain()
         ? timeline(history).readProgress().length(stored.byHistory().getOrDefault(history, 0L))
         : Long.MAX_VALUE;
   }
 
   /** Whether the stores may hold some of a lost history that has not come here. */
   public boolean lacksLostHistory() {
-    return stored.equals(StoredLengths.UNKNOWN)
+    return !stored.isCertain()
         || timelines.stream().anyMatch(each -> each.lossCause() != null && each.isAwaited());
   }
 
