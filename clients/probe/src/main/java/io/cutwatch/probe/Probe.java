@@ -81,6 +81,11 @@ public interface Probe extends AutoCloseable {
   /** As {@link #accept(byte[])}, for the text form. */
   void acceptText(@Nullable String stamp);
 
+  /** For adapters: whether this is a sound stamp of another run, which orders nothing here. */
+  default boolean isOfAnotherRun(byte[] stamp) {
+    return false;
+  }
+
   /** Returns a new channel, for this end of one ordered, reliable connection. */
   Channel channel();
 

@@ -27,7 +27,7 @@ final class RecordStamp {
     if (!accepted) {
       accepted = true;
       probe.accept(bytes);
-      if (commit != null) {
+      if (commit != null && (bytes == null || !probe.isOfAnotherRun(bytes))) {
         commit.hear();
       }
     }

@@ -116,6 +116,12 @@ final class ReleaseStamps {
     Map<TopicPartition, List<String>> first = new HashMap<>(latest);
     readAside(latest)
         .forEach((partition, words) -> first.merge(partition, words, ReleaseStamps::joined));
+    long answeredMs = System.currentTimeMillis();
+    first.replaceAll(
+        (partition, words) ->
+            words.stream()
+                .filter(word -> !StampWord.wasTakenDuringRead(assignedMs, answeredMs, word))
+                .toList());
     found.set(toAccept(first, latest, assignedMs));
     long nowNs = System.nanoTime();
     long deadlineNs = nowNs + Math.min(LATE_STAMP_PATIENCE.toNanos(), givesUpNs - nowNs);

@@ -1,25 +1,26 @@
 package io.cutwatch.kafka;
 
 import io.cutwatch.kafka.ReleaseStamps.Release;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A release's stamp as it is stored, with what tells a successor whether to count it as news.
  *
  * <pre>
- * nothing, "lost:", or the wall clock's milliseconds and ":" | stamp
+ * nothing, or the wall clock's milliseconds and ":" | stamp
  * </pre>
  */
 final class StampWord {
-  private static final String AFTER_LOSS = "lost:";
+  private static final Pattern TIME = Pattern.compile("([0-9]{1,18}):");
+
+  /** How far the manual lets the hosts' clocks differ. */
+  private static final long MOST_SKEW_MS = 500;
 
   private StampWord() {}
 
   static String of(String stamp, Release how) {
-    return switch (how) {
-      case LOST -> AFTER_LOSS + stamp;
-      case REVOKED, UNFINISHED -> System.currentTimeMillis() + ":" + stamp;
-      case CLOSED -> stamp;
-    };
+    return how == Release.CLOSED ? stamp : System.currentTimeMillis() + ":" + stamp;
   }
 
   static String stampIn(String word) {
@@ -27,16 +28,27 @@ final class StampWord {
   }
 
   /**
-   * Whether a stamp that arrived after an assignment is of the release that led to it. If not, its
-   * member was expelled, which it may not know. Only clocks can tell, and they have half a second
-   * to spare: a member waits that long for its write before it lets its partitions go.
+   * Whether a stamp that arrived after an assignment is of a release that came before it. If not,
+   * its member was expelled, which it may not know. Only clocks can tell, and they have half a
+   * second to spare: a member waits that long for its write before it lets its partitions go.
    */
   static boolean ledToAssignmentAt(long assignedMs, String word) {
-    int colon = word.indexOf(':');
-    if (colon < 0) {
-      return true;
-    }
-    String time = word.substring(0, colon);
-    return time.matches("[0-9]{1,18}") && Long.parseLong(time) < assignedMs;
+    return timeIn(word) < assignedMs;
+  }
+
+  /**
+   * Whether a stamp that the first read found was taken while that read was out, and so by an
+   * expelled member. A clean release may be only just older than the assignment, so the clocks need
+   * leeway. A time after the answer shows a clock that is ahead, and proves nothing.
+   */
+  static boolean wasTakenDuringRead(long assignedMs, long answeredMs, String word) {
+    long takenMs = timeIn(word);
+    return takenMs > assignedMs + MOST_SKEW_MS && takenMs <= answeredMs;
+  }
+
+  /** 0 if it has none. */
+  private static long timeIn(String word) {
+    Matcher time = TIME.matcher(word);
+    return time.lookingAt() ? Long.parseLong(time.group(1)) : 0;
   }
 }

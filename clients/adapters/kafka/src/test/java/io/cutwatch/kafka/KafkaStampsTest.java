@@ -11,6 +11,7 @@ import io.cutwatch.harness.Library;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
@@ -211,6 +213,26 @@ class KafkaStampsTest {
   @CsvSource({"true, read_committed", "false, read_uncommitted"})
   void aCommitThatNobodyReliesOnLeavesNoGap(boolean covered, String isolation) throws Exception {
     assertOrderedByStamps(handover -> transact(handover, false, covered, isolation));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anotherRunsCommitLeavesNoGap(StampKind itsKind) throws Exception {
+    TopicPartition leftOver;
+    try (TestRun earlier = TestRun.start(List.of(), itsKind)) {
+      leftOver = commitAGrant(earlier.probe("source"), false, () -> {});
+    }
+    assertOutcome(
+        handover -> {
+          try (var consumer =
+              broker.consumer(
+                  handover.taker(), leftOver, Map.of("isolation.level", "read_committed"))) {
+            assertThat(poll(consumer)).extracting(ConsumerRecord::value).containsExactly("grant");
+          }
+          transact(handover, false, true, "read_committed");
+        },
+        Verdict.NEVER_HELD,
+        1);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.cutwatch.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
@@ -18,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -57,6 +59,7 @@ class ReleaseStampsTest {
   /** A member's view of the stored words. Another member can act just before its next write. */
   private final class Shared extends StampGroup {
     volatile Runnable beforeWrite = () -> {};
+    volatile Runnable beforeRead = () -> {};
     volatile Runnable afterRead = () -> {};
     final Semaphore writes = new Semaphore(0);
 
@@ -66,6 +69,7 @@ class ReleaseStampsTest {
 
     @Override
     Map<TopicPartition, List<String>> read(Collection<TopicPartition> partitions) {
+      beforeRead.run();
       Map<TopicPartition, List<String>> seen = Map.copyOf(stored);
       afterRead.run();
       return seen;
@@ -167,8 +171,77 @@ class ReleaseStampsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"LOST, 1", "REVOKED, 1", "CLOSED, 0"})
+  void aReleaseDuringASlowFirstReadOverlapsUnlessItsMemberHadLeft(Release how, int overlaps) {
+    assertThat(
+            overlapsIfBeforeFirstRead(
+                a -> {
+                  stall();
+                  a.leave(how);
+                }))
+        .isEqualTo(overlaps);
+  }
+
   @Test
-  void aStampThatWasTakenBeforeTheAssignmentMayArriveAfterIt() {
+  @ExpectedToFail(
+      value = "a clean release on a host whose clock is a little ahead has the same time",
+      withExceptions = AssertionError.class)
+  void aReleaseJustAfterTheAssignmentOverlaps() {
+    long aMomentLaterMs = System.currentTimeMillis() + 250;
+    assertThat(
+            overlapsIfBeforeFirstRead(
+                a -> {
+                  a.leave(Release.REVOKED);
+                  redateStamps(aMomentLaterMs);
+                }))
+        .isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REVOKED, 0", "LOST, 0", "REVOKED, 400", "REVOKED, 3600000"})
+  void anEarlierReleaseCountsThoughTheFirstReadIsSlow(Release how, long clockAheadMs) {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      a.take();
+      a.leave(how);
+      redateStamps(System.currentTimeMillis() + clockAheadMs);
+      b.group.beforeRead = ReleaseStampsTest::stall;
+      b.take();
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  private int overlapsIfBeforeFirstRead(Consumer<Owner> actOfOldOwner) {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      a.take();
+      b.group.beforeRead =
+          () -> {
+            b.group.beforeRead = () -> {};
+            actOfOldOwner.accept(a);
+          };
+      b.take();
+      return Overlaps.found(run, "owns").size();
+    }
+  }
+
+  private void redateStamps(long ms) {
+    stored.replaceAll(
+        (partition, words) ->
+            words.stream().map(word -> word.replaceFirst("[0-9]+:", ms + ":")).toList());
+  }
+
+  /** For longer than clocks may differ. */
+  private static void stall() {
+    assertThatCode(() -> Thread.sleep(700)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOST", "REVOKED"})
+  void aStampThatWasTakenBeforeTheAssignmentMayArriveAfterIt(Release how) {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
       Owner a = new Owner(run, "a");
       Owner b = new Owner(run, "b");
@@ -181,7 +254,7 @@ class ReleaseStampsTest {
             successorHasRead.countDown();
             a.group.writes.acquireUninterruptibly();
           };
-      a.release(Release.REVOKED);
+      a.release(how);
       b.take();
       assertThat(Overlaps.found(run, "owns")).isEmpty();
     }

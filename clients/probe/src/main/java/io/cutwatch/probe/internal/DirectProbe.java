@@ -25,7 +25,6 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   private static final int NO_SLOT = -1;
 
-  private final RunKeys keys;
   private final long key;
   private long[] heardTable = HeardTable.empty();
   private int peerMask = HeardTable.mask(heardTable);
@@ -55,8 +54,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
   private long heardSecond;
 
   DirectProbe(String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
-    super(id, sink, state, wallMicros);
-    keys = RunKeys.of(run);
+    super(run, id, sink, state, wallMicros);
     key = keys.direct();
     long field = DirectStamp.field(key, 0); // This history's stamp at time 0 tells nothing.
     heardFirst = DirectStamp.firstWord(id, field);
@@ -249,7 +247,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
     } else {
       byte[] stamp = new byte[from.remaining()];
       from.get(stamp);
-      if (keys.isOfAnotherRun(stamp, stamp.length)) {
+      if (isOfAnotherRun(stamp)) {
         acceptUnstamped();
       } else {
         acceptUnreadable();

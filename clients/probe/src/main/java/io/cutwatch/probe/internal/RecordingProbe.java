@@ -32,6 +32,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   private static final int RESTART_BYTES = 40;
 
   final long id;
+  final RunKeys keys;
   TrueKeys trueKeys = new TrueKeys(false);
 
   /** A change or a receive came after the close, so no stamp can tell what this process knows. */
@@ -50,9 +51,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   private final List<DeclaredFlag> declared = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
 
-  RecordingProbe(long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
+  RecordingProbe(
+      String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
     super(sink, state, wallMicros);
     this.id = id;
+    this.keys = RunKeys.of(run);
   }
 
   /** Makes a probe that goes on from {@code state}. Next, open, restart or end its history. */
@@ -225,6 +228,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
       change.accept(actions);
       actionsBeforeUse = actions.isEmpty() ? null : actions;
     }
+  }
+
+  @Override
+  public final boolean isOfAnotherRun(byte[] stamp) {
+    return keys.isOfAnotherRun(stamp, stamp.length);
   }
 
   /** Call this without the lock, before a flag is set or a stamp is taken. */

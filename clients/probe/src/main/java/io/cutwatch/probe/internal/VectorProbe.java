@@ -31,7 +31,7 @@ final class VectorProbe extends RecordingProbe {
 
   private VectorProbe(
       String run, long id, HistorySink sink, WriterState state, LongSupplier wallMicros) {
-    super(id, sink, state, wallMicros);
+    super(run, id, sink, state, wallMicros);
     clock = new VectorClock(id, sink);
     codec = new VectorCodec(run, clock);
   }
