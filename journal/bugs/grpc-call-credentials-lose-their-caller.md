@@ -6,7 +6,7 @@ Found by the tester of `clients`, a model.
 
 **Cause.** A stream started on a timer's thread, and a notice ran in the root context.
 
-**Fix.** A stream with call credentials starts on the caller's thread. A notice asks the credentials in the call's context. If that token is refused, it repeats [a spare one](grpc-notice-spends-one-time-token.md).
+**Fix.** A stream with call credentials starts on the caller's thread. A notice asks the credentials in the call's context. If that token is refused, it repeats the headers that its call left with. The other order [caused a bug](grpc-notice-spends-one-time-token.md).
 
 **Not taken.** Starting every stream at once. A short stream would then always need a notice, and so stall at a server's limit on streams.
 

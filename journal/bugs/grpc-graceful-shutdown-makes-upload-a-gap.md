@@ -1,8 +1,8 @@
 # A graceful shutdown during an upload of round chunks makes the run incomplete
 
-Found by the tester of the clients' newest fixes, a model. [The gap for a lost stamp](grpc-lost-request-stamp-false-alarm.md) caused it.
+Found by the tester of the clients' newest fixes, a model. [The gap for a lost stamp](grpc-lost-request-stamp-false-alarm.md) caused it. **Open.**
 
-**How it showed.** A server drains, and a client then sends it its first chunk of 64 KiB. The call succeeds, and the run is `incomplete`. It used to end `never-held`, with a count.
+**How it shows.** A server drains, and a client then sends it its first chunk of 64 KiB. The call succeeds, and the run is `incomplete`. It used to end `never-held`, with a count.
 
 **Cause.** An envelope might take such a chunk over the server's limit, and a shutdown refuses both the notice that would try the limit and the one with the stamp. So the stamp is lost.
 
@@ -12,12 +12,12 @@ It has two twins. The notice of a half-close or a cancellation is refused too, w
 
 **Tried and undone.** The stamp went ahead in the stream, as a request of its own. That closed the gap and the half-close's false alarm, but [made plain uploads fail](grpc-half-close-stamp-is-an-extra-request.md).
 
-**Fixed: the chunk.** The server tells its limit in its answer to the stream's first notice. When notices stop arriving, a chunk gets an envelope if that limit has room. Until then notices try each size as before, since a proxy may have a lower limit. The told limit also keeps an envelope from passing a limit that is not round.
+**Also tried and undone.** The server told its limit, read by reflection, and a chunk got an envelope up to that limit once notices failed. That [failed uploads behind a proxy](grpc-drain-envelope-over-proxy-limit.md), and still left a gap for chunks from 4 MiB.
 
 **Partly fixed: the half-close.** The server knows that the stamp was lost. It records a gap if its process sets a flag or sends while it handles the half-close, on any thread. The call's own answer is exempt, since the client knows its own past.
 
 **Why the rest stays.** The server gets the same bytes whether or not the client lowered a flag before its half-close. A gap for each would make every upload in a graceful shutdown incomplete, so what the server does after it has closed the call can still be a false alarm. A cancellation cannot be told from a client that was killed, whose verdicts are right. One long stream for all of a call's notices would survive a shutdown, but would halve the number of streams that a server's limit allows.
 
-**Cost.** A correct server that is busy, or sets a flag at a half-close, ends `incomplete` if that half-close comes in a graceful shutdown. A chunk that fills the limit is still a gap then. The limit is read by reflection.
+**Cost.** A correct server that is busy, or sets a flag at a half-close, ends `incomplete` if that half-close comes in a graceful shutdown. After one failed notice, each later request that needs one is a gap too.
 
-**Test.** `DrainingServerTest`, `RoundSizesTest`, and in `GrpcVerdictsTest`, `aRoundRequestAfterAGracefulShutdownIsStamped`, `aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped` and `whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap`. Expected to fail there: `aHalfCloseAfterAGracefulShutdownIsStamped` and `aCancellationAfterAGracefulShutdownRaisesNoFalseAlarm`.
+**Test.** `DrainingServerTest`, and in `GrpcVerdictsTest`, `aRoundRequestAfterAGracefulShutdownRaisesNoFalseAlarm`, `aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped` and `whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap`. Expected to fail: `DrainingServerTest.chunksOfANewSizeAreStamped`, and in `GrpcVerdictsTest`, `aRoundRequestAfterAGracefulShutdownIsStamped`, `aHalfCloseAfterAGracefulShutdownIsStamped` and `aCancellationAfterAGracefulShutdownRaisesNoFalseAlarm`.

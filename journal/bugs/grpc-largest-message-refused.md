@@ -10,6 +10,6 @@ Found by the tester of `adapters`, a model.
 
 **Not taken.** A message of its own for requests too: a retry would replay it to a server without the adapter.
 
-**Cost.** Such a request takes a round trip, unless the server [has shown that it has room](grpc-kilobyte-messages-crawl.md). A limit that is no such multiple can still be passed, unless it is [one that the server tells](grpc-graceful-shutdown-makes-upload-a-gap.md).
+**Cost.** Such a request takes a round trip, unless the server [has shown that it has room](grpc-kilobyte-messages-crawl.md). A limit that is no such multiple can still be passed, unless it is the client's own on its requests. Reading the server's limit by reflection was [undone](grpc-drain-envelope-over-proxy-limit.md).
 
-**Test.** `LargeMessageTest`.
+**Test.** `LargeMessageTest` and `RoundSizesTest`, whose `aRequestMayFillAServersLimitThatIsNotRound` is expected to fail.

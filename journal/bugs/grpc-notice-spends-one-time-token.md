@@ -6,10 +6,14 @@ Found by the tester of the adapters' newest fixes, a model. [The fix for credent
 
 **Cause.** A notice repeated its call's token, and the server checked both at once. Sometimes the notice won.
 
-**Fix.** A notice has a token of its own. At first it asked for one on its own thread, and repeated the call's if that was `UNAUTHENTICATED`. That still spent a one-time token that belongs to the caller's thread, and left a gap if the server said `PERMISSION_DENIED`, as the same tester showed.
+**Fix.** A notice asks the credentials for a token of its own. Only if that is `UNAUTHENTICATED` does it repeat the call's.
 
-Now a stream fetches a spare token wherever gRPC fetches the call's. Its first notice uses the spare, and a later one repeats it after either refusal. A stream's own token is never repeated.
+**Still open.** A token that is both for one use and bound to the caller's thread is still repeated, a round trip later. If the server has not checked the call by then, the call can be refused. Never repeating would make a gap of every stream whose credentials read a thread-local variable.
 
-**Cost.** The credentials are asked once for each notice, as in 0.3.0. If a token is both for one use and bound to the caller's thread, a notice that has to be sent again, as behind a load balancer, is refused. That is a gap, and the call goes on.
+And if a server answers a missing token with `PERMISSION_DENIED`, such credentials do leave a gap, as the same tester showed. A server that authorises by method gives that answer to a good token, and a repeat could then fail any call with a one-time token, which is worse.
 
-**Test.** `CredentialsTest.noOneTimeTokenIsUsedTwice`, `aNoticeThatOvertakesItsCallLeavesItsTokenAlone` and `aTokenMayBelongToTheCallersThread`.
+**Tried and undone.** A spare token for the notices, fetched along with the call's. It mended both, but [failed other calls](grpc-spare-token-revokes-the-calls.md).
+
+**Cost.** The credentials are asked once for each notice, as in 0.3.0.
+
+**Test.** `CredentialsTest.aNoticeDoesNotSpendTheCallsOneTimeToken`. `aOneTimeTokenMayBelongToTheCallersThread` and `aTokenMayBelongToTheCallersThreadThoughStrangersAreDenied` are expected to fail.

@@ -1,10 +1,10 @@
 package io.cutwatch.grpc;
 
-import io.cutwatch.probe.Probe;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.StatusRuntimeException;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** An exception from a handler may be meant for an interceptor outside the adapter. */
 final class HandlerFailures {
@@ -31,14 +31,14 @@ final class HandlerFailures {
   }
 
   /** An interceptor that answers with an exception's status and trailers then sends the stamp. */
-  static RuntimeException withStamp(RuntimeException failure, Probe probe) {
+  static RuntimeException withStamp(RuntimeException failure, Supplier<byte[]> stamp) {
     if (failure.getClass() != StatusRuntimeException.class) {
       return failure;
     }
     StatusRuntimeException original = (StatusRuntimeException) failure;
     Metadata trailers = Objects.requireNonNullElseGet(original.getTrailers(), Metadata::new);
     RuntimeException stamped =
-        new StatusRuntimeException(original.getStatus(), Headers.stamped(trailers, probe.stamp()));
+        new StatusRuntimeException(original.getStatus(), Headers.stamped(trailers, stamp.get()));
     stamped.setStackTrace(original.getStackTrace());
     return stamped;
   }

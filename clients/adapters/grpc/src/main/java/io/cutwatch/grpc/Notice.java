@@ -24,10 +24,7 @@ record Notice(Kind kind, long call, long message, byte[] stamp) {
 
   /** What the client is about to do. */
   enum Kind {
-    /**
-     * Its stamp is only padding, to see whether a message of that size arrives. With none, the echo
-     * has the {@link ServersLimit} there.
-     */
+    /** Its stamp is only padding, to see whether a message of that size arrives. */
     SEND_ENVELOPES('E'),
     /** Send a message that has no room for an envelope. */
     MESSAGE('M'),

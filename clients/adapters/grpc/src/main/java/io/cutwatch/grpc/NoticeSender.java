@@ -8,7 +8,6 @@ import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -35,38 +34,27 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
             return thread;
           });
 
-  /** What authorises a try. After one refusal the notice turns to another kind, and keeps to it. */
-  private enum Token {
-    /** The credentials are asked now, on whichever thread. */
-    FRESH,
-    SPARE,
-    /** The call's own, if it has one request and so no spare. It is being cancelled anyway. */
-    REPEATED
-  }
-
   private final Route route;
   private final MethodDescriptor<Notice, Notice> method;
   private final CallOptions options;
   private final Notice notice;
   private final Attempt to;
-  private final Consumer<@Nullable Notice> whenDone;
+  private final Consumer<Boolean> whenDone;
 
-  private Token token;
-  private boolean wasRefused;
+  /**
+   * The call's own token, once a fresh one was refused, as when the credentials depend on the
+   * caller's thread. It is never the first choice: the server may take a token only once.
+   */
+  private @Nullable Metadata authorised;
+
   private int tries;
-  private @Nullable Notice answer;
+  private boolean echoed;
 
   /** What the call has, which takes a notice through the same checks and routing. */
   record Route(
-      Channel channel,
-      String service,
-      CallOptions options,
-      Metadata headers,
-      Context context,
-      @Nullable SpareToken spare) {}
+      Channel channel, String service, CallOptions options, Metadata headers, Context context) {}
 
-  private NoticeSender(
-      Route route, Notice notice, Attempt to, Consumer<@Nullable Notice> whenDone) {
+  private NoticeSender(Route route, Notice notice, Attempt to, Consumer<Boolean> whenDone) {
     this.route = route;
     this.method = Notice.methodOf(route.service());
     // A blocking stub's executor runs only while its caller waits, who may fill the channel's.
@@ -83,27 +71,17 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
     this.notice = notice;
     this.to = to;
     this.whenDone = whenDone;
-    this.token = route.spare() != null && route.spare().claim() ? Token.SPARE : Token.FRESH;
   }
 
-  /** Tells {@code whenDone}, once, the server's answer, or null if the notice did not arrive. */
-  static void send(Route route, Notice notice, Attempt to, Consumer<@Nullable Notice> whenDone) {
+  /** Tells {@code whenDone}, once, whether the notice was delivered. */
+  static void send(Route route, Notice notice, Attempt to, Consumer<Boolean> whenDone) {
     new NoticeSender(route, notice, to, whenDone).attempt();
   }
 
   private void attempt() {
     tries++;
-    CallOptions itsOptions =
-        switch (token) {
-          case FRESH -> options;
-          case SPARE -> options.withCallCredentials(route.spare());
-          case REPEATED -> options.withCallCredentials(null);
-        };
-    Metadata headers =
-        Headers.copy(
-            token == Token.REPEATED
-                ? Objects.requireNonNull(to.authorisedHeaders())
-                : route.headers());
+    CallOptions itsOptions = authorised == null ? options : options.withCallCredentials(null);
+    Metadata headers = Headers.copy(authorised == null ? route.headers() : authorised);
     // The application's context may be the very thing that was cancelled.
     route
         .context()
@@ -120,38 +98,19 @@ final class NoticeSender extends ClientCall.Listener<Notice> {
 
   @Override
   public void onMessage(Notice echo) {
-    answer = echo.call() == notice.call() ? echo : null;
+    echoed = echo.call() == notice.call();
   }
 
   @Override
   public void onClose(Status status, Metadata trailers) {
-    Token other = isRefusal(status) && !wasRefused ? otherToken() : null;
-    if (other != null) {
-      wasRefused = true;
-      token = other;
+    if (status.getCode() == Status.Code.UNAUTHENTICATED
+        && authorised == null
+        && to.authorisedHeaders() != null) {
+      authorised = to.authorisedHeaders();
       attempt();
     } else if (status.getCode() != Status.Code.NOT_FOUND || !to.isOpen()) {
-      whenDone.accept(status.isOk() ? answer : null);
-    } else {
-      token = wasRefused ? token : Token.FRESH;
-      lookAgain();
-    }
-  }
-
-  private static boolean isRefusal(Status status) {
-    return status.getCode() == Status.Code.UNAUTHENTICATED
-        || status.getCode() == Status.Code.PERMISSION_DENIED;
-  }
-
-  private @Nullable Token otherToken() {
-    if (route.spare() != null) {
-      return token == Token.SPARE ? Token.FRESH : Token.SPARE;
-    }
-    return to.authorisedHeaders() != null ? Token.REPEATED : null;
-  }
-
-  private void lookAgain() {
-    if (tries < TRIES_WITHOUT_PAUSE) {
+      whenDone.accept(status.isOk() && echoed);
+    } else if (tries < TRIES_WITHOUT_PAUSE) {
       // It reached another server, or overtook its call.
       attempt();
     } else {

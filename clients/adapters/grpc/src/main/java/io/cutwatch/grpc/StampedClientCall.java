@@ -3,7 +3,6 @@ package io.cutwatch.grpc;
 import io.cutwatch.grpc.Attempts.Attempt;
 import io.cutwatch.probe.Probe;
 import io.grpc.Attributes;
-import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -62,13 +61,12 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   private volatile byte @Nullable [] streamStartStamp;
   private volatile @Nullable StampedResponses<R> responses;
   private volatile @Nullable Runnable cancelAfterNotice;
-  private volatile @Nullable SpareToken spare;
   private Metadata headers = new Metadata();
   private final List<Integer> requestsBeforeStart = new ArrayList<>();
   private @Nullable Attempt agreed;
 
-  /** It is probably draining, so no further request waits for a notice to it. */
-  private @Nullable Attempt missedANotice;
+  /** It has a gap already, so no further request waits for a notice to it. */
+  private @Nullable Attempt missedAStamp;
 
   private volatile boolean started;
   private volatile boolean halfClosedOnWire;
@@ -103,19 +101,12 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     Deadline inherited = context.getDeadline();
     Deadline own = options.getDeadline();
     boolean inherit = inherited != null && (own == null || inherited.isBefore(own));
-    CallOptions wired = inherit ? options.withDeadline(inherited) : options;
-    CallCredentials credentials = options.getCredentials();
-    if (streams && credentials != null) {
-      wired =
-          wired.withCallCredentials(
-              SpareToken.beside(credentials, Notice.methodOf(service()), token -> spare = token));
-    }
     Context detached = context.isCancelled() ? context : context.fork();
     Context previous = detached.attach();
     try {
       return channel.newCall(
           isUnary() ? (MethodDescriptor<Object, Object>) method : EnvelopeMarshaller.around(method),
-          wired.withStreamTracerFactory(attempts));
+          (inherit ? options.withDeadline(inherited) : options).withStreamTracerFactory(attempts));
     } finally {
       detached.detach(previous);
     }
@@ -262,25 +253,19 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   private void sendWithStamp(Attempt to, long number, Outgoing.Contents contents, byte[] stamp) {
-    Room room = to.room();
     long size = contents.sizeWith(stamp);
-    Outgoing enclosed = contents.enclosed(stamp, to::isSole);
-    if (room.holds(size) || !(contents.mayNotFitWith(stamp) || room.isOverALimit(size))) {
-      wire.sendMessage(enclosed);
-    } else if (to.equals(missedANotice)) {
-      wire.sendMessage(room.isPromisedFor(size) ? enclosed : contents.bare());
+    boolean mayNotFit = contents.mayNotFitWith(stamp) || to.room().isOverClientsLimit(size);
+    if (!mayNotFit || to.room().holds(size)) {
+      wire.sendMessage(contents.enclosed(stamp, to::isSole));
+    } else if (to.equals(missedAStamp)) {
+      wire.sendMessage(contents.bare());
     } else {
       announce(
           to,
           new Notice(Notice.Kind.MESSAGE, to.id(), number, stamp),
           arrived -> {
-            if (arrived) {
-              room.doubt(size);
-              wire.sendMessage(contents.bare());
-            } else {
-              missedANotice = to;
-              sendWithStamp(to, number, contents, stamp);
-            }
+            missedAStamp = arrived ? null : to;
+            wire.sendMessage(contents.bare());
           });
     }
   }
@@ -340,7 +325,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
    */
   private void announce(Attempt to, Notice notice, Consumer<Boolean> step) {
     outbox.hold();
-    sendNotice(to, notice, answer -> resume(() -> step.accept(answer != null)));
+    sendNotice(to, notice, arrived -> resume(() -> step.accept(arrived)));
   }
 
   private void askAboutEnvelopes() {
@@ -352,11 +337,11 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     sendNotice(
         to,
         new Notice(Notice.Kind.SEND_ENVELOPES, to.id(), 0, new byte[0]),
-        answer ->
+        arrived ->
             resume(
                 () -> {
-                  if (answer != null) {
-                    to.room().serverTold(ServersLimit.toldIn(answer));
+                  // A failed attempt's answer may come after that of its retry.
+                  if (arrived && to.isOpen()) {
                     agreed = to;
                   }
                 }));
@@ -452,15 +437,12 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
     outbox.abandon(() -> wire.cancel("Failed to send", failure));
   }
 
-  private String service() {
-    return Objects.requireNonNullElse(method.getServiceName(), "");
-  }
-
   private NoticeSender.Route route() {
-    return new NoticeSender.Route(channel, service(), options, headers, context, spare);
+    String service = Objects.requireNonNullElse(method.getServiceName(), "");
+    return new NoticeSender.Route(channel, service, options, headers, context);
   }
 
-  private void sendNotice(Attempt to, Notice notice, Consumer<@Nullable Notice> whenDone) {
+  private void sendNotice(Attempt to, Notice notice, Consumer<Boolean> whenDone) {
     NoticeSender.send(route(), notice, to, whenDone);
   }
 

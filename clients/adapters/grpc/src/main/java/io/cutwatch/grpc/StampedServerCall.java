@@ -63,21 +63,16 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
       return new Requests(
           handler.startCall(this, headers), tag == null ? new SentStamps() : replayed);
     } catch (RuntimeException e) {
-      throw closeAfterFailure(Status.fromThrowable(e)) ? e : HandlerFailures.withStamp(e, probe);
+      throw afterFailure(e, Status.fromThrowable(e));
     } catch (Error e) {
       closeAfterFailure(Status.fromThrowable(e));
       throw e;
     }
   }
 
-  /** Returns the answer. */
-  Notice take(Notice notice) {
+  void take(Notice notice) {
     switch (notice.kind()) {
-      case SEND_ENVELOPES -> {
-        if (notice.stamp().length == 0) {
-          return new Notice(notice.kind(), notice.call(), 0, ServersLimit.of(wire));
-        }
-      }
+      case SEND_ENVELOPES -> {}
       // Kept for later: the application may still have messages to read first.
       case MESSAGE -> stampsOfBareRequests.put(notice.message(), notice.stamp());
       case HALF_CLOSE -> halfCloseStamp = notice.stamp();
@@ -87,7 +82,6 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
         cancellationIsStamped = true;
       }
     }
-    return notice;
   }
 
   @Override
@@ -162,6 +156,10 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
       }
       wire.sendHeaders(stamped);
     }
+  }
+
+  private RuntimeException afterFailure(RuntimeException failure, Status status) {
+    return closeAfterFailure(status) ? failure : HandlerFailures.withStamp(failure, this::stamp);
   }
 
   /**
@@ -262,7 +260,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
       try {
         callback.run();
       } catch (RuntimeException e) {
-        throw closeAfterFailure(FAILED.withCause(e)) ? e : HandlerFailures.withStamp(e, probe);
+        throw afterFailure(e, FAILED.withCause(e));
       } catch (Error e) {
         closeAfterFailure(FAILED.withCause(e));
         throw e;

@@ -60,9 +60,9 @@ final class StampedService {
           reply.close(Status.NOT_FOUND, new Metadata());
           return;
         }
-        Notice answer = call.take(notice);
+        call.take(notice);
         reply.sendHeaders(new Metadata());
-        reply.sendMessage(answer);
+        reply.sendMessage(notice);
         reply.close(Status.OK, new Metadata());
       }
     };

@@ -35,13 +35,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The server checks a token on every call, and so on every notice. */
@@ -50,19 +48,10 @@ class CredentialsTest {
   private static final Metadata.Key<String> TOKEN =
       Metadata.Key.of("token", Metadata.ASCII_STRING_MARSHALLER);
 
-  /** Which of a call and its first notice, that travel side by side, the server gets to first. */
-  private enum Order {
-    ANY,
-    CALL_FIRST,
-    NOTICES_FIRST
-  }
-
-  private volatile Order order = Order.ANY;
-  private volatile CountDownLatch callStarted = new CountDownLatch(0);
-  private volatile CountDownLatch notices = new CountDownLatch(0);
-  private final List<String> tokensOfCalls = new CopyOnWriteArrayList<>();
   private volatile String valid = "alice";
   private volatile Status refusal = Status.UNAUTHENTICATED;
+  private volatile CountDownLatch callChecked = new CountDownLatch(0);
+  private volatile Runnable beforeCallIsChecked = () -> {};
   private final List<String> tokensSeen = new CopyOnWriteArrayList<>();
 
   private final ServerInterceptor guard =
@@ -71,28 +60,34 @@ class CredentialsTest {
         public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
           String token = String.valueOf(headers.get(TOKEN));
-          if (token.startsWith(valid)) {
+          boolean isTheCall = headers.containsKey(TOKEN) && !isNotice(call.getMethodDescriptor());
+          if (isTheCall) {
+            beforeCallIsChecked.run();
+          }
+          boolean admitted = token.startsWith(valid);
+          if (isTheCall) {
+            callChecked.countDown();
+          }
+          if (admitted) {
             tokensSeen.add(token);
-            if (call.getMethodDescriptor().getFullMethodName().contains("Notice")) {
-              awaitIf(Order.CALL_FIRST, callStarted);
-              notices.countDown();
-              return next.startCall(call, headers);
-            }
-            awaitIf(Order.NOTICES_FIRST, notices);
-            tokensOfCalls.add(token);
-            ServerCall.Listener<Q> listener = next.startCall(call, headers);
-            callStarted.countDown();
-            return listener;
+            return next.startCall(call, headers);
           }
           call.close(refusal, new Metadata());
           return new ServerCall.Listener<>() {};
         }
       };
 
-  @ParameterizedTest
-  @EnumSource(names = {"UNAUTHENTICATED", "PERMISSION_DENIED"})
-  void aTokenMayBelongToTheCallersThread(Status.Code strangersGet) throws Exception {
-    refusal = strangersGet.toStatus();
+  @Test
+  void aTokenMayBelongToTheCallersThread() throws Exception {
+    assertHandsOver(onThisThread(() -> valid), () -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a server that allows no notice says the same, and a repeat could spend the token",
+      withExceptions = AssertionError.class)
+  void aTokenMayBelongToTheCallersThreadThoughStrangersAreDenied() throws Exception {
+    refusal = Status.PERMISSION_DENIED;
     assertHandsOver(onThisThread(() -> valid), () -> {});
   }
 
@@ -109,20 +104,54 @@ class CredentialsTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noOneTimeTokenIsUsedTwice(boolean belongsToTheCallersThread) throws Exception {
-    Supplier<String> token = () -> valid + UUID.randomUUID();
-    order = Order.CALL_FIRST;
-    assertHandsOver(belongsToTheCallersThread ? onThisThread(token) : token, () -> {});
+  @Test
+  void credentialsMayHaveNoTokenForANotice() throws Exception {
+    assertHandsOver(credentialsByMethod(method -> isNotice(method) ? "nobody" : valid), () -> {});
+  }
+
+  /** The second login is slow, so this passes if it does not hold the call back. */
+  @Test
+  void aCallLeavesBeforeItsNoticeLogsInAndRevokesItsToken() throws Exception {
+    assertHandsOver(
+        credentialsByMethod(
+            method -> {
+              if (isNotice(method)) {
+                Handover.await(callChecked);
+              }
+              return logIn();
+            }),
+        () -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a client cannot see when the server has checked its call",
+      withExceptions = AssertionError.class)
+  void aNoticeDoesNotRevokeTheTokenOfACallThatIsCheckedLate() throws Exception {
+    CountDownLatch logins = new CountDownLatch(2);
+    beforeCallIsChecked = () -> Handover.await(logins);
+    assertHandsOver(
+        () -> {
+          String token = logIn();
+          logins.countDown();
+          return token;
+        },
+        () -> {});
+  }
+
+  @Test
+  void aNoticeDoesNotSpendTheCallsOneTimeToken() throws Exception {
+    assertHandsOver(() -> valid + UUID.randomUUID(), () -> {});
     assertThat(tokensSeen).doesNotHaveDuplicates();
   }
 
   @Test
-  void aNoticeThatOvertakesItsCallLeavesItsTokenAlone() throws Exception {
-    order = Order.NOTICES_FIRST;
+  @ExpectedToFail(
+      value = "the first notice leaves from another thread, and so can only repeat the token",
+      withExceptions = AssertionError.class)
+  void aOneTimeTokenMayBelongToTheCallersThread() throws Exception {
     assertHandsOver(onThisThread(() -> valid + UUID.randomUUID()), () -> {});
-    assertThat(tokensSeen).containsOnlyOnceElementsOf(tokensOfCalls);
+    assertThat(tokensSeen).doesNotHaveDuplicates();
   }
 
   @Test
@@ -206,10 +235,14 @@ class CredentialsTest {
         1);
   }
 
-  private void awaitIf(Order wanted, CountDownLatch turn) {
-    if (order == wanted) {
-      Handover.await(turn);
-    }
+  private String logIn() {
+    String token = UUID.randomUUID().toString();
+    valid = token;
+    return token;
+  }
+
+  private static boolean isNotice(MethodDescriptor<?, ?> method) {
+    return method.getFullMethodName().contains("Notice");
   }
 
   private static ClientInterceptor beforeCancel(Runnable action) {
@@ -233,8 +266,12 @@ class CredentialsTest {
     return () -> caller.equals(Thread.currentThread()) ? token.get() : "nobody";
   }
 
-  /** The request needs the stream's first notice, and the cancellation one of its own. */
   private void assertHandsOver(Supplier<String> token, Runnable meanwhile) throws Exception {
+    assertHandsOver(credentials(token), meanwhile);
+  }
+
+  /** The request needs the stream's first notice, and the cancellation one of its own. */
+  private void assertHandsOver(CallCredentials credentials, Runnable meanwhile) throws Exception {
     assertOutcome(
         handover -> {
           BlockingQueue<String> heard = new LinkedBlockingQueue<>();
@@ -250,9 +287,8 @@ class CredentialsTest {
             CallOptions warmUp = CallOptions.DEFAULT.withWaitForReady();
             Script.start(link.newCall(warmUp), heard::add).halfClose();
             assertThat(heard.take()).isEqualTo(refusal.getCode().name());
-            callStarted = new CountDownLatch(1);
-            notices = new CountDownLatch(2);
-            CallOptions options = CallOptions.DEFAULT.withCallCredentials(credentials(token));
+            callChecked = new CountDownLatch(1);
+            CallOptions options = CallOptions.DEFAULT.withCallCredentials(credentials);
             ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
             Thread.sleep(20);
             call.sendMessage("one");
@@ -268,11 +304,16 @@ class CredentialsTest {
   }
 
   private static CallCredentials credentials(Supplier<String> token) {
+    return credentialsByMethod(method -> token.get());
+  }
+
+  private static CallCredentials credentialsByMethod(
+      Function<MethodDescriptor<?, ?>, String> token) {
     return new CallCredentials() {
       @Override
       public void applyRequestMetadata(RequestInfo info, Executor executor, MetadataApplier to) {
         Metadata headers = new Metadata();
-        headers.put(TOKEN, token.get());
+        headers.put(TOKEN, token.apply(info.getMethodDescriptor()));
         to.apply(headers);
       }
     };

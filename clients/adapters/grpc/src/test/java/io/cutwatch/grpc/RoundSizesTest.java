@@ -20,9 +20,11 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests of a round size each wait for a notice only if that size really is a limit. */
 @Timeout(60)
@@ -30,12 +32,37 @@ class RoundSizesTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(BIDI_STREAMING);
   private static final int REQUESTS = 20;
 
+  private Gateway gateway = new Gateway(Integer.MAX_VALUE);
+
+  @Test
+  @ExpectedToFail(
+      value = "a server does not tell its limit, so only round sizes are taken for one",
+      withExceptions = AssertionError.class)
+  void aRequestMayFillAServersLimitThatIsNotRound() throws Exception {
+    anUpload(1500, 1500, 4096, REQUESTS);
+  }
+
+  @Test
+  void aRequestMayFillAProxysRoundLimit() throws Exception {
+    gateway = new Gateway(1024);
+    anUpload(1024, 4096, 4096, REQUESTS);
+  }
+
+  /** A proxy in grpc-java can drop its whole connection as it refuses one. */
+  @Test
+  @ExpectedToFail(
+      value = "only a notice of that size can find out whether an envelope fits",
+      withExceptions = AssertionError.class)
+  void noNoticeIsOverAProxysLimit() throws Exception {
+    aRequestMayFillAProxysRoundLimit();
+    assertThat(gateway.refusals).hasValue(0);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "1024, 4096, 4096, 0",
     "1024, 1024, 4096, 20",
     "1024, 4096, 1024, 20",
-    "1500, 1500, 4096, 20",
     "1500, 4096, 1500, 20"
   })
   void anUpload(int size, int serversLimit, int clientsLimit, int announced) throws Exception {
@@ -76,6 +103,7 @@ class RoundSizesTest {
       ManagedChannel channel =
           NettyChannelBuilder.forAddress(server.getListenSockets().get(0))
               .usePlaintext()
+              .intercept(gateway)
               .intercept(GrpcStamps.client(run.probe("client")))
               .build();
       try {
