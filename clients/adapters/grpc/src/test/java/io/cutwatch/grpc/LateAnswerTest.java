@@ -55,7 +55,7 @@ class LateAnswerTest {
         var call =
             Script.start(
                 channel.newCall(link.method(), CallOptions.DEFAULT),
-                Script.on("OK", closed::countDown));
+                Script.on("ABORTED", closed::countDown));
         Runnable late = answers.take();
         attempts.take().close(Status.UNAVAILABLE, new Metadata());
         answers.take().run();
@@ -63,7 +63,7 @@ class LateAnswerTest {
         handover.release();
         call.sendMessage("yours");
         handover.awaitTaken();
-        attempts.take().close(Status.OK, new Metadata());
+        attempts.take().close(Status.ABORTED, new Metadata());
         Handover.await(closed);
       } finally {
         channel.shutdownNow();
