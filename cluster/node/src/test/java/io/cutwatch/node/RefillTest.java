@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefillTest {
   @TempDir Path store;
@@ -61,6 +62,21 @@ class RefillTest {
     Files.writeString(store.resolve(name), content);
 
     assertThat(startsInDoubt()).isEqualTo(doubt);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a start that finds the mark uses it up",
+      withExceptions = AssertionError.class)
+  void aStoreThatWasReplacedForAWhileIsADoubt(@TempDir Path shelf) throws IOException {
+    stopWithNoDoubt();
+    Files.move(store, shelf.resolve("old"));
+    Files.createDirectory(store);
+    stopWithNoDoubt();
+    Files.move(store, shelf.resolve("new"));
+    Files.move(shelf.resolve("old"), store);
+
+    assertThat(startsInDoubt()).isTrue();
   }
 
   private void stopWithNoDoubt() {
