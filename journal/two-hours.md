@@ -129,3 +129,14 @@ Delay rose in both long runs: from 52 and 209 ms to 70 and 360 in the first, and
 | full collections of 200 to 370 ms, and frequent changes of the ledger's leader | such a pause outlasts the election timeout, which would account for much of the p99 |
 
 None of these was tested by itself. A run with the pause in its first minutes would tell the pause from age.
+
+## In memory, with 427 faults
+
+One run of `3cb2d4ae`, with everything on five cores of a machine whose other cores were overloaded, and whose disk was shared:
+
+```sh
+cutwatch soak --transport memory --seconds 7200 --warm-up 20 --retain 300 --faults nodes --pairs 0 --seed 270107
+```
+
+Through 427 kills, pauses and wipes of nodes, all 50,002 plants were reported once and as the earliest cut, nothing else was, and every verdict was right. It had no partition and no paused process.
+The delay was 28 ms at p50, 697 ms at p99 and 19 s at most. All delays over 3 s fell in one stretch of 15 s, whose cause is not known. The largest node reached 1,917 MiB, and the shipper 123.
