@@ -181,7 +181,9 @@ class CredentialsTest {
         while (channel.getState(true) != ConnectivityState.READY) {
           Thread.sleep(5);
         }
-        Script.start(channel.newCall(link.method(), CallOptions.DEFAULT), event -> {});
+        // Nothing follows the start, since any further step could take the timer's work along.
+        ClientCall<String, String> call = channel.newCall(link.method(), CallOptions.DEFAULT);
+        call.start(new ClientCall.Listener<>() {}, new Metadata());
         assertThat(asked.take()).isEqualTo(valid);
       } finally {
         channel.shutdownNow();
