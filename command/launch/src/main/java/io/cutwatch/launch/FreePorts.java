@@ -27,11 +27,14 @@ public final class FreePorts {
   private FreePorts() {}
 
   public static List<Address> forNodes(int count) {
-    int[] firstPorts = firstPorts(count * PORTS_PER_NODE, outgoing());
+    return forNodes(count, firstPorts(count * PORTS_PER_NODE, outgoing()));
+  }
+
+  static List<Address> forNodes(int count, int... firstPorts) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       int first = firstPorts[ThreadLocalRandom.current().nextInt(firstPorts.length)];
       List<Address> nodes = from(first, count);
-      if (nodes.stream().allMatch(FreePorts::areFreeFor)) {
+      if (nodes.stream().allMatch(FreePorts::areFreeFor) && PortClaims.claim(nodes)) {
         return nodes;
       }
     }
@@ -41,10 +44,13 @@ public final class FreePorts {
   /**
    * Where so many ports in a row may begin. They avoid the range of outgoing connections, any of
    * which could take the port of a node that is starting or down, unless that range leaves no room.
+   * They are a node apart, so that two nodes share all their ports or none.
    */
   static int[] firstPorts(int ports, Range outgoing) {
     int[] all =
-        IntStream.rangeClosed(CANDIDATES.lowest(), CANDIDATES.highest() - ports + 1).toArray();
+        IntStream.rangeClosed(CANDIDATES.lowest(), CANDIDATES.highest() - ports + 1)
+            .filter(first -> (first - CANDIDATES.lowest()) % PORTS_PER_NODE == 0)
+            .toArray();
     int[] safe =
         IntStream.of(all)
             .filter(first -> first + ports <= outgoing.lowest() || first > outgoing.highest())

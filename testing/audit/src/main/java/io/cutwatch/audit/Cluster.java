@@ -8,22 +8,15 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The nodes under test, and the requests and commands that the audit sends them. */
 final class Cluster {
   private static final int SPARES = 2;
-
-  /** A spare's ports, and those of a node that is down, look free to other scenarios. */
-  private static final Set<Integer> RESERVED_PORTS = new HashSet<>();
 
   private final Path directory;
   private final int founders;
@@ -43,7 +36,7 @@ final class Cluster {
     run = Stage.RUN;
     access = credential;
     all = new ArrayList<>();
-    for (Address address : reserve(founders + SPARES)) {
+    for (Address address : FreePorts.forNodes(founders + SPARES)) {
       Path data = directory.resolve("node-" + all.size());
       List<String> arguments = new ArrayList<>(List.of("node", "--dir", data.toString()));
       arguments.addAll(List.of("--listen", address.toString()));
@@ -232,21 +225,6 @@ final class Cluster {
         () -> http.get(node, path + "&run=" + run).map(answers::add).isPresent());
     recorder.write(kind, node.name(), asked, answers.get(0));
     return answers.get(0);
-  }
-
-  private static synchronized List<Address> reserve(int count) {
-    while (true) {
-      List<Address> nodes = FreePorts.forNodes(count);
-      List<Integer> ports =
-          nodes.stream()
-              .flatMap(node -> Stream.of(node, node.store(), node.ledger()))
-              .map(Address::port)
-              .toList();
-      if (Collections.disjoint(ports, RESERVED_PORTS)) {
-        RESERVED_PORTS.addAll(ports);
-        return nodes;
-      }
-    }
   }
 
   private boolean isReady(Server node) {
