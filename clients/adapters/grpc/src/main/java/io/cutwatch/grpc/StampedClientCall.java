@@ -153,7 +153,7 @@ final class StampedClientCall<Q, R> extends ClientCall<Q, R> {
 
   private void headersLeft() {
     if (mayNeverHearOfReadiness()) {
-      afterAMoment.execute(this::askIfHeadersLeft);
+      afterAMoment.execute(() -> outbox.now(this::askIfHeadersLeft));
     }
   }
 
