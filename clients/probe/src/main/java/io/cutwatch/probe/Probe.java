@@ -81,6 +81,11 @@ public interface Probe extends AutoCloseable {
   /** As {@link #accept(byte[])}, for the text form. */
   void acceptText(@Nullable String stamp);
 
+  /** For adapters: records a gap for a stamp that was sent, but could not be had. */
+  default void acceptLost() {
+    accept(new byte[1]); // No stamp is one byte long.
+  }
+
   /** For adapters: whether this is a sound stamp of another run, which orders nothing here. */
   default boolean isOfAnotherRun(byte[] stamp) {
     return false;

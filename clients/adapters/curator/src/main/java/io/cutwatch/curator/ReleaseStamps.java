@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class ReleaseStamps {
   private static final System.Logger LOG = System.getLogger("io.cutwatch.curator");
 
-  /** No stamp is one byte long, so the probe records a gap for this. */
-  private static final byte[] LOST_STAMP = {0};
-
   /**
    * @param session the one that holds the resource, or null if the client had none
    * @param stamps what earlier holders left, or null if that could not be read
@@ -96,7 +93,7 @@ final class ReleaseStamps {
   void accept(Found found) {
     List<String> stamps = found.stamps();
     if (stamps == null) {
-      probe.accept(LOST_STAMP);
+      probe.acceptLost();
     } else {
       stamps.forEach(probe::acceptText);
     }

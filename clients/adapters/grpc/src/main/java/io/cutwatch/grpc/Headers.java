@@ -39,11 +39,6 @@ final class Headers {
     return stamp;
   }
 
-  /** No stamp is one byte long, so the probe records a gap. */
-  static void recordLost(Probe probe) {
-    probe.accept(new byte[1]);
-  }
-
   static void countUnstamped(Probe probe) {
     probe.accept((byte[]) null);
   }

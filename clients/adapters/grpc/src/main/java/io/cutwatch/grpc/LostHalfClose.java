@@ -56,7 +56,7 @@ final class LostHalfClose {
   private synchronized void recordOnce() {
     if (!recorded) {
       recorded = true;
-      Headers.recordLost(probe);
+      probe.acceptLost();
     }
   }
 }

@@ -226,7 +226,7 @@ final class StampedServerCall<Q, R> extends ForwardingServerCall<Q, R> {
     /** A client with the adapter stamps every request, so a stamp that is not here was lost. */
     private void acceptBare(byte @Nullable [] stamp) {
       if (stamp == null && tag != null) {
-        Headers.recordLost(probe);
+        probe.acceptLost();
       } else {
         probe.accept(stamp);
       }

@@ -21,7 +21,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   private Probe probe;
 
   @SuppressWarnings("NullAway.Init")
-  private UnreadRecords unread;
+  private PendingNews pending;
 
   private long consumer;
   private boolean waitsForCommits;
@@ -29,8 +29,8 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
-    unread = UnreadRecords.of(probe);
-    consumer = unread.newConsumer();
+    pending = PendingNews.of(probe);
+    consumer = pending.unread().newConsumer();
     waitsForCommits =
         String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
             .trim()
@@ -44,7 +44,9 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
     for (TopicPartition partition : batch.partitions()) {
       List<AcceptingRecord<K, V>> records =
           batch.records(partition).stream()
-              .map(record -> new AcceptingRecord<>(record, stampOf(record), unread, consumer))
+              .map(
+                  record ->
+                      new AcceptingRecord<>(record, stampOf(record), pending.unread(), consumer))
               .toList();
       // That the batch is not empty is already news of its first record.
       if (isEmpty && !records.isEmpty()) {
@@ -57,7 +59,7 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
   }
 
   private RecordStamp stampOf(ConsumerRecord<K, V> record) {
-    return new RecordStamp(probe, record.headers(), waitsForCommits ? unread.commits() : null);
+    return new RecordStamp(probe, record.headers(), waitsForCommits ? pending.commits() : null);
   }
 
   @Override

@@ -40,8 +40,8 @@ final class ReleaseStamps {
   /** Stays once a mark has been displaced. Until then nobody need look aside. */
   private static final String DISPLACED = "displaced";
 
-  /** No stamp is one byte long, so the probe records a gap for this. */
-  static final String UNREADABLE = "AA";
+  /** Is stored in place of stamps that do not fit. It is a damaged one, and so its reader's gap. */
+  private static final String UNREADABLE = "AA";
 
   /** How a consumer came to give up partitions. */
   enum Release {
@@ -88,7 +88,7 @@ final class ReleaseStamps {
           System.Logger.Level.WARNING,
           "cutwatch: could not read the stamps in group {0}, which leaves a gap",
           group.name());
-      probe.acceptText(UNREADABLE);
+      probe.acceptLost();
     }
     Map<TopicPartition, List<String>> accepted = new HashMap<>();
     for (TopicPartition partition : partitions) {

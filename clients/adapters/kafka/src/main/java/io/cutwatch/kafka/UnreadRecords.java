@@ -1,6 +1,5 @@
 package io.cutwatch.kafka;
 
-import io.cutwatch.probe.Probe;
 import java.lang.ref.WeakReference;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +23,6 @@ final class UnreadRecords {
 
   private static final int BETWEEN_SWEEPS = 10_000;
   private static final long NO_THREAD = -1;
-
-  /** A copy can outlive its consumer, so each probe has one of these, and keeps it alive. */
-  private static final Map<Probe, WeakReference<UnreadRecords>> OF_PROBE = new WeakHashMap<>();
 
   /** One taking of a record. It keeps the stamp, and not the record's key and value. */
   static final class Taken {
@@ -57,32 +52,10 @@ final class UnreadRecords {
   }
 
   private final NavigableMap<Place, Taken> inHand = new TreeMap<>(Place.ORDER);
-  private final UnstampedCommits commits;
   private long consumers;
   private long turns;
   private int sweepAt = BETWEEN_SWEEPS;
   private volatile boolean any;
-
-  private UnreadRecords(Probe probe) {
-    commits = new UnstampedCommits(probe);
-  }
-
-  static UnreadRecords of(Probe probe) {
-    synchronized (OF_PROBE) {
-      WeakReference<UnreadRecords> known = OF_PROBE.get(probe);
-      UnreadRecords unread = known == null ? null : known.get();
-      if (unread == null) {
-        unread = new UnreadRecords(probe);
-        probe.beforeEachUse(unread::beforeUse);
-        OF_PROBE.put(probe, new WeakReference<>(unread));
-      }
-      return unread;
-    }
-  }
-
-  UnstampedCommits commits() {
-    return commits;
-  }
 
   /** A number that tells one consumer's records from another's. */
   synchronized long newConsumer() {
@@ -161,12 +134,8 @@ final class UnreadRecords {
     sweepAt = inHand.size() + BETWEEN_SWEEPS;
   }
 
-  private void beforeUse() {
-    acceptAll();
-    commits.recordAnyGap();
-  }
-
-  private void acceptAll() {
+  /** Call this before the process changes a flag or stamps. */
+  void acceptAll() {
     if (any) {
       synchronized (this) {
         inHand.values().forEach(taken -> taken.stamp.accept());

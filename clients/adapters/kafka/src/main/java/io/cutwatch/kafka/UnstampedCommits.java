@@ -35,7 +35,7 @@ final class UnstampedCommits {
   /** Returns whether this is the first gap. */
   private synchronized boolean record() {
     if (heard) {
-      probe.acceptText(ReleaseStamps.UNREADABLE);
+      probe.acceptLost();
       heard = false;
     }
     boolean first = !warned;
