@@ -8,8 +8,8 @@ Found by the tester of the adapters' newest fixes, a model. It is what [an earli
 
 **Fix.** A stamp in the first read does not count if it was taken over 0.5 s after the assignment, and no later than the answer. The second bound keeps a quick read safe from any difference between clocks.
 
-**Cost.** A clean handover is a false alarm if the old owner's clock is over 0.5 s ahead, and the first read takes longer than that lead.
+**Cost.** A clean handover is a false alarm if the old owner's clock is over 0.5 s ahead, and the first read takes longer than that lead. Its stamp and time are those of an expelled member that lets go during the read, and the broker's answer has no time by which to compare the clocks.
 
 **Still open.** An expelled member that lets go within that half second, and writes before the first read, is still hidden. Its stamp and time are those of a clean release on a host whose clock is a little ahead.
 
-**Test.** `ReleaseStampsTest.aReleaseDuringASlowFirstReadOverlapsUnlessItsMemberHadLeft` and `anEarlierReleaseCountsThoughTheFirstReadIsSlow`. `aReleaseJustAfterTheAssignmentOverlaps` is expected to fail.
+**Test.** `ReleaseStampsTest.aReleaseDuringASlowFirstReadOverlapsUnlessItsMemberHadLeft` and `anEarlierReleaseCountsThoughTheFirstReadIsSlow`. `aReleaseJustAfterTheAssignmentOverlaps` is expected to fail, and for the cost so is `anEarlierReleaseCountsThoughTheFirstReadOutlastsItsClocksLead`.

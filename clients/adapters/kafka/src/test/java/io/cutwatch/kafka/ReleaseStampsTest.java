@@ -213,6 +213,27 @@ class ReleaseStampsTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "an expelled member that lets go during the read has the same time",
+      withExceptions = AssertionError.class)
+  void anEarlierReleaseCountsThoughTheFirstReadOutlastsItsClocksLead() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      a.take();
+      a.leave(Release.REVOKED);
+      b.group.beforeRead =
+          () -> {
+            stall();
+            // The lead is set only now, so that it is under the read's length on any machine.
+            redateStamps(System.currentTimeMillis());
+          };
+      b.take();
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
   private int overlapsIfBeforeFirstRead(Consumer<Owner> actOfOldOwner) {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
       Owner a = new Owner(run, "a");
