@@ -23,3 +23,5 @@ The audit gained a mark for scenarios that are [expected to fail](../../docs/aud
 | `ForgottenHostTest`'s cut-off shipper could register again before it was cut off (`3013ec85`) | The host is now forgotten while no store runs, and the list must be empty |
 | `DecodedHistory` let any gap, and then anything, follow a closing mark | Only a sealer's three records may: a gap for an unrecorded change, a skip and a seal |
 | Python's test of an interrupted close ignored the header's first 64 bytes | It compares every byte, and demands the unrecorded mark |
+| `GrpcVerdictsTest` no longer released before the last request and took at a lost half-close (`755ff095`) | **Open.** That case ended `never-held` until a lost half-close became a gap, and is now `incomplete`. `anEarlierReleaseIsOrderedBeforeAHalfCloseAfterAGracefulShutdown` is the old form, and is expected to fail. Another test demands exactly that gap |
+| `DrainingServerTest` stopped counting notices at a limit, and put three cases in one test that fails at the first (`7aae924f`) | The count is back. `chunksOfANewSizeGiveNoWrongAnswer` plays each of the three |

@@ -84,7 +84,7 @@ class HandoverTest {
       a.close();
       server.expire(client);
       b.await();
-      assertThat(run.finish().watches().get(0).verdict()).isNotEqualTo(Verdict.DETECTED);
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
 

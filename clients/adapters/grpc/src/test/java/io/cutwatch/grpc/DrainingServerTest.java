@@ -65,6 +65,14 @@ class DrainingServerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, z, DETECTED", "1, x, NEVER_HELD", "2000100, z, DETECTED"})
+  void chunksOfANewSizeGiveNoWrongAnswer(int firstSize, String takenAt, Verdict wrong)
+      throws Exception {
+    assertThat(Handover.verdictOf(handover -> play(handover, firstSize, "z", takenAt)))
+        .isNotEqualTo(wrong);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void chunksThatFillALimitArriveAndRaiseNoFalseAlarm(boolean ofAProxy) throws Exception {
     if (ofAProxy) {
@@ -74,6 +82,7 @@ class DrainingServerTest {
     }
     Handover.assertGapAtTaker(
         handover -> play(handover, 1, "z", "z"), (CHUNKS + 1) + " stamps could not be read", 1);
+    assertThat(gateway.calls).as("notices for the size, a chunk and the half-close").hasValue(3);
   }
 
   /** Behind a load balancer, each would look for the server until its time is up. */

@@ -32,7 +32,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The token is released just before one step of a call, and taken as that step arrives. */
@@ -249,12 +248,15 @@ class GrpcVerdictsTest {
   @Test
   void whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap() throws Exception {
     Handover.assertGapAtTaker(
-        handover -> halfCloseAfterShutdown(handover, "half-close"), "a stamp could not be read", 1);
+        handover -> halfCloseAfterShutdown(handover, "half-close", "half-close"),
+        "a stamp could not be read",
+        1);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped(boolean intercepted) throws Exception {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped(boolean hasStatus, boolean intercepted)
+      throws Exception {
     ServerInterceptor[] outside =
         intercepted
             ? new ServerInterceptor[] {TransmitStatusRuntimeExceptionInterceptor.instance()}
@@ -266,7 +268,9 @@ class GrpcVerdictsTest {
               Script.server(
                   (event, call) -> {
                     if (event.equals("half-close")) {
-                      throw Status.INVALID_ARGUMENT.asRuntimeException();
+                      throw hasStatus
+                          ? Status.INVALID_ARGUMENT.asRuntimeException()
+                          : new IllegalStateException("a failure that the test planted");
                     }
                     on("two", heardBoth::countDown).accept(event);
                   });
@@ -276,7 +280,7 @@ class GrpcVerdictsTest {
             Runnable shutDown =
                 () -> {
                   Handover.await(heardBoth);
-                  link.channel().shutdown();
+                  link.shutDownChannel();
                   handover.release();
                 };
             talk(link.newCall(), BIDI_STREAMING, on("half-close", shutDown), event -> {});
@@ -289,7 +293,8 @@ class GrpcVerdictsTest {
 
   @Test
   void aHalfCloseAfterAGracefulShutdownThatIsOnlyAnsweredLeavesNoGap() throws Exception {
-    assertOutcome(handover -> halfCloseAfterShutdown(handover, "two"), Verdict.NEVER_HELD, 1);
+    assertOutcome(
+        handover -> halfCloseAfterShutdown(handover, "two", "two"), Verdict.NEVER_HELD, 1);
   }
 
   @Test
@@ -297,8 +302,27 @@ class GrpcVerdictsTest {
       value = "a channel that is shutting down takes no notice",
       withExceptions = AssertionError.class)
   void aHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
-    assertThat(Handover.verdictOf(handover -> halfCloseAfterShutdown(handover, "half-close")))
+    assertThat(
+            Handover.verdictOf(
+                handover -> halfCloseAfterShutdown(handover, "half-close", "half-close")))
         .isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
+  void aHalfCloseAfterAGracefulShutdownIsAGapAfterAnEarlierReleaseToo() throws Exception {
+    Handover.assertGapAtTaker(
+        handover -> halfCloseAfterShutdown(handover, "two", "half-close"),
+        "a stamp could not be read",
+        1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the server cannot tell that its client has done nothing since the last request",
+      withExceptions = AssertionError.class)
+  void anEarlierReleaseIsOrderedBeforeAHalfCloseAfterAGracefulShutdown() throws Exception {
+    assertOutcome(
+        handover -> halfCloseAfterShutdown(handover, "two", "half-close"), Verdict.NEVER_HELD, 1);
   }
 
   @Test
@@ -326,13 +350,13 @@ class GrpcVerdictsTest {
         handover -> {
           CountDownLatch heard = new CountDownLatch(1);
           ServerCallHandler<String, String> server =
-              closingServer(on("one", heard::countDown).andThen(on("cancel", handover::take)));
+              closingServer(on("headers", heard::countDown).andThen(on("cancel", handover::take)));
           try (Loopback link =
               new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
+            // It sends no request, which would be a gap if the first notice timed out.
             ClientCall<String, String> call = Script.start(link.newCall(), event -> {});
-            call.sendMessage("one");
             Handover.await(heard);
-            link.channel().shutdown();
+            link.shutDownChannel();
             handover.release();
             call.cancel("no longer needed", null);
             handover.awaitTaken();
@@ -352,7 +376,7 @@ class GrpcVerdictsTest {
           Script.start(link.newCall(), on("ABORTED", closed::countDown));
       call.sendMessage("one");
       Handover.await(heardFirst);
-      link.channel().shutdown();
+      link.shutDownChannel();
       handover.release();
       call.sendMessage(round);
       call.halfClose();
@@ -360,17 +384,18 @@ class GrpcVerdictsTest {
     }
   }
 
-  private static void halfCloseAfterShutdown(Handover handover, String step) throws Exception {
+  private static void halfCloseAfterShutdown(
+      Handover handover, String releasedBefore, String takenAt) throws Exception {
     CountDownLatch heardBoth = new CountDownLatch(1);
     ServerCallHandler<String, String> server =
-        closingServer(on(step, handover::take).andThen(on("two", heardBoth::countDown)));
+        closingServer(on(takenAt, handover::take).andThen(on("two", heardBoth::countDown)));
     try (Loopback link = new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
       Runnable shutDown =
           () -> {
             Handover.await(heardBoth);
-            link.channel().shutdown();
+            link.shutDownChannel();
           };
-      Consumer<String> steps = on(step, handover::release);
+      Consumer<String> steps = on(releasedBefore, handover::release);
       talk(link.newCall(), BIDI_STREAMING, steps.andThen(on("half-close", shutDown)), event -> {});
     }
   }

@@ -2,9 +2,11 @@ package io.cutwatch.grpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.harness.Handover;
 import io.cutwatch.probe.Probe;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.MethodType;
@@ -26,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -131,6 +134,16 @@ final class Loopback implements AutoCloseable {
 
   BlockingClientCall<String, String> streamBlocking() {
     return ClientCalls.blockingBidiStreamingCall(channel, method, CallOptions.DEFAULT);
+  }
+
+  /**
+   * Returns once the channel refuses new calls. Its {@code shutdown} only queues that work if
+   * another thread is in the channel, and a request to hear of its state queues behind it.
+   */
+  void shutDownChannel() {
+    CountDownLatch done = new CountDownLatch(1);
+    channel.shutdown().notifyWhenStateChanged(ConnectivityState.READY, done::countDown);
+    Handover.await(done);
   }
 
   @Override

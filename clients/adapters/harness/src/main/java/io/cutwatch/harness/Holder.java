@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.junit.TestRun;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,19 @@ public final class Holder implements AutoCloseable {
   }
 
   public void pause() throws IOException, InterruptedException {
+    pause(process);
+  }
+
+  /**
+   * Returns once it has stopped. Its threads run on until one of them is scheduled to take the
+   * signal.
+   */
+  public static void pause(Process process) throws IOException, InterruptedException {
     signal(process, "STOP");
+    Path status = Path.of("/proc", Long.toString(process.pid()), "status");
+    while (!Files.readString(status).contains("State:\tT")) {
+      Thread.sleep(1);
+    }
   }
 
   public void resume() throws IOException, InterruptedException {

@@ -75,7 +75,7 @@ final class Broker implements AutoCloseable {
 
   /** Stops the broker's process until the result is closed. */
   AutoCloseable pause() throws Exception {
-    Holder.signal(server, "STOP");
+    Holder.pause(server);
     return () -> Holder.signal(server, "CONT");
   }
 

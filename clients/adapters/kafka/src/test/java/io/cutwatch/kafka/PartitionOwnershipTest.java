@@ -285,7 +285,7 @@ class PartitionOwnershipTest {
         holder.stop();
       }
       listener(run.probe("b")).onPartitionsAssigned(first);
-      assertThat(run.finish().verdict()).isNotEqualTo(Verdict.DETECTED);
+      assertThat(run.finish().verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
 
