@@ -8,6 +8,8 @@ A lead of the tester of `clients`, a model.
 
 **Fix.** The launcher notes which of them are ignored, and `env --ignore-signal` starts the program.
 
+The next tester of `clients` found that bash in POSIX mode prints a trap for a default action too, so the program ignored all four. Only the empty action counts now.
+
 **Cost.** It needs the `env` of GNU coreutils 8.31 or later. With another, nothing changes.
 
 **Test.** `LauncherIT.aProgramIgnoresTheSignalsThatItsCallerDoes`.

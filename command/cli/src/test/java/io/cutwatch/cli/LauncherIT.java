@@ -100,13 +100,19 @@ class LauncherIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"ignore, 5", "default, 0"})
-  void aProgramIgnoresTheSignalsThatItsCallerDoes(String action, int ignored) throws Exception {
+  @CsvSource({
+    "ignore, 5, PLAIN=1",
+    "default, 0, PLAIN=1",
+    "ignore, 5, POSIXLY_CORRECT=1",
+    "default, 0, POSIXLY_CORRECT=1"
+  })
+  void aProgramIgnoresTheSignalsThatItsCallerDoes(String action, int ignored, String variable)
+      throws Exception {
     String file = watches.toString();
     ProcessBuilder command =
         Launcher.command("run", "--watches", file, "--", "env", "--list-signal-handling", "true");
     String chosen = "--" + action + "-signal=HUP,QUIT,PIPE,USR2,XFSZ";
-    command.command().addAll(0, List.of("env", "--default-signal", chosen));
+    command.command().addAll(0, List.of("env", "--default-signal", chosen, variable));
     try (Running running = new Running(command, directory)) {
       assertThat(running.outcome().expect(3).err().lines().filter(l -> l.endsWith(": IGNORE")))
           .hasSize(ignored);
