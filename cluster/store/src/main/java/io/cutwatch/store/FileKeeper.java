@@ -102,6 +102,15 @@ final class FileKeeper {
     trims.put(run, offsets);
   }
 
+  /** Call when a run's starts have gone back, or the next start would free those bytes again. */
+  void untrimmed(RunStorage run) {
+    trims.putIfAbsent(run.name, Map.of());
+    for (Partition partition : run.partitions.values()) {
+      chores.add(new Chore(partition, partition.files::reindex, () -> {}));
+    }
+    step();
+  }
+
   /** Files confirmed bytes that a peer has sent. */
   void file(Partition partition, Page page, Runnable then) {
     SegmentFiles.Source source =
@@ -260,7 +269,7 @@ final class FileKeeper {
     for (String name : List.copyOf(trims.keySet())) {
       RunStorage run = catalog.findOrMakeRun(name);
       Map<Long, Long> starts = run.startsAfter(trims.getOrDefault(name, Map.of()));
-      if (!starts.equals(run.starts)) {
+      if (!starts.equals(run.filedStarts)) {
         run(
             () -> run.writeStarts(disk, starts),
             () -> {

@@ -27,6 +27,9 @@ final class RunStorage {
   /** For each history that has been trimmed, the first byte that is kept. Replaced whole. */
   volatile Map<Long, Long> starts = Map.of();
 
+  /** As its file has them. For the store's thread. */
+  Map<Long, Long> filedStarts = Map.of();
+
   /** Present while this node reads the run as it comes. */
   volatile @Nullable Mirror mirror;
 

@@ -250,6 +250,11 @@ final class SegmentFiles {
     return bloated;
   }
 
+  /** Makes the index forget the trimmed bytes that a rewrite has left out. */
+  void reindex() throws IOException {
+    install(segments.all());
+  }
+
   /** Gives up every segment. */
   void drop() throws IOException {
     List<Segment> old = segments.all();

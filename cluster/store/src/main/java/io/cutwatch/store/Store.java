@@ -168,6 +168,7 @@ public final class Store {
     if (!starts.equals(run.starts)) {
       run.starts = starts;
       run.partitions.values().forEach(Partition::recount);
+      files.untrimmed(run);
     }
   }
 

@@ -116,6 +116,7 @@ final class StoreCatalog {
   void setStarts(RunStorage run, Map<Long, Long> starts) {
     Map<Long, Long> before = run.starts;
     run.starts = starts;
+    run.filedStarts = starts;
     Mirror mirror = run.mirror;
     starts.forEach(
         (history, start) -> {

@@ -104,6 +104,51 @@ class LostRunsTest {
     }
   }
 
+  /** It ticks before its ledger has caught up, and so before it could take the trim back again. */
+  @Test
+  void whatHasFilledThatHoleOutlastsARestart() throws IOException {
+    try (var before = new SteppedStore(new CountingDisk(directory), LIMITS)) {
+      before.store.trim("kept", Map.of(HISTORY, 50L));
+      before.ticks(1);
+    }
+    try (var node = SteppedStore.withNoView(new CountingDisk(directory), LIMITS)) {
+      node.store.untrimBeyond("kept", Map.of());
+      node.store.viewChanged(
+          new ClusterView("cluster", 1, List.of(SteppedStore.member("a")), List.of()));
+      ship(node, "kept");
+      node.fileAll();
+      node.assertServes("kept", HISTORY, 0, 10);
+    }
+
+    try (var node = SteppedStore.withNoView(new CountingDisk(directory), LIMITS)) {
+      node.ticks(10);
+      node.store.untrimBeyond("kept", Map.of());
+
+      node.assertServes("kept", HISTORY, 0, 10);
+    }
+  }
+
+  @Test
+  void bytesThatAreBeingFreedAsATrimIsTakenBackAreAHoleToo() throws IOException {
+    try (var before = new SteppedStore(new CountingDisk(directory), LIMITS)) {
+      ship(before, "kept");
+      before.fileAll();
+      before.store.catalog.findOrMakeRun("kept").writeStarts(before.disk, Map.of(HISTORY, 5L));
+    }
+    try (var node = SteppedStore.withNoView(new CountingDisk(directory), LIMITS)) {
+      // The first write is that of the smaller segment.
+      node.disk.full =
+          () -> {
+            node.store.untrimBeyond("kept", Map.of());
+            return false;
+          };
+      node.ticks(10);
+
+      assertThat(node.store.copies("kept"))
+          .containsExactly(new Copy(HISTORY, 0, List.of(new Copy.Part(5, 10))));
+    }
+  }
+
   private static boolean settles(SteppedStore node, Set<String> known, Set<String> deleted) {
     node.store.setAsideAllBut(known, deleted, Set.of());
     node.ticks(200);
