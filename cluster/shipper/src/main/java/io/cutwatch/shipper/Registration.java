@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a host on the cluster's list, under the newest id of its spool, until it retires. */
 final class Registration {
-  /** The longest names of so many runs fit in a frame. */
-  private static final int MAX_RUNS_PER_REQUEST = 1_000;
-
   private final String name;
   private final boolean registers;
   private final Spools spools;
@@ -84,9 +81,9 @@ final class Registration {
     if (registers) {
       // The host stays on the list until the last part is in.
       List<String> rest = runs;
-      while (rest.size() > MAX_RUNS_PER_REQUEST) {
-        requests.add(new HostRequest.Retire(id(), rest.subList(0, MAX_RUNS_PER_REQUEST), true));
-        rest = rest.subList(MAX_RUNS_PER_REQUEST, rest.size());
+      while (rest.size() > Message.MAX_RUNS) {
+        requests.add(new HostRequest.Retire(id(), rest.subList(0, Message.MAX_RUNS), true));
+        rest = rest.subList(Message.MAX_RUNS, rest.size());
       }
       requests.add(new HostRequest.Retire(id(), rest, stays), then);
     } else {

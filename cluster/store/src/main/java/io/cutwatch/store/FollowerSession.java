@@ -36,7 +36,7 @@ final class FollowerSession implements Link.Handler {
   private final Map<Partition, Long> told = new HashMap<>();
 
   private String member = "";
-  private Set<String> mirroredRuns = Set.of();
+  private final Set<String> mirroredRuns = new HashSet<>();
   private Set<Integer> surplusGroups = Set.of();
   private long placement;
   private boolean allTold;
@@ -71,7 +71,8 @@ final class FollowerSession implements Link.Handler {
                         && follow.surplusGroups().contains(partition.group))
                     || (!mirrors(partition) && follow.mirroredRuns().contains(partition.run.name)));
     member = follow.member();
-    mirroredRuns = new HashSet<>(follow.mirroredRuns());
+    mirroredRuns.addAll(follow.mirroredRuns());
+    follow.droppedRuns().forEach(mirroredRuns::remove);
     surplusGroups = new HashSet<>(follow.surplusGroups());
     allTold &= placement == follow.placement();
     placement = follow.placement();

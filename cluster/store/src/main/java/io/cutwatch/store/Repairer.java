@@ -48,7 +48,7 @@ final class Repairer {
             store.clock,
             address -> {
               FollowedStore peer = new FollowedStore(store, dialer, address);
-              peer.follow(follow());
+              greet(peer);
               return peer;
             });
   }
@@ -62,13 +62,18 @@ final class Repairer {
   boolean mirror(String run, boolean wanted) {
     boolean changed = wanted ? mirroredRuns.add(run) : mirroredRuns.remove(run);
     if (changed) {
-      followAgain();
+      tellPeers(wanted ? follow(List.of(run), List.of()) : follow(List.of(), List.of(run)));
     }
     return changed;
   }
 
   List<String> mirroredRuns() {
     return List.copyOf(mirroredRuns);
+  }
+
+  /** As many of them as a message may name. */
+  List<String> someMirroredRuns() {
+    return mirroredRuns.stream().limit(Message.MAX_RUNS).toList();
   }
 
   /** Has it hear of these groups too, though they do not belong here. */
@@ -81,13 +86,25 @@ final class Repairer {
 
   /** Call when the members have changed. */
   void followAgain() {
-    Message.Follow follow = follow();
+    tellPeers(follow(List.of(), List.of()));
+  }
+
+  private void tellPeers(Message.Follow follow) {
     peers().forEach(peer -> peer.follow(follow));
   }
 
-  private Message.Follow follow() {
+  private void greet(FollowedStore peer) {
+    List<String> rest = mirroredRuns();
+    while (rest.size() > Message.MAX_RUNS) {
+      peer.follow(follow(rest.subList(0, Message.MAX_RUNS), List.of()));
+      rest = rest.subList(Message.MAX_RUNS, rest.size());
+    }
+    peer.follow(follow(rest, List.of()));
+  }
+
+  private Message.Follow follow(List<String> added, List<String> dropped) {
     long placement = store.catalog.placement().fingerprint();
-    return new Message.Follow(store.member, placement, mirroredRuns(), surplusGroups);
+    return new Message.Follow(store.member, placement, added, dropped, surplusGroups);
   }
 
   /** Keeps a link to each other member, and to nobody else. */

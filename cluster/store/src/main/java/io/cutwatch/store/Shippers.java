@@ -72,7 +72,7 @@ final class Shippers {
   void hintsChanged() {
     long spools = sessions.stream().mapToLong(ShipperSession::spools).sum();
     int tickMillis = tickMillis(sessions.size(), spools / CORES);
-    var next = new Message.Hints(store.repairer.mirroredRuns(), tickMillis);
+    var next = new Message.Hints(store.repairer.someMirroredRuns(), tickMillis);
     shown &= next.equals(hints);
     hints = next;
   }

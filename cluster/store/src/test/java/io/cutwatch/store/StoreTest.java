@@ -167,7 +167,9 @@ class StoreTest {
   @Test
   void oneSyncAndOneWordToAPeerServeAllHostsAndHistories() {
     TestLink follower = new TestLink();
-    node.store.accept(follower).received(new Message.Follow("b", 0, List.of(RUN), List.of()));
+    node.store
+        .accept(follower)
+        .received(new Message.Follow("b", 0, List.of(RUN), List.of(), List.of()));
     List<Link.Handler> hosts =
         IntStream.range(0, 20).mapToObj(i -> node.shipper(new TestLink())).toList();
 
@@ -328,7 +330,7 @@ class StoreTest {
         link.received(
             random.nextBoolean()
                 ? new Message.Ship("h")
-                : new Message.Follow("b", 0, List.of(), List.of()));
+                : new Message.Follow("b", 0, List.of(), List.of(), List.of()));
         for (int i = 0; i < 10; i++) {
           link.received(anyMessage(random));
         }

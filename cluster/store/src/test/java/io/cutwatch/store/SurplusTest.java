@@ -35,7 +35,8 @@ class SurplusTest {
       node.ticks(20);
       for (int i = 0; i < owners.size(); i++) {
         var follow =
-            new Message.Follow(owners.get(i), placement.fingerprint(), List.of(), List.of());
+            new Message.Follow(
+                owners.get(i), placement.fingerprint(), List.of(), List.of(), List.of());
         node.store.accept(new SteppedStore.TestLink()).received(follow);
         var holding = new Message.Holding(history, 0, LENGTH, i < ownersWithIt ? LENGTH : 0, 0);
         node.fromPeer(owners.get(i), new Message.Holdings(RUN, group, List.of(holding)));

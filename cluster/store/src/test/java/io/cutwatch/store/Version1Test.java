@@ -51,7 +51,9 @@ class Version1Test {
     try (var node = new SteppedStore(new CountingDisk(unpack("store")), StoreLimits.DEFAULT, "b")) {
       assertThat(node.lengths("soak")).containsEntry(1L, 10_000L).doesNotContainKey(2L);
       var follower = new SteppedStore.TestLink();
-      node.store.accept(follower).received(new Message.Follow("b", 0, List.of(), List.of()));
+      node.store
+          .accept(follower)
+          .received(new Message.Follow("b", 0, List.of(), List.of(), List.of()));
       node.ticks(1);
 
       node.fromPeer("b", follower.sent(Message.Positions.class).get(0));

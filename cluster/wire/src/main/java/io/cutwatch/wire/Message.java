@@ -16,6 +16,9 @@ public sealed interface Message {
   /** The most that one {@link FetchBytes} may ask for. */
   int MAX_FETCH_BYTES = 4 << 20;
 
+  /** The most runs that a message should name. The longest names take 768 bytes. */
+  int MAX_RUNS = 1_000;
+
   /**
    * Opens a shipper's link, and is repeated when its spool gets a new id.
    *
@@ -31,16 +34,23 @@ public sealed interface Message {
    * Asks to hear of the groups that belong on a member, and all those of some runs.
    *
    * @param placement the {@link Placement#fingerprint} of the members that it goes by
+   * @param mirroredRuns it adds these to the runs that the link has named, since all of them could
+   *     outgrow a frame
+   * @param droppedRuns and takes these away
    * @param surplusGroups also asks for these groups, of which it has bytes that belong elsewhere
    */
   record Follow(
-      String member, long placement, List<String> mirroredRuns, List<Integer> surplusGroups)
+      String member,
+      long placement,
+      List<String> mirroredRuns,
+      List<String> droppedRuns,
+      List<Integer> surplusGroups)
       implements Message {}
 
   /**
    * What a shipper paces itself by. It changes no answer.
    *
-   * @param mirroredRuns those that the store's node reads as they come
+   * @param mirroredRuns those that the store's node reads as they come, up to {@link #MAX_RUNS}
    * @param tickMillis how often the store would have pages, given its hosts and their spools
    */
   record Hints(List<String> mirroredRuns, int tickMillis) implements Message {

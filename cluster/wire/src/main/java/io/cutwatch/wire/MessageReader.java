@@ -52,6 +52,7 @@ public final class MessageReader {
               versioned().text(),
               in.signed(),
               in.list(in::text),
+              in.list(in::text),
               in.list(() -> in.upTo(Placement.GROUPS - 1)));
       case HINTS -> new Message.Hints(in.list(in::text), in.upTo(MAX_TICK_MILLIS));
       case LAG -> new Message.Lag(in.signed());

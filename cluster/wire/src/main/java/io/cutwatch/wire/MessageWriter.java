@@ -43,7 +43,8 @@ public final class MessageWriter {
       type(MessageType.SHIP).number(VERSION).text(m.host()).list(m.spoolIds(), out::signed);
     } else if (message instanceof Message.Follow m) {
       type(MessageType.FOLLOW).number(VERSION).text(m.member()).signed(m.placement());
-      out.list(m.mirroredRuns(), out::text).list(m.surplusGroups(), group -> out.number(group));
+      out.list(m.mirroredRuns(), out::text).list(m.droppedRuns(), out::text);
+      out.list(m.surplusGroups(), group -> out.number(group));
     } else if (message instanceof Message.Hints m) {
       type(MessageType.HINTS).list(m.mirroredRuns(), out::text).number(m.tickMillis());
     } else if (message instanceof Message.Lag m) {

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * changed are sent, in parts. An instance is the receiving end.
  */
 public final class ViewParts {
-  /** The longest names take 768 bytes. */
-  private static final int RUNS_PER_PART = 1_000;
-
   private final SortedMap<String, Run> runs = new TreeMap<>();
 
   /** The messages that take the other end from the last view that it got to the next. */
@@ -33,8 +30,9 @@ public final class ViewParts {
       parts.add(new Message.Runs(List.of(), /* afresh= */ true));
     }
     int from = 0;
-    for (; changed.size() - from > RUNS_PER_PART; from += RUNS_PER_PART) {
-      parts.add(new Message.Runs(changed.subList(from, from + RUNS_PER_PART), /* afresh= */ false));
+    for (; changed.size() - from > Message.MAX_RUNS; from += Message.MAX_RUNS) {
+      parts.add(
+          new Message.Runs(changed.subList(from, from + Message.MAX_RUNS), /* afresh= */ false));
     }
     parts.add(new Message.View(withRuns(next, changed.subList(from, changed.size()))));
     return parts;

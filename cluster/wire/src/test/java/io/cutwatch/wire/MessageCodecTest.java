@@ -24,7 +24,7 @@ class MessageCodecTest {
   private static final List<Message> ONE_OF_EACH =
       List.of(
           new Message.Ship("hôte", List.of(Long.MAX_VALUE, 0L)),
-          new Message.Follow("n1", -7, List.of("a", "../b"), List.of(0, 63)),
+          new Message.Follow("n1", -7, List.of("a", "../b"), List.of("c"), List.of(0, 63)),
           new Message.Hints(List.of("a"), 20),
           new Message.Lag(-7_000),
           new Message.Runs(
