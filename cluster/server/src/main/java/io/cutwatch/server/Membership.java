@@ -92,9 +92,11 @@ final class Membership {
     if (unused || !isMember()) {
       refill.end(); // It can have had no copies.
     }
-    if (config.start() == NodeConfig.Start.INITIALISE && unused) {
+    // A founder may be started again before it has got in. Once it has, only a leave takes it out.
+    boolean founding = unused && owner.isUnclaimed();
+    if (config.start() == NodeConfig.Start.INITIALISE && founding) {
       add(config.peers());
-    } else if (config.start() == NodeConfig.Start.JOIN || unused) {
+    } else if (config.start() == NodeConfig.Start.JOIN || founding) {
       add(List.of(config.self()));
     } else if (!isMember()) {
       throw new BadInputException(

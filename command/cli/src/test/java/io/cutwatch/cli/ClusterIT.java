@@ -13,6 +13,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that manage runs, against three real nodes. */
 @Timeout(180)
@@ -91,13 +93,16 @@ class ClusterIT {
     assertThat(second.expect(2).err()).contains("in use");
   }
 
-  @Test
-  void aNodeThatHasLeftStaysOutOfTheNextUp() throws IOException {
-    Path other = directory.resolve("shrunk");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatHasLeftStaysOutOfTheNextUp(boolean hasARun) throws IOException {
+    Path other = directory.resolve("shrunk-" + hasARun);
     String nodes =
         Outcome.of("cluster", "up", "--dir", other, "--nodes", 2).expect(0).out().strip();
     try {
-      Outcome.of("start", "used", "--cluster", nodes).expect(0);
+      if (hasARun) {
+        Outcome.of("start", "used", "--cluster", nodes).expect(0);
+      }
       Outcome.of("cluster", "leave", Address.parseList(nodes).get(0), "--cluster", nodes).expect(0);
       Outcome.of("cluster", "down", "--dir", other).expect(0);
 
