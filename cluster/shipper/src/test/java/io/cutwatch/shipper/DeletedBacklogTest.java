@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A closed history is larger than the shipper's window, and one store alone confirms nothing. */
 class DeletedBacklogTest {
@@ -48,6 +49,11 @@ class DeletedBacklogTest {
     cluster.setRun(RunState.RUNNING);
     cluster.store(1).close();
     cluster.store(2).close();
+    ship();
+  }
+
+  private void ship() throws InterruptedException {
+    Path root = directory.resolve("spool");
     shipper = Shipper.start(new ShipperConfig("host", root, cluster.addresses, null, null));
     assertThat(shipper.awaitReady(PATIENCE)).isTrue();
   }
@@ -66,6 +72,21 @@ class DeletedBacklogTest {
 
     await("the loss", () -> !losses().isEmpty());
     assertThat(losses()).extracting(RunFacts.Loss::cause).containsOnly(RunShipping.DELETED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the list has removed the history's mark, so the next shipper knows nothing of it")
+  void soItIsIfTheShipperThenRestarts() throws Exception {
+    finish();
+    cluster.setRun(RunState.FINISHED);
+    shipper.close();
+    removeSpools();
+    cluster.restart(1);
+    ship();
+
+    assertThat(shipper.retire(PATIENCE)).isTrue();
+    assertThat(losses()).isNotEmpty();
   }
 
   @Test
