@@ -27,7 +27,6 @@ final class World {
   final Scenario scenario;
   final StampKind stamps;
   final Recording recording;
-  final StoreLimits limits;
   final int ticksPerCheckpoint;
   final SimulatedLedger ledger;
   final Promises promises;
@@ -39,6 +38,9 @@ final class World {
 
   final List<SimulatedHost> hosts = new ArrayList<>();
   final Map<Long, FakeSpool> spools = new LinkedHashMap<>();
+
+  /** Those of the stores that start from now on. */
+  StoreLimits limits;
 
   /** True until the healing. */
   boolean faulty = true;

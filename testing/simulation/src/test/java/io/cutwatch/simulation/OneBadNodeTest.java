@@ -2,7 +2,10 @@ package io.cutwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.store.StoreLimits;
+import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -32,21 +35,39 @@ class OneBadNodeTest {
     for (long seed = 0; seed < 30; seed++) {
       if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
         clusters++;
-        long healthyMillis = millisUntilAllIsReleased(seed, (world, node) -> {});
-        // The shipper takes a moment to turn to the third store.
-        assertThat(millisUntilAllIsReleased(seed, fault))
-            .as("seed %d, in simulated time", seed)
-            .isLessThanOrEqualTo(healthyMillis + 800);
+        assertNoLater(seed, fault, UnaryOperator.identity());
       }
     }
     assertThat(clusters).isPositive();
+  }
+
+  /**
+   * These seeds give a store room for 128 or 256 unconfirmed bytes. That fills at once and clears
+   * only at its peers' ticks, so it sets the pace, which two stores cannot keep as well as three.
+   */
+  @ParameterizedTest
+  @MethodSource("faults")
+  void soTheyDoInCrampedWorldsOnceTheLogHasItsRealSize(BiConsumer<World, SimulatedNode> fault) {
+    for (long seed : List.of(69, 80, 110)) {
+      assertNoLater(
+          seed,
+          fault,
+          tiny ->
+              new StoreLimits(
+                  tiny.blockBytes(),
+                  tiny.minLogBytes(),
+                  StoreLimits.DEFAULT.maxLogBytes(),
+                  tiny.maxUnsyncedBytes(),
+                  tiny.mergeWidth(),
+                  tiny.surplusMillis()));
+    }
   }
 
   @Test
   void aDisplacedStoreStandsInForANewcomerThatHasNotCaughtUp() {
     int clusters = 0;
     for (long seed = 0; seed < 60; seed++) {
-      World world = start(seed);
+      World world = start(seed, UnaryOperator.identity());
       world.time.runFor(1_200);
       if (world.ledger.members().size() >= 3
           && world.spools.values().stream().allMatch(spool -> spool.everReleased() > 0)) {
@@ -62,15 +83,26 @@ class OneBadNodeTest {
     assertThat(clusters).isPositive();
   }
 
-  private static long millisUntilAllIsReleased(long seed, BiConsumer<World, SimulatedNode> fault) {
-    World world = start(seed);
+  private static void assertNoLater(
+      long seed, BiConsumer<World, SimulatedNode> fault, UnaryOperator<StoreLimits> limits) {
+    long healthyMillis = millisUntilAllIsReleased(seed, (world, node) -> {}, limits);
+    // The shipper takes a moment to turn to the third store.
+    assertThat(millisUntilAllIsReleased(seed, fault, limits))
+        .as("seed %d, in simulated time", seed)
+        .isLessThanOrEqualTo(healthyMillis + 800);
+  }
+
+  private static long millisUntilAllIsReleased(
+      long seed, BiConsumer<World, SimulatedNode> fault, UnaryOperator<StoreLimits> limits) {
+    World world = start(seed, limits);
     world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
     awaitRelease(world, seed);
     return world.time.millis();
   }
 
-  private static World start(long seed) {
+  private static World start(long seed, UnaryOperator<StoreLimits> limits) {
     World world = new World(seed, PlantedBug.NONE);
+    world.limits = limits.apply(world.limits);
     world.faulty = false;
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
