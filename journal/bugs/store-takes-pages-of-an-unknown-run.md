@@ -13,9 +13,10 @@ and a store fetches nothing of a run that its view lacks.
 A twin, by reading: a log that could not be read while a lost run was set aside could bring that run's pages back at a later start. Such a log is now set aside too.
 
 The change made one healthy run of `OneBadNodeTest` faster, so its faulty twin, which took as long as before, passed its limit. That showed an older delay: a store that had stopped reading from shippers still waited for them before it fetched from a peer.
-It no longer does. Simulated seeds with tiny limits, outside the test's 30, still pass that limit, as they did before.
+It no longer does. Ten of the first 400 seeds, none among the test's 30, still exceed that limit, as some did before.
+They give a store room for 128 to 512 unconfirmed bytes, so that room sets the pace, and nothing waits for the bad node. With the real 64 MiB all 400 keep the limit, and the test plays three of them so.
 
-**What is left.** If the disk refuses the note, the view goes on without it, since it may carry the deletion that makes room. The note is tried again each second. A store of 0.3.0 has no notes until its first start.
+**What is left.** If the disk refuses the note, [the store writes no pages](refused-start-feeds-a-namesake.md). A store of 0.3.0 has no notes until its first start.
 
 **Cost.** A run's first pages wait for one small synced file on each store, and up to 0.1 s more for a store whose ledger lags.
 

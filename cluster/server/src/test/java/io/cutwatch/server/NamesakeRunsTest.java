@@ -20,6 +20,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -208,6 +209,52 @@ class NamesakeRunsTest extends HostFixture {
     assertThat(cluster.client.histories(RUN)).hasSize(2);
   }
 
+  /** The store cannot write down which run of that name it has heard of. */
+  @Test
+  void soDoThoseOfARunWhoseStartTheDiskRefuses() throws Exception {
+    assertThat(cluster.client.runs()).isEmpty();
+    backUp();
+    Path obstacle = refuseTheStartsOfRuns();
+    Shipper lost = shipOneHistory();
+    lost.close();
+    cluster.stop(0);
+    Directories.deleteTree(obstacle);
+    backUpTheStoreAgain();
+
+    returnOnceTheNameIsUsedAgain();
+
+    assertOnlyTheNamesakesHistoriesCount();
+  }
+
+  @Test
+  void aRunGoesOnOnceTheDiskTakesItsStart() throws Exception {
+    Path obstacle = refuseTheStartsOfRuns();
+    shipOneHistory();
+    assertThat(problems()).anyMatch(problem -> problem.contains("runs-started"));
+
+    Files.move(obstacle, root.resolve("away"));
+
+    awaitHistories(RUN, 1);
+  }
+
+  private Path refuseTheStartsOfRuns() throws IOException {
+    Path draft = cluster.directory(0).resolve("store/runs-started.new");
+    Files.createDirectories(draft.resolve("in the way"));
+    return draft;
+  }
+
+  private Shipper shipOneHistory() throws InterruptedException {
+    Shipper shipper = ship("h", "spool");
+    start(RUN);
+    live(RUN, "spool", "b", true);
+    eventually(
+        "it is stored or refused",
+        () ->
+            !cluster.client.histories(RUN).isEmpty()
+                || problems().stream().anyMatch(problem -> problem.startsWith("cannot write")));
+    return shipper;
+  }
+
   private void returnOnceTheNameIsUsedAgain() throws IOException, InterruptedException {
     Files.move(root.resolve("backup/store"), root.resolve("newer"));
     restore();
@@ -285,12 +332,14 @@ class NamesakeRunsTest extends HostFixture {
   private void loseARunButNotItsStore() throws IOException, InterruptedException {
     assertThat(cluster.client.runs()).isEmpty();
     backUp();
-    Shipper lost = ship("h", "spool");
-    start(RUN);
-    live(RUN, "spool", "b", true);
+    Shipper lost = shipOneHistory();
     awaitHistories(RUN, 1);
     lost.close();
     cluster.stop(0);
+    backUpTheStoreAgain();
+  }
+
+  private void backUpTheStoreAgain() throws IOException, InterruptedException {
     Directories.deleteTree(root.resolve("backup/store"));
     copy(cluster.directory(0).resolve("store"), root.resolve("backup/store"));
   }

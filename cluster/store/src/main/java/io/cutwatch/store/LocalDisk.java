@@ -21,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ final class LocalDisk implements Disk, Closeable {
   private final Path root;
   private final DirectoryLock lock;
   private final boolean freeing;
+  private volatile @Nullable IOException refusal;
 
   LocalDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
@@ -52,6 +54,11 @@ final class LocalDisk implements Disk, Closeable {
     root = same.root;
     lock = same.lock;
     freeing = true;
+  }
+
+  /** Null ends it. It does not hold {@link #forFreeing}. */
+  void refuseWrites(@Nullable IOException cause) {
+    refusal = cause;
   }
 
   @Override
@@ -182,6 +189,10 @@ final class LocalDisk implements Disk, Closeable {
 
   private void writeAll(FileChannel channel, long position, byte[] bytes, int length)
       throws IOException {
+    IOException cause = refusal;
+    if (cause != null) {
+      throw new IOException(cause.getMessage(), cause);
+    }
     if (freeing) {
       Headroom.requireForFreeing(root, channel, position + length);
     } else {

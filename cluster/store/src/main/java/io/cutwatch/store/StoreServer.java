@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -97,6 +98,11 @@ public final class StoreServer implements AutoCloseable {
         .join();
   }
 
+  /** From now on all writes fail with this, but those that free space. Null ends that. */
+  public void refuseWrites(@Nullable IOException cause) {
+    disk.refuseWrites(cause);
+  }
+
   /** Call whenever members, runs or awaited hosts change. Does not block. */
   public void viewChanged(ClusterView view) {
     thread.execute(() -> store.viewChanged(view));
@@ -172,20 +178,16 @@ public final class StoreServer implements AutoCloseable {
     }
   }
 
-  /** Waits for the store's thread, so a {@link GrowthListener} must not call it. */
+  /**
+   * Waits for the store's thread, so a {@link GrowthListener} must not call it.
+   *
+   * @throws CompletionException if the store is too busy, or has stopped and cannot tell what it
+   *     lacks
+   */
   public StoreStatus status() {
     Throwable failure = failure();
     if (failure != null) {
-      return new StoreStatus(
-          0,
-          0,
-          0,
-          0,
-          StoreStatus.Share.NONE,
-          "the store has stopped: " + failure,
-          StoreStatus.Doubts.NONE,
-          0,
-          List.of());
+      throw new CompletionException("the store has stopped: " + failure, failure);
     }
     return CompletableFuture.supplyAsync(store::status, thread)
         .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)

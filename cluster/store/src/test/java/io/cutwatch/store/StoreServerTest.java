@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -105,7 +106,10 @@ class StoreServerTest {
 
   private static void assertStopped(StoreServer store) {
     assertThat(store.failure()).isSameAs(BUG);
-    assertThat(store.status().problem()).contains("has stopped", "a bug");
+    // Any status would say that it lacks nothing, and let its node vouch for it.
+    assertThatThrownBy(store::status)
+        .isInstanceOf(CompletionException.class)
+        .hasMessageContainingAll("has stopped", "a bug");
   }
 
   private StoreServer start(GrowthListener growth, HostControl control) {

@@ -18,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each of a store's runs was started. The store knows a run only by its name, which a restored
@@ -30,6 +32,7 @@ final class RunStarts implements AutoCloseable {
 
   private final Path directory;
   private final Path file;
+  private final Consumer<@Nullable IOException> onRefusal;
   private final ScheduledExecutorService writer =
       Executors.newSingleThreadScheduledExecutor(Daemons.named("run-starts"));
   private final Object saving = new Object();
@@ -40,7 +43,11 @@ final class RunStarts implements AutoCloseable {
     static final Stored NONE = new Stored(Map.of());
   }
 
-  RunStarts(Path store) {
+  /**
+   * @param onRefusal hears why the disk lacks the start of some run, and null once it has them all
+   */
+  RunStarts(Path store, Consumer<@Nullable IOException> onRefusal) {
+    this.onRefusal = onRefusal;
     directory = store;
     file = store.resolve("runs-started");
     saved = read(file);
@@ -116,6 +123,7 @@ final class RunStarts implements AutoCloseable {
   private void save() {
     synchronized (saving) {
       Stored now = noted;
+      IOException refusal = null;
       try {
         if (!now.equals(saved)) {
           CheckedFile.write(file, Codec.encode(now));
@@ -123,7 +131,10 @@ final class RunStarts implements AutoCloseable {
         }
       } catch (IOException e) {
         LOG.log(Level.DEBUG, "The starts of the runs are not saved yet", e);
+        refusal = new IOException("cannot save " + file + ": " + e.getMessage(), e);
       }
+      onRefusal.accept(
+          saved.micros().entrySet().containsAll(now.micros().entrySet()) ? null : refusal);
     }
   }
 

@@ -46,7 +46,8 @@ public final class StoredHistories implements Histories, LedgerListener {
     this.ledger = ledger;
     StoreServer started = StoreServer.start(config, growth, this::submit);
     store = started;
-    starts = new RunStarts(config.directory());
+    // A view must not wait for the disk, since it may carry the deletion that makes room.
+    starts = new RunStarts(config.directory(), started::refuseWrites);
     members = () -> membersGivenOwnAddress.apply(started.address());
   }
 

@@ -14,11 +14,11 @@ class RunStartsTest {
     var run = new ClusterView.Run("run", ClusterView.RunState.RUNNING, List.of(), 1);
     Runnable tellTheStore =
         () -> {
-          try (var backup = new RunStarts(store)) {
+          try (var backup = new RunStarts(store, refusal -> {})) {
             assertThat(backup.mayBe("run", 2)).isFalse();
           }
         };
-    try (var starts = new RunStarts(store)) {
+    try (var starts = new RunStarts(store, refusal -> {})) {
       starts.note(List.of(run), tellTheStore).join();
     }
   }
