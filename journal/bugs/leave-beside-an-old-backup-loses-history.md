@@ -16,7 +16,7 @@ a silent node may have the last copy if a second node does not vouch either, or 
 
 **After an upgrade,** the same tester found, a node that was dead already cannot leave during a run. That stays: a store that 0.3.0 has stopped and a backup of it are the same files. Remove dead nodes before the upgrade.
 
-A mark that also covers `kill -9` would have to be written at each sync of the log, and follow its files as they are reused. That was not tried.
+`StopMark` has since given way to [a mark that also covers `kill -9`](killed-store-keeps-a-dead-node.md), which took the crash out of the cost below.
 
 **Cost.** If one node is dead for good and another crashes or reboots, the dead one leaves only once the runs have their verdicts, or an empty node is started at its address.
 The verdict on an abandoned history of theirs waits for that node too. Each stopped node leaves a few bytes in `/dev/shm`, and a stop and a start each read the log once more.

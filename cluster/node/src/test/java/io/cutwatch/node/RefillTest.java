@@ -2,24 +2,38 @@ package io.cutwatch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.store.StoreMark;
 import io.cutwatch.store.StoreStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefillTest {
+  private static final String NODE = "node";
+
   @TempDir Path store;
+
+  private final long cluster = ThreadLocalRandom.current().nextLong();
+
+  @AfterEach
+  void cleanTheSharedMemory() {
+    StoreMark.noteOf(cluster, NODE).erase();
+    StoreMark.noteOf(cluster, "other").erase();
+  }
 
   @Test
   void aBadFileIsADoubtUntilEveryStoreHasBeenHeard() {
-    var refill = new Refill(store);
-    refill.end();
+    var refill = new Refill(new StoreMark(store, NODE, null));
+    refill.review(status(0), false);
     assertThat(refill.mayLackCopies(status(0, "silent"))).isFalse();
 
     for (int round = 0; round < 3; round++) {
@@ -34,25 +48,20 @@ class RefillTest {
   }
 
   @Test
-  void onlyTheVeryFilesOfAStopInGoodOrderStartWithNoDoubt() throws IOException {
-    Path mark = store.resolve("last-stop");
-    new Refill(store).close();
-    assertThat(startsInDoubt()).as("after a stop in doubt").isTrue();
+  void aDoubtOutlastsARestart() {
+    assertThat(startsInDoubt()).isTrue();
+    assertThat(startsInDoubt()).isTrue();
     stopWithNoDoubt();
-    byte[] backup = Files.readAllBytes(mark);
-    stopWithNoDoubt();
-    byte[] latest = Files.readAllBytes(mark);
+    try (var mark = new StoreMark(store, NODE, cluster)) {
+      assertThat(mark.vouches()).isTrue();
+      new Refill(mark).review(status(1, "silent"), false);
+    }
 
-    Files.write(mark, backup);
-    assertThat(startsInDoubt()).as("after a restore").isTrue();
-
-    Files.write(mark, latest);
-    assertThat(startsInDoubt()).isFalse();
-    assertThat(startsInDoubt()).as("after a crash").isTrue();
+    assertThat(startsInDoubt()).as("after a bad file").isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"pages-0, sound, false", "pages-0, round, true", "run-0/segment, cut, true"})
+  @CsvSource({"pages-0, sound, false", "pages-0, round, true", "run-0/segment-0-0-0-0, cut, true"})
   void filesThatChangeDuringTheStopAreADoubt(String name, String content, boolean doubt)
       throws IOException {
     Files.createDirectory(store.resolve("run-0"));
@@ -65,9 +74,6 @@ class RefillTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a start that finds the mark uses it up",
-      withExceptions = AssertionError.class)
   void aStoreThatWasReplacedForAWhileIsADoubt(@TempDir Path shelf) throws IOException {
     stopWithNoDoubt();
     Files.move(store, shelf.resolve("old"));
@@ -79,14 +85,75 @@ class RefillTest {
     assertThat(startsInDoubt()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatHadAStandInAtAnotherPath(boolean endedItsDoubt, @TempDir Path standIn) {
+    stopWithNoDoubt();
+    try (var mark = new StoreMark(standIn, NODE, null)) {
+      mark.belongTo(cluster);
+      if (endedItsDoubt) {
+        mark.vouch();
+      }
+    }
+
+    assertThat(startsInDoubt()).isTrue();
+  }
+
+  @Test
+  void soAreTheStoresOfTwoNodesThatAreSwapped(@TempDir Path other) {
+    stopWithNoDoubt();
+    stopWithNoDoubt(other, "other");
+
+    assertThat(startsInDoubt(other, NODE)).isTrue();
+    assertThat(startsInDoubt(store, "other")).isTrue();
+  }
+
+  @Test
+  void soIsOneThatHasBeenOnAnotherMachine() throws IOException {
+    stopWithNoDoubt();
+    serveOnAnotherMachine(store);
+
+    assertThat(startsInDoubt()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither the files nor this machine's memory show what another machine has done",
+      withExceptions = AssertionError.class)
+  void soIsOneThatHadAStandInOnAnotherMachine(@TempDir Path standIn) throws IOException {
+    stopWithNoDoubt();
+    serveOnAnotherMachine(standIn);
+
+    assertThat(startsInDoubt()).isTrue();
+  }
+
+  private void serveOnAnotherMachine(Path directory) throws IOException {
+    Path note = StoreMark.noteOf(cluster, NODE).file();
+    byte[] onThisMachine = Files.readAllBytes(note);
+    Files.delete(note);
+    Files.writeString(directory.resolve("pages-0"), "confirmed there");
+    stopWithNoDoubt(directory, NODE);
+    Files.write(note, onThisMachine);
+  }
+
   private void stopWithNoDoubt() {
-    try (var refill = new Refill(store)) {
-      refill.end();
+    stopWithNoDoubt(store, NODE);
+  }
+
+  private void stopWithNoDoubt(Path directory, String node) {
+    try (var mark = new StoreMark(directory, node, cluster)) {
+      new Refill(mark).review(status(0), false);
     }
   }
 
   private boolean startsInDoubt() {
-    return new Refill(store).mayLackCopies(status(0));
+    return startsInDoubt(store, NODE);
+  }
+
+  private boolean startsInDoubt(Path directory, String node) {
+    try (var mark = new StoreMark(directory, node, cluster)) {
+      return new Refill(mark).mayLackCopies(status(0));
+    }
   }
 
   private static StoreStatus status(int badFiles, String... unheard) {

@@ -42,6 +42,7 @@ import io.cutwatch.server.raft.LedgerStatus;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.server.raft.RaftLedgerConfig;
 import io.cutwatch.store.StoreConfig;
+import io.cutwatch.store.StoreMark;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Placement;
 import java.lang.System.Logger.Level;
@@ -68,6 +69,7 @@ public final class Node implements AutoCloseable {
   private final RaftLedger ledger;
   private final Membership membership;
   private final StoredHistories store;
+  private final StoreMark mark;
   private final Refill refill;
   private final CheckerHost host;
   private final Retainer retainer;
@@ -85,20 +87,18 @@ public final class Node implements AutoCloseable {
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
     ledger = resources.add(startLedger(config, data));
     var owner = new StoreOwner(data.store());
-    refill = resources.add(new Refill(data.store()));
+    mark = resources.add(new StoreMark(data.store(), self.toString(), owner.cluster()));
+    refill = new Refill(mark);
     Membership cluster = new Membership(config, ledger, owner, refill);
     membership = cluster;
 
     var checkers = new Checkers();
     var storeConfig =
         new StoreConfig(
-            self.toString(), data.store(), config.listen().store(), config.credential());
+            self.toString(), data.store(), config.listen().store(), config.credential(), mark);
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> cluster.stores()));
 
-    if (owner.isUnclaimed()) {
-      refill.begin();
-    }
     var plans = new Plans(self, ledger.view(), cluster::members);
     var scheduler = resources.add(new ThreadScheduler());
     Executor background = task -> Daemons.start("snapshots", task);
@@ -257,9 +257,11 @@ public final class Node implements AutoCloseable {
     try {
       if (!entered) {
         membership.enter();
-        if (!store.undoWhatTheLedgerLacks()) {
+        long cluster = ledger.view().clusterId();
+        if (cluster == 0 || !store.undoWhatTheLedgerLacks()) {
           return;
         }
+        mark.belongTo(cluster);
         store.followLedger();
         host.start();
         retainer.start();

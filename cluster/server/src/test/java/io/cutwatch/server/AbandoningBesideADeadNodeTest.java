@@ -18,6 +18,7 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.server.NodeConfig.Start;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.store.StoreMark;
 import io.cutwatch.wire.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,13 +64,29 @@ class AbandoningBesideADeadNodeTest {
   }
 
   @Test
+  void afterAKill() throws Exception {
+    loseAHistory(false);
+    stop(1);
+    var second = resources.add(new NodeProcess(root.resolve("1"), addresses, 1));
+    var peer = new RemotePeer(new HttpNode(addresses.get(1), null));
+    awaitAllWell();
+    eventually("it has no doubt", () -> !peer.health().store().refilling());
+    stop(0);
+    second.kill();
+    start(1, Start.RESTART);
+
+    assertThat(abandoningSettlesWithin(PATIENCE)).isTrue();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "after a reboot nothing tells a store from an older copy",
       withExceptions = AssertionError.class)
   void afterAReboot() throws Exception {
     loseAHistoryAndTheFounder(false);
+    long cluster = Objects.requireNonNull(nodes.get(1)).ledger().view().clusterId();
     stop(1);
-    Files.delete(root.resolve("1/store/last-stop")); // A reboot takes its twin in memory.
+    Files.delete(StoreMark.noteOf(cluster, addresses.get(1).toString()).file());
     start(1, Start.RESTART);
 
     assertThat(abandoningSettlesWithin(IN_VAIN)).isTrue();
@@ -86,6 +103,11 @@ class AbandoningBesideADeadNodeTest {
   }
 
   private void loseAHistoryAndTheFounder(boolean alone) throws InterruptedException {
+    loseAHistory(alone);
+    stop(0);
+  }
+
+  private void loseAHistory(boolean alone) throws InterruptedException {
     start(0, Start.INITIALISE);
     client.runs();
     if (!alone) {
@@ -108,7 +130,6 @@ class AbandoningBesideADeadNodeTest {
           "it has a copy, and no doubt",
           () -> !peer.copies(RUN).isEmpty() && !peer.health().store().refilling());
     }
-    stop(0);
   }
 
   private void grow() {
@@ -120,6 +141,10 @@ class AbandoningBesideADeadNodeTest {
             nodes.values().stream()
                 .map(node -> node.ledger().status())
                 .allMatch(status -> status.voters().size() == 3 && status.memberId() != null));
+    awaitAllWell();
+  }
+
+  private void awaitAllWell() {
     eventually(
         "all are well",
         () -> client.status().nodes().stream().filter(n -> n.problems().isEmpty()).count() == 3);

@@ -17,15 +17,16 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.Refill;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.peers.RemotePeer;
+import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.server.NodeConfig.Start;
 import io.cutwatch.server.raft.Relay;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
+import io.cutwatch.store.StoreMark;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
@@ -36,8 +37,10 @@ import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -48,7 +51,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of members, by an operator who does not wait for a clean status. */
 @Timeout(240)
@@ -140,16 +142,24 @@ class LeaveTest {
     KEPT,
     REPLACED,
     SET_BACK,
-    FLIPPED
+    FLIPPED_LOG,
+    FLIPPED_SEGMENT
   }
 
   /** Nothing is listed of a run that goes on, so only the disk's own doubt shows the danger. */
   @ParameterizedTest
-  @CsvSource({"REPLACED, true", "REPLACED, false", "SET_BACK, false", "FLIPPED, false"})
+  @CsvSource({
+    "REPLACED, true",
+    "REPLACED, false",
+    "SET_BACK, false",
+    "FLIPPED_LOG, false",
+    "FLIPPED_SEGMENT, false"
+  })
   @Tag("slow")
   void aStoppedNodeStaysIfTheOtherCopyHasGone(Disk disk, boolean finished) throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
-    long confirmed = stopTheTwoWithCopies(cluster, disk, finished);
+    List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, disk, finished);
+    eventually("it has a doubt", () -> isInDoubt(cluster.addresses.get(1)));
     cluster.stop(1); // The doubt outlasts a restart.
     restart(cluster, 1);
 
@@ -158,7 +168,11 @@ class LeaveTest {
 
     restart(cluster, 0);
     cluster.client.removeMember(cluster.addresses.get(0));
-    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+    if (finished) {
+      assertThat(cluster.client.histories(RUN)).hasSize(1).isEqualTo(confirmed);
+    } else {
+      assertHasAtLeast(cluster, confirmed);
+    }
   }
 
   /** The store cannot tell that it has lost files, but the host's list shows it. */
@@ -171,14 +185,13 @@ class LeaveTest {
     cluster.stop(1);
     for (int node = 1; node <= 2; node++) {
       Path store = cluster.directory(node).resolve("store");
-      // As if the files had gone before the stop.
-      try (var refill = new Refill(store)) {
-        for (Path file : Directories.list(store)) {
-          if (file.getFileName().toString().matches("(pages|run)-.*")) {
-            Directories.deleteTree(file);
-          }
+      for (Path file : Directories.list(store)) {
+        if (file.getFileName().toString().matches("(pages|run)-.*")) {
+          Directories.deleteTree(file);
         }
-        refill.end();
+      }
+      try (StoreMark mark = markOf(cluster, node)) {
+        mark.vouch();
       }
     }
     cluster.start(1, Start.RESTART);
@@ -192,18 +205,15 @@ class LeaveTest {
   @Tag("slow")
   void aDeadNodeCanGoThoughTheOthersHaveBeenRestartedSince() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
-    long confirmed = stopTheTwoWithCopies(cluster, Disk.KEPT, false);
+    List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, Disk.KEPT, false);
 
     cluster.client.removeMember(cluster.addresses.get(0));
 
-    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+    assertHasAtLeast(cluster, confirmed);
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "Only a stop in good order proves a store current",
-      withExceptions = AssertionError.class)
   void aDeadNodeCanGoThoughTheOtherHolderHasBeenKilledSince() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
     awaitClean(cluster.client, 3);
@@ -214,7 +224,7 @@ class LeaveTest {
     cluster.startShipper();
     cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
     cluster.stop(2);
-    long confirmed = confirmAHistory(cluster, false);
+    List<StoredHistory> confirmed = confirmAHistory(cluster, false);
     cluster.stop(0);
     second.kill();
     cluster.start(1, Start.RESTART);
@@ -222,14 +232,14 @@ class LeaveTest {
 
     assertThatNoException().isThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)));
 
-    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+    assertHasAtLeast(cluster, confirmed);
   }
 
   @Test
   @Tag("slow")
   void aDeadNodeCanGoOnceTheReplacedDiskHasBeenFilled() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
-    long confirmed = stopTheTwoWithCopies(cluster, Disk.REPLACED, false);
+    List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, Disk.REPLACED, false);
     cluster.start(0, Start.RESTART);
     awaitClean(cluster.client, 3);
     awaitNoDoubt(cluster);
@@ -237,7 +247,7 @@ class LeaveTest {
 
     cluster.client.removeMember(cluster.addresses.get(0));
 
-    assertThat(storedBytes(cluster)).isGreaterThanOrEqualTo(confirmed);
+    assertHasAtLeast(cluster, confirmed);
   }
 
   @Test
@@ -256,7 +266,7 @@ class LeaveTest {
   }
 
   /** Only nodes 0 and 1 get a history. Then 0 stays down, and 1 returns with such a disk. */
-  private long stopTheTwoWithCopies(TestCluster cluster, Disk disk, boolean finished)
+  private List<StoredHistory> stopTheTwoWithCopies(TestCluster cluster, Disk disk, boolean finished)
       throws Exception {
     awaitClean(cluster.client, 3);
     cluster.startShipper();
@@ -267,11 +277,19 @@ class LeaveTest {
     restart(cluster, 1);
     awaitNoDoubt(cluster);
     cluster.stop(2);
-    long confirmed = confirmAHistory(cluster, finished);
+    List<StoredHistory> confirmed = confirmAHistory(cluster, finished);
+    if (disk == Disk.FLIPPED_SEGMENT) {
+      emptyTheLog(cluster, 1);
+    }
     cluster.stop(0);
     cluster.stop(1);
-    if (disk == Disk.FLIPPED) {
-      flipABitInEachLogAndSegment(store);
+    if (disk == Disk.FLIPPED_LOG) {
+      flipTheFirstBits(files(store, "pages-.*"));
+    } else if (disk == Disk.FLIPPED_SEGMENT) {
+      flipTheFirstBits(files(store, "segment-[-0-9]*"));
+      try (StoreMark mark = markOf(cluster, 1)) {
+        assertThat(mark.vouches()).as("only reading the segment shows the damage").isTrue();
+      }
     } else if (disk != Disk.KEPT) {
       Directories.deleteTree(store);
     }
@@ -283,7 +301,8 @@ class LeaveTest {
     return confirmed;
   }
 
-  private static long confirmAHistory(TestCluster cluster, boolean finished) throws Exception {
+  private static List<StoredHistory> confirmAHistory(TestCluster cluster, boolean finished)
+      throws Exception {
     try (Probe probe = cluster.probe(RUN, "a")) {
       probe.flag("f").set(true);
       eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
@@ -293,20 +312,44 @@ class LeaveTest {
         cluster.finalReport(RUN);
       }
       cluster.stopShipper();
-      return storedBytes(cluster);
+      return cluster.client.histories(RUN);
     }
   }
 
-  private static void flipABitInEachLogAndSegment(Path store) throws IOException {
+  /** A start files the pages that are confirmed again within its first second. */
+  private static void emptyTheLog(TestCluster cluster, int node) {
+    eventually(
+        "it has a segment",
+        () -> {
+          Threads.sleep(Duration.ofSeconds(2));
+          cluster.stop(node);
+          boolean filed =
+              !files(cluster.directory(node).resolve("store"), "segment-[-0-9]*").isEmpty();
+          restart(cluster, node);
+          return filed;
+        });
+  }
+
+  private static StoreMark markOf(TestCluster cluster, int node) {
+    Path store = cluster.directory(node).resolve("store");
+    return new StoreMark(
+        store, cluster.addresses.get(node).toString(), new StoreOwner(store).cluster());
+  }
+
+  private static List<Path> files(Path store, String pattern) {
     try (var files = Files.walk(store)) {
-      for (Path file :
-          files.filter(f -> f.toString().matches(".*/(pages|segment)-[^/]*")).toList()) {
-        byte[] bytes = Files.readAllBytes(file);
-        if (bytes.length > 0) {
-          bytes[bytes.length - 1] ^= 1;
-          Files.write(file, bytes);
-        }
-      }
+      return files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void flipTheFirstBits(List<Path> files) throws IOException {
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[0] ^= 1;
+      Files.write(file, bytes);
     }
   }
 
@@ -318,13 +361,20 @@ class LeaveTest {
 
   private static void awaitNoDoubt(TestCluster cluster) {
     for (Address node : cluster.addresses) {
-      var peer = new RemotePeer(new HttpNode(node, null));
-      eventually("it has all that the others have", () -> !peer.health().store().refilling());
+      eventually("it has all that the others have", () -> !isInDoubt(node));
     }
   }
 
-  private static long storedBytes(TestCluster cluster) {
-    return cluster.client.histories(RUN).stream().mapToLong(StoredHistory::length).sum();
+  private static boolean isInDoubt(Address node) {
+    return new RemotePeer(new HttpNode(node, null)).health().store().refilling();
+  }
+
+  /** A history that goes on may have had more on its way. */
+  private static void assertHasAtLeast(TestCluster cluster, List<StoredHistory> confirmed) {
+    assertThat(cluster.client.histories(RUN))
+        .singleElement()
+        .satisfies(
+            now -> assertThat(now.length()).isGreaterThanOrEqualTo(confirmed.get(0).length()));
   }
 
   @Test

@@ -8,12 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A stopped node of a {@link TestCluster}, restarted in a process that can be killed. */
+/** A stopped node, restarted in a process that can be killed. */
 final class NodeProcess implements AutoCloseable {
   private final Process process;
 
   NodeProcess(TestCluster cluster, int node) throws IOException {
-    Path directory = cluster.directory(node);
+    this(cluster.directory(node), cluster.addresses, node);
+  }
+
+  NodeProcess(Path directory, List<Address> addresses, int node) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -25,7 +28,7 @@ final class NodeProcess implements AutoCloseable {
                 NodeProcess.class.getName(),
                 directory.toString(),
                 String.valueOf(node)));
-    cluster.addresses.forEach(address -> command.add(address.toString()));
+    addresses.forEach(address -> command.add(address.toString()));
     process =
         new ProcessBuilder(command)
             .redirectErrorStream(true)

@@ -22,12 +22,20 @@ record LogFile(long number, long bytes) {
   static List<LogFile> on(Disk disk) throws IOException {
     List<LogFile> files = new ArrayList<>();
     for (String name : disk.list("")) {
-      if (name.matches(PREFIX + "(0|[1-9][0-9]{0,17})")) {
-        files.add(new LogFile(Long.parseLong(name.substring(PREFIX.length())), disk.size(name)));
+      if (isName(name)) {
+        files.add(new LogFile(numberOf(name), disk.size(name)));
       }
     }
     files.sort(Comparator.comparingLong(LogFile::number));
     return files;
+  }
+
+  static boolean isName(String name) {
+    return name.matches(PREFIX + "(0|[1-9][0-9]{0,17})");
+  }
+
+  static long numberOf(String name) {
+    return Long.parseLong(name.substring(PREFIX.length()));
   }
 
   String name() {

@@ -37,6 +37,10 @@ record Segment(String directory, int group, long first, long last, long number, 
         disk.size(directory + "/" + name));
   }
 
+  static boolean isFile(String path) {
+    return NAME.matcher(path.substring(path.indexOf('/') + 1)).matches();
+  }
+
   String file() {
     return directory + "/segment-" + group + "-" + first + "-" + last + "-" + number;
   }

@@ -44,7 +44,8 @@ public final class StoreServer implements AutoCloseable {
             Math.min(MAX_LINK_THREADS, Runtime.getRuntime().availableProcessors() / 2));
     thread = new StoreThread(transport);
     try {
-      var world = new Store.Environment(Clock.SYSTEM, disk, thread, this::newWorker, thread);
+      Disk files = config.mark() == null ? disk : new MarkedDisk(disk, config.mark());
+      var world = new Store.Environment(Clock.SYSTEM, files, thread, this::newWorker, thread);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
       prefetches = new Prefetches(store);
       address = transport.listen(config.listen(), link -> thread.guard(store.accept(link)));

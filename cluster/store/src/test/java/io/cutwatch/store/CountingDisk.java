@@ -18,6 +18,7 @@ final class CountingDisk implements Disk, AutoCloseable {
   long freeBytes = 1L << 30;
   long changesLeft = Long.MAX_VALUE;
   BooleanSupplier full = () -> false;
+  Runnable aroundChange = () -> {};
   BiPredicate<String, Long> unreadable = (file, position) -> false;
 
   private final LocalDisk disk;
@@ -59,6 +60,7 @@ final class CountingDisk implements Disk, AutoCloseable {
     change();
     writtenBytes += length;
     disk.write(file, position, bytes, length);
+    aroundChange.run();
   }
 
   /** No test cuts the power, so none need wait for the disk. */
@@ -80,12 +82,14 @@ final class CountingDisk implements Disk, AutoCloseable {
   public void rename(String from, String to) throws IOException {
     change();
     disk.rename(from, to);
+    aroundChange.run();
   }
 
   @Override
   public void delete(String path) throws IOException {
     change();
     disk.delete(path);
+    aroundChange.run();
   }
 
   @Override
@@ -94,6 +98,7 @@ final class CountingDisk implements Disk, AutoCloseable {
   }
 
   private void change() throws IOException {
+    aroundChange.run();
     if (changesLeft-- <= 0) {
       throw new IOException("No space left on device");
     }

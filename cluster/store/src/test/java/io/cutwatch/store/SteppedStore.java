@@ -69,19 +69,25 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
-  private SteppedStore(StoreLimits limits, CountingDisk disk) throws IOException {
+  private SteppedStore(StoreLimits limits, CountingDisk disk, Disk seen) throws IOException {
     this.disk = disk;
     Link.Dialer dialer =
         (address, handler) -> {
           peers.put(address.host(), handler);
           return peerLinks.computeIfAbsent(address.host(), host -> new TestLink());
         };
-    var world = new Store.Environment(this, disk, dialer, name -> this, this);
+    var world = new Store.Environment(this, seen, dialer, name -> this, this);
     store = new Store("a", world, limits, this, request -> new CompletableFuture<>());
   }
 
   SteppedStore(CountingDisk disk, StoreLimits limits, String... others) throws IOException {
-    this(limits, disk);
+    this(disk, disk, limits, others);
+  }
+
+  /** The store reaches the disk through {@code seen}. */
+  SteppedStore(CountingDisk disk, Disk seen, StoreLimits limits, String... others)
+      throws IOException {
+    this(limits, disk, seen);
     List<ClusterView.Member> members = new ArrayList<>(List.of(member("a")));
     Arrays.stream(others).map(SteppedStore::member).forEach(members::add);
     var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
@@ -90,7 +96,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
   }
 
   static SteppedStore withNoView(CountingDisk disk, StoreLimits limits) throws IOException {
-    return new SteppedStore(limits, disk);
+    return new SteppedStore(limits, disk, disk);
   }
 
   static ClusterView.Member member(String id) {
