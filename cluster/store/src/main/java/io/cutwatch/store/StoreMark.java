@@ -123,6 +123,13 @@ public final class StoreMark implements AutoCloseable {
     inventory.writeOffVanished();
   }
 
+  /** The files may have been set back between the first look and the store's reading of them. */
+  synchronized void recovered() {
+    if (vouches && !new Inventory(store).covers(ByteBuffer.wrap(inventory.summary()))) {
+      withdraw();
+    }
+  }
+
   synchronized void change(Consumer<Inventory> change) {
     change.accept(inventory);
     if (note != null) {

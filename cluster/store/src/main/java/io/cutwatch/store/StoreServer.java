@@ -44,9 +44,13 @@ public final class StoreServer implements AutoCloseable {
             Math.min(MAX_LINK_THREADS, Runtime.getRuntime().availableProcessors() / 2));
     thread = new StoreThread(transport);
     try {
-      Disk files = config.mark() == null ? disk : new MarkedDisk(disk, config.mark());
+      StoreMark mark = config.mark();
+      Disk files = mark == null ? disk : new MarkedDisk(disk, mark);
       var world = new Store.Environment(Clock.SYSTEM, files, thread, this::newWorker, thread);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
+      if (mark != null) {
+        mark.recovered();
+      }
       prefetches = new Prefetches(store);
       address = transport.listen(config.listen(), link -> thread.guard(store.accept(link)));
     } catch (IOException | RuntimeException e) {

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,6 +109,23 @@ class StoreMarkTest {
     ship();
 
     assertThat(vouchesFor(directory)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orUnderAStoreThatIsStarting(boolean setBack) throws IOException {
+    ship();
+    node.close();
+    mark.close();
+    mark = new StoreMark(directory, "a", cluster);
+    if (setBack) {
+      Files.delete(files("pages-.*").get(0));
+    }
+    var config = new StoreConfig("a", directory, new Address(Address.LOOPBACK, 0), null, mark);
+
+    StoreServer.start(config, node, request -> new CompletableFuture<>()).close();
+
+    assertThat(mark.vouches()).isEqualTo(!setBack);
   }
 
   @Test
