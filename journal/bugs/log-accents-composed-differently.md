@@ -8,6 +8,6 @@ Found by a model that saved a flags file in many ways.
 
 **Fix.** Both are.
 
-**Cost.** A pattern that spells a combining mark as an escape, as in `e\u0301`, must be written with the letter itself.
+**Cost.** A pattern that spells a combining mark as an escape, as in `e\u0301`, must be written with the letter itself, and [is refused](log-escape-that-nfc-replaces.md) otherwise.
 
 **Test.** `LogTest.anAccentMatchesHoweverItIsComposed`.

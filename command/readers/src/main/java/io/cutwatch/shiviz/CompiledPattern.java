@@ -33,6 +33,7 @@ final class CompiledPattern {
     this.engine = engine;
     this.pattern = pattern;
     regex = new Regex(engine, pattern.source(), pattern.origin());
+    PatternEscapes.requireNfc(pattern);
     correction = validCorrection(engine, pattern);
     isAscii = pattern.source().chars().allMatch(c -> c < 0x80);
     needsEventText = pattern.group().equals("event") && regex.find("", 0) == null;
@@ -153,7 +154,7 @@ final class CompiledPattern {
 
   private Regex withHost(String source, String host) {
     return withHosts.computeIfAbsent(
-        source.replace(OWN_HOST, "(?:" + Regex.quote(host) + ")"),
+        source.replace(OWN_HOST, "(?:" + Regex.quote(Normalizer.normalize(host, NFC)) + ")"),
         filled -> new Regex(engine, filled, pattern.origin()));
   }
 }

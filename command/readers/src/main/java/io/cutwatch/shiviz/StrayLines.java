@@ -17,6 +17,8 @@ final class StrayLines {
   private static final String CAUSE =
       "this line would set a flag, but is no part of an event; give a --regex whose group `event`"
           + " takes it, or remove it";
+  private static final String UNTRIED =
+      "this line is no part of an event, and may set a flag, since it cannot be tried as one: ";
 
   private record Stray(String text, int index, int line) {}
 
@@ -56,8 +58,8 @@ final class StrayLines {
       int index = window.offset + start;
       if (index >= readTo
           && !TerminalText.isBlank(line)
-          && ((previous != null && setsAFlag(line, previous.match()))
-              || (next != null && setsAFlag(line, next)))) {
+          && ((previous != null && maySetAFlag(line, previous.match()))
+              || (next != null && maySetAFlag(line, next)))) {
         sincePrevious.add(new Stray(line, index, window.lineAt(index)));
       }
     }
@@ -77,13 +79,21 @@ final class StrayLines {
   private void reach(@Nullable Neighbour next) {
     for (Stray stray : sincePrevious) {
       List<Neighbour> beside = Stream.of(previous, next).filter(Objects::nonNull).toList();
-      List<Integer> suspects =
-          beside.stream()
-              .filter(owner -> isNews(stray, owner, beside))
-              .map(owner -> owner.event().host)
-              .toList();
+      List<Integer> suspects = new ArrayList<>();
+      String cause = CAUSE;
+      for (Neighbour owner : beside) {
+        try {
+          if (isNews(stray, owner, beside)) {
+            suspects.add(owner.event().host);
+          }
+        } catch (BadInputException e) {
+          // Noise, such as binary output, is no reason to refuse a log.
+          suspects.add(owner.event().host);
+          cause = UNTRIED + e.getMessage();
+        }
+      }
       if (!suspects.isEmpty()) {
-        gaps.add(new Unread(beside.get(0).event().file, stray.line(), CAUSE, Map.of(), suspects));
+        gaps.add(new Unread(beside.get(0).event().file, stray.line(), cause, Map.of(), suspects));
       }
     }
     sincePrevious.clear();
@@ -94,17 +104,13 @@ final class StrayLines {
     return gaps;
   }
 
-  private boolean setsAFlag(String line, Regex.Match owner) {
+  private boolean maySetAFlag(String line, Regex.Match owner) {
     Regex.Match text = owner.with("event", line);
     String host = EventReader.hostOf(owner);
-    return copies.values().stream().anyMatch(copy -> sets(copy, text, host));
-  }
-
-  private static boolean sets(CompiledFlag copy, Regex.Match text, String host) {
     try {
-      return copy.isTriggeredByText(text, host);
+      return copies.values().stream().anyMatch(copy -> copy.isTriggeredByText(text, host));
     } catch (BadInputException e) {
-      return false; // Noise, such as binary output, is no reason to refuse a log.
+      return true;
     }
   }
 
@@ -117,20 +123,16 @@ final class StrayLines {
     Regex.Match text = owner.match().with("event", stray.text());
     List<Event> own =
         beside.stream().map(Neighbour::event).filter(event -> event.host == number).toList();
-    try {
-      for (Map.Entry<CompiledFlag, CompiledFlag> entry : copies.entrySet()) {
-        CompiledFlag flag = entry.getKey();
-        if (flagsOf.apply(host).isWatched(flag) && sets(entry.getValue(), text, host)) {
-          CompiledFlag.Effect effect = entry.getValue().effectOf(text, host);
-          if (own.stream().noneMatch(event -> does(event, flag, effect))) {
-            return true;
-          }
+    for (Map.Entry<CompiledFlag, CompiledFlag> entry : copies.entrySet()) {
+      CompiledFlag flag = entry.getKey();
+      if (flagsOf.apply(host).isWatched(flag) && entry.getValue().isTriggeredByText(text, host)) {
+        CompiledFlag.Effect effect = entry.getValue().effectOf(text, host);
+        if (own.stream().noneMatch(event -> does(event, flag, effect))) {
+          return true;
         }
       }
-      return false;
-    } catch (BadInputException e) {
-      return true; // It both raises and lowers a flag.
     }
+    return false;
   }
 
   private static boolean does(Event event, CompiledFlag flag, CompiledFlag.Effect effect) {

@@ -19,7 +19,37 @@ class StrayLinesTest {
     String text =
         "a {'a':1}|up|" + dump + "a {'a':2}|" + words + "|" + words + "took|b {'b':1}|up|";
     Checked checked = check(text, "raise: '.*took'");
-    assertThat(checked.log.gaps()).singleElement().asString().startsWith("log:7: this line would");
+    assertThat(checked.log.gaps())
+        .satisfiesExactly(
+            gap -> assertThat(gap).startsWith("log:3: ").contains("too many steps"),
+            gap -> assertThat(gap).startsWith("log:4: ").contains("too many steps"),
+            gap -> assertThat(gap).startsWith("log:7: this line would"));
+  }
+
+  @Test
+  void aLineThatIsTooSlowIsAGapOnlyBesideAWatchedHost() {
+    String slow = "x".repeat(60) + " xy|";
+    String rule = "raise: '(x+)+y'";
+    assertThat(check("a {'a':1}|xy|b {'b':1}|up|" + slow, rule).verdict()).isEqualTo("incomplete");
+    assertThat(check("a {'a':1}|xy|b {'b':1}|up|c {'c':1}|up|" + slow, rule).verdict())
+        .isEqualTo("never-held");
+  }
+
+  @Test
+  void aLineWhoseKeyIsRefusedIsAGap() {
+    String text = "a {\"a\":1}\ntook k\nb {\"b\":1}\nup\ntook " + "k".repeat(2000) + "\n";
+    String flags = "f: {raise: 'took (?<key>.*)'}";
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, flags, "f[k]@a AND f[k]@b");
+    assertThat(checked.verdict()).isEqualTo("incomplete");
+  }
+
+  @Test
+  void aLineIsTriedWithItsHostInNfc() {
+    String text = "a {'a':1}|a leads|e\u0301 {'e\u0301':1}|up|e\u0301 leads|".replace('|', '\n');
+    String flags = "f: {raise: '${host} leads'}";
+    Checked checked =
+        Checked.of(text.replace('\'', '"'), LogFormat.DEFAULT, flags, "f@a AND f@\u00e9");
+    assertThat(checked.verdict()).isEqualTo("incomplete");
   }
 
   @Test
