@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -96,6 +97,33 @@ class SpoolTest {
     }
   }
 
+  /** A shipper has 128 MiB for 600 processes. */
+  @Test
+  void aReaderOfABacklogMapsAtMost20KiB() throws IOException {
+    try (Probe probe = Shipment.probe(root, "a", DIRECT).open()) {
+      toggle(probe, 20_000);
+      SpoolEntry entry = Shipment.histories(root).get(0);
+      List<String> before = mappingsOf(entry);
+      try (SpoolReader reader = entry.open()) {
+        reader.read(0, new byte[80_000], 0, 80_000);
+
+        long mapped =
+            mappingsOf(entry).stream()
+                .filter(mapping -> !before.contains(mapping))
+                .map(mapping -> mapping.split("[- ]"))
+                .mapToLong(ends -> Long.parseLong(ends[1], 16) - Long.parseLong(ends[0], 16))
+                .sum();
+        assertThat(mapped).isBetween(1L, 20L << 10);
+      }
+    }
+  }
+
+  private static List<String> mappingsOf(SpoolEntry entry) throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/maps")).stream()
+        .filter(mapping -> mapping.endsWith(entry.file().getFileName().toString()))
+        .toList();
+  }
+
   @Test
   void theProcessesOfAHostFillOneGroupAfterAnother() throws IOException {
     for (int i = 0; i < 25; i++) {
@@ -154,8 +182,10 @@ class SpoolTest {
   @Test
   void aGapEndsThoughTheApplicationsLoggingThrows() throws Exception {
     Logger logger = Logger.getLogger("io.cutwatch.probe");
+    List<String> warnings = new CopyOnWriteArrayList<>();
     logger.setFilter(
         record -> {
+          warnings.add(record.getMessage());
           throw new NoClassDefFoundError("a logging library");
         });
     try (Probe probe = Shipment.probe(root, "a", DIRECT).spoolLimit(20_000).open();
@@ -164,6 +194,7 @@ class SpoolTest {
       probe.flag("leader").set(true);
 
       assertResumes(shipment, 100_001);
+      assertThat(warnings).anyMatch(warning -> warning.contains("the spool of a is full"));
     } finally {
       logger.setFilter(null);
     }

@@ -1,5 +1,6 @@
 package io.cutwatch.probe;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.RecordingProbe;
@@ -36,9 +37,10 @@ class StackOverflowTest {
                 root.toString(),
                 kind.name(),
                 Boolean.toString(racing))
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
-    assertThat(application.waitFor()).isZero();
+    String log = new String(application.getErrorStream().readAllBytes(), UTF_8);
+    assertThat(application.waitFor()).as(log).isZero();
+    assertThat(log).doesNotContain("is full");
 
     try (Shipment own = new Shipment(root, "a");
         Shipment peers = new Shipment(root, "b")) {

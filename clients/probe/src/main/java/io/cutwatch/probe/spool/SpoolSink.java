@@ -59,6 +59,10 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private @Nullable SharedSpool shared;
   private volatile boolean spillWanted;
   private final AtomicReference<@Nullable BooleanSupplier> resume = new AtomicReference<>();
+
+  /** A gap may have another cause, such as a stack overflow. */
+  private volatile boolean wasFull;
+
   private boolean warned;
 
   /** The file, if it is on a disk that {@link CopyOnWrite} is about. */
@@ -100,7 +104,11 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   @Override
   public boolean hasRoom(int bytes) {
     long end = tail.length() + bytes;
-    return (!diskStalls || overdrawing) && (end <= roomEnd || findRoom(end));
+    if ((!diskStalls || overdrawing) && (end <= roomEnd || findRoom(end))) {
+      return true;
+    }
+    wasFull = true;
+    return false;
   }
 
   @Override
@@ -270,7 +278,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
     if (resumer == null) {
       return false;
     }
-    if (!warned && state().dropping()) { // A gap of another cause has ended by now.
+    if (wasFull && !warned) {
       warned = true;
       Warnings.warn("the spool of " + process() + " is full, so its history has a gap");
     }
