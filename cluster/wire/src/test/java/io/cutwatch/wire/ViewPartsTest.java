@@ -18,7 +18,7 @@ class ViewPartsTest {
 
   @Test
   void theOtherEndHasEachViewWholeThoughANameComesFreeAgain() {
-    var awaiting = new Run("b", FINISHED, List.of(HostId.named("h")));
+    var awaiting = new Run("b", FINISHED, List.of(HostId.named("h")), 7);
     ClusterView last = null;
     for (ClusterView next :
         List.of(
@@ -31,6 +31,25 @@ class ViewPartsTest {
       assertThat(join(ViewParts.split(last, next))).isEqualTo(next);
       last = next;
     }
+  }
+
+  @Test
+  void aNamesakeThatDiffersOnlyInItsStartTakesItsPlace() {
+    ClusterView first = view(new Run("a", RUNNING, List.of(), 7));
+    ClusterView second = view(new Run("a", RUNNING, List.of(), 8));
+
+    assertThat(join(ViewParts.split(null, first))).isEqualTo(first);
+    assertThat(join(ViewParts.split(first, second))).isEqualTo(second);
+    assertThat(join(ViewParts.split(second, first))).isEqualTo(first);
+  }
+
+  @Test
+  void aRunThatHasNotChangedOutlastsOneThatGoes() {
+    ClusterView both = view(run("a", RUNNING), run("b", DELETED));
+    join(ViewParts.split(null, both));
+
+    assertThat(join(ViewParts.split(both, view(run("a", RUNNING)))))
+        .isEqualTo(view(run("a", RUNNING)));
   }
 
   @Test
@@ -72,7 +91,7 @@ class ViewPartsTest {
   }
 
   private static Run run(String name, RunState state) {
-    return new Run(name, state, List.of());
+    return new Run(name, state, List.of(), state == DELETED ? Run.UNKNOWN_START : 7);
   }
 
   private static ClusterView view(Run... runs) {
