@@ -10,4 +10,4 @@ Found by the tester of `operator`, a model.
 
 **Cost.** A node reads the oldest base of each such run once more as it starts.
 
-**Test.** `LostRunsTest.aTrimThatTheLedgerHasLostLeavesAHole`.
+**Tests.** `LostRunsTest.aTrimThatTheLedgerHasLostLeavesAHole`, and `RestoredTrimTest` on a whole node.

@@ -21,4 +21,4 @@ None of these runs got as far as its verdicts. In the last the nodes then stoppe
 
 **Cost.** A history with more than two unconfirmed blocks is read with system calls, and takes its second file handle. That was so from three. The cost in CPU was not measured.
 
-**Test.** None: resident memory depends on the machine's load.
+**Tests.** Resident memory depends on the machine's load, so `SpoolTest.aReaderOfABacklogMapsAtMost20KiB` and `ShipperMemoryIT` bound the mapped spools and Netty's buffers. The setting of `malloc` has none.
