@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.model.BadInputException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Text is compared in NFC, so an escape can name something that no text has. */
 class PatternEscapesTest {
@@ -51,6 +53,14 @@ class PatternEscapesTest {
       })
   void othersAreTaken(String pattern) {
     assertThat(check(pattern, "5 " + OHM).verdict()).isEqualTo("detected");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the text is in NFC, and only a range's ends are looked at",
+      withExceptions = AssertionError.class)
+  void oneInsideARangeIsFound() {
+    assertThat(check("[\\u2100-\\u214f]", OHM).verdict()).isEqualTo("detected");
   }
 
   private static Checked check(String pattern, String text) {
