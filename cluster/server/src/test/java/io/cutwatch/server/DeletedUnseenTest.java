@@ -232,9 +232,4 @@ class DeletedUnseenTest extends HostFixture {
   private SpoolRun directory() throws IOException {
     return new Spool(root.resolve("spool")).run(RUN);
   }
-
-  private boolean hasNoMarks() {
-    String[] runs = root.resolve("spool/unshipped").toFile().list();
-    return runs != null && runs.length == 0;
-  }
 }

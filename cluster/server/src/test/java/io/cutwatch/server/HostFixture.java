@@ -111,6 +111,11 @@ abstract class HostFixture {
         .orElseThrow();
   }
 
+  boolean hasNoMarks() {
+    String[] runs = root.resolve("spool/unshipped").toFile().list();
+    return runs != null && runs.length == 0;
+  }
+
   static void assertLostOnlyThrough(WatchReport watch, String cause) {
     assertThat(watch.verdict()).isEqualTo(INCOMPLETE);
     assertThat(watch.gaps()).extracting(Gap::reason).singleElement().asString().contains(cause);

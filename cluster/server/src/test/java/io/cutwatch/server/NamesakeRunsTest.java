@@ -149,6 +149,26 @@ class NamesakeRunsTest extends HostFixture {
   }
 
   @Test
+  void spoolsThatWentWithADeletedRunBeforeTheyWereTakenUpAreAGap() throws Exception {
+    ship("h", "spool").close();
+    start(RUN);
+    backUp();
+    live(RUN, "spool", "b", true);
+    SpoolRun deleted = directory();
+    cluster.client.deleteRun(RUN);
+    ship("h", "spool");
+    eventually("its spools are gone", () -> !Files.exists(deleted.directory()) && hasNoMarks());
+    cluster.stop(0);
+    restore();
+
+    ship("other", "other");
+    liveHarmlessly(RUN, "other");
+    finish(RUN);
+
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
   void historyThatWasArchivedAfterTheBackupIsAGap() throws Exception {
     ship("h", "spool");
     start(RUN);

@@ -182,6 +182,9 @@ class TrimmingTest {
     }
     app.runPastATrim();
     app.clash(1);
+    app.runUntil(
+        "the live report has the earlier arming's gap",
+        () -> client.report("rearmed", 0).watches().get(2).gaps().stream().anyMatch(Gap::lost));
 
     List<WatchReport> end = app.finish().watches();
     assertThat(end)

@@ -9,6 +9,7 @@ import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.probe.spool.SpoolScan;
 import io.cutwatch.probe.spool.UnshippedMarks;
+import io.cutwatch.wire.ClusterView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -60,7 +61,9 @@ final class LocalSpools implements Spools {
 
   @Override
   public boolean remembers(RunId run) throws IOException {
-    return EmptyFiles.exists(Claims.memento(root.path, run));
+    var asDeleted = new RunId(run.name(), run.cluster(), ClusterView.Run.UNKNOWN_START);
+    return EmptyFiles.exists(Claims.memento(root.path, run))
+        || EmptyFiles.exists(Claims.memento(root.path, asDeleted));
   }
 
   @Override

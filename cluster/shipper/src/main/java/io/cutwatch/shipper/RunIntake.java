@@ -223,8 +223,12 @@ final class RunIntake {
     passedOver.add(id.name());
     heldBack.remove(id.name());
     if (confirmed) {
+      boolean neverTakenUp = run.owner(id) == Owner.NOBODY && !run.histories(true).isEmpty();
       run.delete();
       spools.runNames(true, this::failed);
+      if (neverTakenUp) {
+        spools.remember(id); // A restore may bring the run back. Last, as the disk may be full.
+      }
     } else {
       dispatcher.views.confirm(); // A restore may have freed the name for a new run.
     }

@@ -36,7 +36,7 @@ public interface Spools {
   /** Whether histories of this run were ever expected here, though its directory may be gone. */
   boolean remembers(RunId run) throws IOException;
 
-  /** Makes {@link #remembers} true, for good. */
+  /** Makes {@link #remembers} true, for good; with an unknown start, for its namesakes too. */
   void remember(RunId run) throws IOException;
 
   /** Whether a probe of a run of this name has begun a history of which nothing is confirmed. */

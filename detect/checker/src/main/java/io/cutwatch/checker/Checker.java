@@ -1,5 +1,7 @@
 package io.cutwatch.checker;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.TrimmedUnreadException;
@@ -22,6 +24,7 @@ import io.cutwatch.checker.scratch.ScratchFile;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.checker.scratch.SpareMemory;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchProgress;
@@ -29,6 +32,8 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -297,15 +302,25 @@ public final class Checker {
     return watches.get(watch).progress(run.lagBytes(), gaps(), new Suggestions(run));
   }
 
-  /** Where the current arming of each watch stands. */
+  /** Where the current arming of each watch stands, with the gaps of its ended ones. */
   public List<WatchProgress> progress() {
     long lagBytes = run.lagBytes();
     var suggestions = new Suggestions(run);
+    Map<String, List<SharedWatch>> ended =
+        watches.all().filter(SharedWatch::hasEnded).collect(groupingBy(SharedWatch::name));
     return watches
         .all()
-        .filter(watch -> watch.assignment.arming().untilMicros() == null)
-        .map(watch -> watch.progress(lagBytes, gaps(), suggestions))
+        .filter(watch -> !watch.hasEnded())
+        .map(
+            watch ->
+                watch
+                    .progress(lagBytes, gaps(), suggestions)
+                    .withGaps(gapsOf(ended.getOrDefault(watch.name(), List.of()))))
         .toList();
+  }
+
+  private Stream<List<Gap>> gapsOf(List<SharedWatch> armings) {
+    return armings.stream().flatMap(arming -> arming.shares.stream()).map(s -> s.gaps(gaps()));
   }
 
   /**

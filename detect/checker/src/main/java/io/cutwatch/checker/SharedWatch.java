@@ -40,6 +40,14 @@ final class SharedWatch {
     }
   }
 
+  String name() {
+    return assignment.spec().name();
+  }
+
+  boolean hasEnded() {
+    return assignment.arming().untilMicros() != null;
+  }
+
   void close() {
     for (int i = 0; i < shares.size(); i++) {
       tasks.get(i).remove(shares.get(i));

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Where a checker stands with a share of a watch. It is advice for people, and decides no verdict.
@@ -41,6 +42,12 @@ public record WatchProgress(
                 .thenComparing(WatchProgress::whole, LAG))
         .map(WatchProgress::whole)
         .orElseThrow();
+  }
+
+  /** The same, with any further gaps that these lists have. */
+  public WatchProgress withGaps(Stream<List<Gap>> more) {
+    List<Gap> all = GapList.union(Stream.concat(Stream.of(gaps), more).toList());
+    return new WatchProgress(watch, lagBytes, waitingFor, all, terms, share, shares);
   }
 
   private static int unchecked(List<WatchProgress> split) {

@@ -336,7 +336,7 @@ public final class WatchChecker {
         && limits.excludesSeenEnd(ended.timeline(), ended.end(), startWall);
   }
 
-  private List<Gap> gaps(RunGaps runGaps) {
+  public List<Gap> gaps(RunGaps runGaps) {
     List<Gap> gaps = new ArrayList<>(recast().gaps(runGaps));
     gaps.addAll(origin.gaps());
     context.gaps().stream()
