@@ -60,6 +60,14 @@ class RefillTest {
     assertThat(startsInDoubt()).as("after a bad file").isTrue();
   }
 
+  @Test
+  void soDoesTheLackOfOne() {
+    stopWithNoDoubt();
+
+    assertThat(startsInDoubt()).isFalse();
+    assertThat(startsInDoubt()).as("though it has heard nobody meanwhile").isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"pages-0, sound, false", "pages-0, round, true", "run-0/segment-0-0-0-0, cut, true"})
   void filesThatChangeDuringTheStopAreADoubt(String name, String content, boolean doubt)

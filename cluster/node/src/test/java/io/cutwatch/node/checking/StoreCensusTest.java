@@ -46,8 +46,22 @@ class StoreCensusTest implements Findings {
     assertThat(census(3, alone, held(10), holding(refilling))).isEqualTo(StoredLengths.UNKNOWN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void neitherIsADoubtIfAllAnswer(boolean refilling, boolean alone) {
+    assertThat(census(2, alone, held(10), holding(refilling)))
+        .isEqualTo(new StoredLengths(Map.of(1L, 10L), true));
+  }
+
+  @Test
+  void twoSilentNodesMayHaveMoreOfAKnownHistory() {
+    assertThat(census(5, false, held(10), held(30), holding(false)))
+        .isEqualTo(StoredLengths.UNKNOWN);
+  }
+
   @Test
   void aNodeThatIsCutOffKnowsNothing() {
+    assertThat(census(2, false, held(10))).isEqualTo(StoredLengths.UNKNOWN);
     assertThat(census(3, false, held(10))).isEqualTo(StoredLengths.UNKNOWN);
   }
 
