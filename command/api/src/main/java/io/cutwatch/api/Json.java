@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
 
 /** The JSON form of everything that users see: snake_case names, and no field for a null. */
@@ -30,6 +31,7 @@ public final class Json {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .addMixIn(Gap.class, WithAdvice.class)
+          .addMixIn(CutEntry.class, MarkedIfBound.class)
           .build();
 
   /** A gap's advice follows from its other fields, so it is written but never read. */
@@ -38,6 +40,13 @@ public final class Json {
     @JsonProperty
     @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
     String advice();
+  }
+
+  /** Detections that were shown before this field existed must not change. */
+  private interface MarkedIfBound {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
+    boolean intervalIsBound();
   }
 
   private Json() {}
