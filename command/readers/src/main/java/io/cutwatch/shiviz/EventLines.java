@@ -49,6 +49,16 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
         .toList();
   }
 
+  /** Whether its first line is blank, and is where the expression looks for the event's text. */
+  boolean startsWithBlankLineOfText() {
+    int firstEnd = text.indexOf('\n');
+    if (firstEnd < 0 || !TerminalText.isBlank(text.substring(0, firstEnd))) {
+      return false;
+    }
+    Regex.Match filled = longerEventIn("x" + text);
+    return filled != null && filled.group("event").startsWith("x");
+  }
+
   private EventLines widenedTo(String wider, int widerStart, int widerEnd) {
     if (wider.length() >= LogText.MAX_LINE_CHARS) {
       throw new BadInputException(

@@ -92,7 +92,10 @@ final class EventReader {
       try {
         EventLines lines = EventLines.of(section, window, unreadFrom, match);
         Event event = event(lines.match(), file.file(), line, micros(match, timeGroup));
-        scanSwallowed(match, window, regex, unread);
+        if (scanSwallowed(match, window, regex, unread) || lacksLineBefore(lines, window)) {
+          unread.wasCutOff(event, "this clock has no line of text");
+          continue;
+        }
         tryRestOfLine(match, window, event);
         if (!hasText(lines.match())
             && !setsAFlag(lines.match())
@@ -193,15 +196,17 @@ final class EventReader {
   /**
    * Where an event's line of text is missing or out of turn, another event's line is taken for it.
    * An event's text may quote a clock too, so there must be a further sign.
+   *
+   * @return whether the event has no text but that line
    */
-  private static void scanSwallowed(
+  private static boolean scanSwallowed(
       Regex.Match match, Window window, Regex regex, UnreadText unread) {
     String text = window.colourless();
     int start = match.start() - window.offset;
     int end = match.end() - window.offset;
     int lastLine = text.lastIndexOf('\n', end - 1) + 1;
     if (lastLine <= start || match.group("event").indexOf('{') < 0) {
-      return;
+      return false;
     }
     String line = text.substring(lastLine, end);
     if (ClockText.findOfEvent(line) != null) {
@@ -210,7 +215,7 @@ final class EventReader {
           && next.start() < end
           && wordsBefore(text, next.start()) == wordsBefore(text, start)) {
         unread.scan(window, window.offset + lastLine, match.end());
-        return;
+        return match.group("event").length() <= line.length();
       }
     }
     ClockText last = ClockText.findAtEndAfterItsName(line);
@@ -224,10 +229,20 @@ final class EventReader {
         unread.wasSwallowed(last, line, window.lineAt(window.offset + lastLine));
       }
     }
+    return false;
+  }
+
+  /** Where text comes before its clock, the empty end of an earlier line is taken for it. */
+  private static boolean lacksLineBefore(EventLines lines, Window window) {
+    int start = lines.start() - window.offset;
+    return !hasText(lines.match())
+        && start > 0
+        && window.text.charAt(start - 1) != '\n'
+        && lines.startsWithBlankLineOfText();
   }
 
   /** Those of a prefix, such as a container runner puts on each line. */
-  private static int wordsBefore(String text, int index) {
+  static int wordsBefore(String text, int index) {
     return new StringTokenizer(text.substring(text.lastIndexOf('\n', index - 1) + 1, index))
         .countTokens();
   }

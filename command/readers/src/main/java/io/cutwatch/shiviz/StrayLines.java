@@ -32,6 +32,7 @@ final class StrayLines {
   private final List<Unread> gaps = new ArrayList<>();
   private @Nullable Neighbour previous;
   private int readTo;
+  private int wordsOfPrefix = Integer.MAX_VALUE;
 
   /**
    * @param copies one for each watched flag, since a pattern remembers its matches and its work,
@@ -44,7 +45,7 @@ final class StrayLines {
     this.flagsOf = flagsOf;
   }
 
-  /** Takes in the whole lines of a stretch that no event has, before the match {@code next}. */
+  /** Takes in the lines of a stretch that no event has, before the match {@code next}. */
   void scan(Window window, int from, int to, Regex.@Nullable Match next) {
     String text = window.text;
     int start = from - window.offset;
@@ -54,14 +55,31 @@ final class StrayLines {
     for (int end = text.indexOf('\n', start);
         end >= 0 && end < to - window.offset;
         start = end + 1, end = text.indexOf('\n', start)) {
-      String line = text.substring(start, end);
-      int index = window.offset + start;
-      if (index >= readTo
-          && !TerminalText.isBlank(line)
-          && ((previous != null && maySetAFlag(line, previous.match()))
-              || (next != null && maySetAFlag(line, next)))) {
-        sincePrevious.add(new Stray(line, index, window.lineAt(index)));
-      }
+      takeIn(window, start, end, next);
+    }
+    if (next != null && to == next.start()) {
+      takeInStartOfLine(window, next);
+    }
+  }
+
+  /** Text before an event on its own line is a mere prefix, unless it is longer than the last. */
+  private void takeInStartOfLine(Window window, Regex.Match next) {
+    int end = next.start() - window.offset;
+    int words = EventReader.wordsBefore(window.text, end);
+    if (words > wordsOfPrefix) {
+      takeIn(window, window.text.lastIndexOf('\n', end - 1) + 1, end, next);
+    }
+    wordsOfPrefix = words;
+  }
+
+  private void takeIn(Window window, int start, int end, Regex.@Nullable Match next) {
+    String line = window.text.substring(start, end);
+    int index = window.offset + start;
+    if (index >= readTo
+        && !TerminalText.isBlank(line)
+        && ((previous != null && maySetAFlag(line, previous.match()))
+            || (next != null && maySetAFlag(line, next)))) {
+      sincePrevious.add(new Stray(line, index, window.lineAt(index)));
     }
   }
 
@@ -121,18 +139,33 @@ final class StrayLines {
     int number = owner.event().host;
     String host = hosts.names().get(number);
     Regex.Match text = owner.match().with("event", stray.text());
-    List<Event> own =
-        beside.stream().map(Neighbour::event).filter(event -> event.host == number).toList();
     for (Map.Entry<CompiledFlag, CompiledFlag> entry : copies.entrySet()) {
       CompiledFlag flag = entry.getKey();
       if (flagsOf.apply(host).isWatched(flag) && entry.getValue().isTriggeredByText(text, host)) {
         CompiledFlag.Effect effect = entry.getValue().effectOf(text, host);
-        if (own.stream().noneMatch(event -> does(event, flag, effect))) {
+        if (beside.stream()
+            .filter(other -> other.event().host == number && does(other.event(), flag, effect))
+            .noneMatch(other -> other.equals(owner) || excuses(other, stray, owner, effect))) {
           return true;
         }
       }
     }
     return false;
+  }
+
+  /**
+   * Whether another event of the owner's host, which has this effect, accounts for the line. A
+   * later one plays the change later, and it must not move past a receive.
+   */
+  private static boolean excuses(
+      Neighbour other, Stray stray, Neighbour owner, CompiledFlag.Effect effect) {
+    String text = TerminalText.plain(other.match().group("event")).strip();
+    boolean isEcho = TerminalText.plain(stray.text()).contains(text);
+    Event first = owner.event();
+    if (other.event().number < first.number) {
+      return isEcho || !effect.lowersTheRest();
+    }
+    return isEcho && other.event().clock.hostAheadOf(first.clock.ticked(first.host)) < 0;
   }
 
   private static boolean does(Event event, CompiledFlag flag, CompiledFlag.Effect effect) {

@@ -53,6 +53,13 @@ class StrayLinesTest {
   }
 
   @Test
+  void aLineMayKeepAFlagTrueThatTheEventBeforeItRaised() {
+    String text = TEXT_FIRST + "up|b {'b':1}|won, leads|a {'a':1}|still leads|slow disk|a {'a':2}|";
+    assertThat(check(text, "while: leads").verdict()).isEqualTo("incomplete");
+    assertThat(check(text, "raise: leads").verdict()).isEqualTo("never-held");
+  }
+
+  @Test
   void aBannerShowsNoSlip() {
     Checked checked = check("admin console|a {'a':1}|GET /index|b {'b':1}|up|", "raise: /admin/");
     assertThat(checked.verdict()).isEqualTo("never-held");

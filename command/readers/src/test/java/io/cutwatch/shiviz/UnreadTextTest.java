@@ -62,6 +62,9 @@ class UnreadTextTest {
         TEXT_FIRST + "took door|a {'a':1}|took door||b {'b':1}|; log:7: a blank line parts",
         A_HOLDS + "b {'b':2}|WARNING: slow disk|took door|; log:7: this line would set a flag",
         TEXT_FIRST + "took door|a {'a':1}|took door|slow disk|b {'b':1}|; log:5: this line would",
+        A_HOLDS + "b {'b':2}|so|took key|b {'b':3}|again took key|; log:7: this line would",
+        A_HOLDS + "b {'b':2}|so|took key|b {'a':1,'b':3}|took key|; log:7: this line would",
+        A_HOLDS + "b {'b':2}|so|took door and b {'b':3}|up|; log:7: this line would",
         A_HOLDS + "b; log:5: the file seems cut off",
         TEXT_FIRST + "up|b {'b':1}|took door|a {'a':1}|took door|; log:7: the log is cut off"
       })
@@ -77,6 +80,8 @@ class UnreadTextTest {
         A_HOLDS + "b {'b':2}|bye|",
         A_HOLDS + "b {'b':2}||",
         A_HOLDS + "console: took key|b {'b':2}|took key|console: took key|",
+        A_HOLDS + "b {'b':2}|took key|console: took key|b {'a':1,'b':3}|up|",
+        "took 1s a {'a':1}|took door|took 2s b {'b':1}|up|",
         A_HOLDS + "b {'b':2}||bye|",
         A_HOLDS + "b {'b':2}||a {'a':2}|took door|",
         TEXT_FIRST + "took door|a {'a':1}||b {'b':1}|took key|a {'a':2}|",
@@ -111,6 +116,31 @@ class UnreadTextTest {
           .as("cut at %d", end)
           .isEqualTo("incomplete");
     }
+  }
+
+  @Test
+  void anEventWhoseTextIsLostRaisesNoFalseAlarm() {
+    String text = A_HOLDS + "a {'a':2}|a {'a':3}|idle|b {'a':2,'b':2}|took door|";
+    assertThat(check(text).verdict()).isEqualTo("incomplete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " "})
+  void theEndOfAClocksLineIsNotTheNextEventsText(String end) {
+    var format = new LogFormat(TEXT_FIRST.replace("||", ""), null, null, null);
+    Checked lost = Checked.of(log("took door|a {'a':1}" + end + "|b {'b':1}|"), format, FLAGS, TWO);
+    assertThat(lost.verdict()).isEqualTo("incomplete");
+    assertThat(lost.log.gaps().get(0)).startsWith("log:3: this clock has no line of text");
+
+    String empty = log("took door|a {'a':1}" + end + "||b {'b':1}|");
+    assertThat(Checked.of(empty, format, FLAGS, TWO).verdict()).isEqualTo("never-held");
+  }
+
+  @Test
+  void anExpressionMayStartWithALineBreakThoughAnEventIsEmpty() {
+    var format = new LogFormat("\\n(?<host>\\w+) (?<clock>{.*}) ?(?<event>.*)", null, null, null);
+    String text = log("start|a {'a':1} took door|b {'b':1}|");
+    assertThat(Checked.of(text, format, FLAGS, TWO).verdict()).isEqualTo("never-held");
   }
 
   @Test
