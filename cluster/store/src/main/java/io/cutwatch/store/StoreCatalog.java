@@ -162,14 +162,19 @@ final class StoreCatalog {
   void pageConfirmed(Partition partition, Page page, boolean kept) {
     Mirror mirror = partition.run.mirror;
     if (kept) {
-      partition.recent.add(page);
-      unfiledBytes += page.length();
+      keep(partition, page);
     } else if (mirror != null) {
       mirror.cache.add(page);
     }
     if (mirror != null) {
       mirror.pageConfirmed(page);
     }
+  }
+
+  /** The page must be confirmed, and in the log. */
+  void keep(Partition partition, Page page) {
+    partition.recent.add(page);
+    unfiledBytes += page.length();
   }
 
   void recountUnfiled() {

@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a store has and knows of one stream. It holds a page until it is confirmed, hands it to its
- * partition, and keeps it a moment longer for peers that ask. For the store's thread.
+ * What a store has and knows of one stream. It holds a page until it is confirmed, hands it on, and
+ * keeps it a moment longer for peers that ask. Its partition gets a page only once the log has it
+ * too, since what a partition has counts as a copy. If the log passes over a confirmed page, repair
+ * brings its bytes. For the store's thread.
  */
 final class Stream {
   /** How much of the stream a connected peer says that it holds. */
@@ -49,6 +51,7 @@ final class Stream {
   private final long[] handedAtTick = new long[TICKS_KEPT];
   private long first;
   private long handed;
+  private long replayed;
   private long unconfirmedBytes;
   private long countedBytes;
   private int idleTicks;
@@ -64,7 +67,7 @@ final class Stream {
     return first + pages.size();
   }
 
-  /** The number of the first page that is not with its partition. */
+  /** The number of the first page that has not been handed on. */
   long handed() {
     return handed;
   }
@@ -100,6 +103,32 @@ final class Stream {
     return bytes;
   }
 
+  /** Takes a stretch from the log of before a restart. */
+  void replay(Stretch stretch) {
+    replayed = Long.MAX_VALUE;
+    accept(stretch, true);
+    replayed = next();
+  }
+
+  /** Call when the log has synced a stretch. Others may have confirmed some of it first. */
+  void noteSynced(Stretch stretch) {
+    long end = Math.min(stretch.end(), handed);
+    for (long at = Math.max(stretch.first(), inLog()); at < end; at++) {
+      catalog.keep(partition, stretch.pages().get((int) (at - stretch.first())));
+    }
+    synced = Math.max(synced, stretch.end());
+  }
+
+  /** The confirmed pages need this store's word no more, so the log need not have them. */
+  void passOverConfirmed() {
+    synced = Math.max(synced, Math.min(kept, handed));
+  }
+
+  /** The log has the pages before this, or has passed over them. */
+  private long inLog() {
+    return Math.max(synced, replayed);
+  }
+
   void claim(FollowedStore peer, long held) {
     for (Claim claim : claims) {
       if (claim.peer == peer) {
@@ -131,7 +160,7 @@ final class Stream {
     for (; handed < Math.min(confirmed, next()); handed++) {
       Page page = pages.get((int) (handed - first));
       unconfirmedBytes -= page.length();
-      catalog.pageConfirmed(partition, page, handed < kept);
+      catalog.pageConfirmed(partition, page, handed < inLog());
       idleTicks = 0;
     }
     // Pages that are only for the mirror must not stop the shippers, who may be about to confirm

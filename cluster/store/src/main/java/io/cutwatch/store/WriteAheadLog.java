@@ -25,7 +25,7 @@ final class WriteAheadLog {
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
 
-  private record Pending(Stream stream, long end) {}
+  private record Pending(Stream stream, List<Stretch> stretches) {}
 
   private final Disk disk;
   private final Worker worker;
@@ -67,7 +67,7 @@ final class WriteAheadLog {
   void recover() throws IOException {
     for (LogFile file : LogFile.on(disk)) {
       try {
-        file.replay(disk, stretch -> catalog.stream(stretch.stream()).accept(stretch, true));
+        file.replay(disk, stretch -> catalog.stream(stretch.stream()).replay(stretch));
         sealed.add(file);
       } catch (DamageException e) {
         // The error may pass, so the file is never spent, and the next start tries it again.
@@ -76,6 +76,7 @@ final class WriteAheadLog {
       }
       open = new LogFile(file.number() + 1, 0);
     }
+    catalog.streams().forEach(Stream::passOverConfirmed);
     syncUnconfirmedAgain();
     seal();
   }
@@ -131,12 +132,14 @@ final class WriteAheadLog {
     List<Stretch> stretches = new ArrayList<>(waiting.size());
     for (Stream stream : waiting) {
       stream.awaitingLog = false;
+      List<Stretch> own = new ArrayList<>(1);
       while (!stream.partition.run.deleted && stream.logged < stream.kept) {
         Stretch stretch = stream.stretch(stream.logged, stream.kept, LogFile.RECORD_BYTES);
-        stretches.add(stretch);
+        own.add(stretch);
         stream.logged = stretch.end();
       }
-      batch.add(new Pending(stream, stream.logged));
+      stretches.addAll(own);
+      batch.add(new Pending(stream, own));
     }
     waiting.clear();
     long batchBytes = unsyncedBytes;
@@ -184,8 +187,8 @@ final class WriteAheadLog {
     List<Stream> synced = new ArrayList<>(batch.size());
     for (Pending pending : batch) {
       Stream stream = pending.stream();
-      stream.synced = Math.max(stream.synced, pending.end());
       if (!stream.partition.run.deleted) {
+        pending.stretches().forEach(stream::noteSynced);
         synced.add(stream);
       }
     }
@@ -201,6 +204,8 @@ final class WriteAheadLog {
   private void failed(IOException failure) {
     health.failed(failure);
     writing = false;
+    // Or the old files, whose room a full disk needs, would wait for a write that cannot succeed.
+    catalog.streams().forEach(Stream::passOverConfirmed);
     seal();
   }
 
@@ -217,9 +222,8 @@ final class WriteAheadLog {
       carriedBytes = 0;
     }
     for (Stream stream : catalog.streams()) {
-      // What is confirmed is with its partition, and needs this store's word no more.
-      stream.logged = Math.min(stream.kept, stream.handed());
-      stream.synced = Math.max(stream.synced, stream.logged);
+      // What is confirmed and synced is with its partition.
+      stream.logged = Math.min(stream.synced, stream.handed());
       offer(stream, 0);
     }
     if (waiting.isEmpty()) {
