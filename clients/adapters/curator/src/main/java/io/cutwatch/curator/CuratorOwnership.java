@@ -1,9 +1,7 @@
 package io.cutwatch.curator;
 
 import io.cutwatch.probe.Probe;
-import java.io.IOException;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListener;
@@ -80,30 +78,9 @@ public final class CuratorOwnership {
    * a timed acquire gives when its time runs out, stays null.
    */
   public @Nullable Lease lease(String flag, String path, @Nullable Lease lease) {
-    if (lease == null || !probe.isEnabled()) {
-      return lease;
-    }
-    Resource.Hold hold = resource(flag, path).acquired();
-    AtomicBoolean closed = new AtomicBoolean();
-    return new Lease() {
-      @Override
-      public void close() throws IOException {
-        if (!closed.getAndSet(true)) {
-          hold.release();
-        }
-        lease.close();
-      }
-
-      @Override
-      public byte[] getData() throws Exception {
-        return lease.getData();
-      }
-
-      @Override
-      public String getNodeName() {
-        return lease.getNodeName();
-      }
-    };
+    return lease == null || !probe.isEnabled()
+        ? lease
+        : StampedLease.of(lease, resource(flag, path));
   }
 
   private Resource resource(String flag, String path) {

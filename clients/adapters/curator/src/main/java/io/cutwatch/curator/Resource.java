@@ -16,6 +16,10 @@ final class Resource {
     this.counts = counts;
   }
 
+  HoldCounts.Key flag() {
+    return flag;
+  }
+
   /** Call this once ZooKeeper has granted the resource, before the application is told. */
   Hold acquired() {
     return acquired(startReading());

@@ -52,11 +52,12 @@ final class StampWrite implements CuratorListener {
   void start() {
     clientEvents.addListener(this);
     queue();
+    StampRead.THREADS.execute(this::writeDirectly);
   }
 
   /**
-   * Curator's own background calls would be retried in no order. This one is queued again before
-   * Curator hears that the delete behind it failed too.
+   * Goes ahead of the recipe's delete, without waiting. A delete in the background hears of a lost
+   * connection on the event thread too, so this is queued again first.
    */
   private void queue() {
     session.create(
@@ -86,7 +87,6 @@ final class StampWrite implements CuratorListener {
 
   /** Waits until the stamp is written, or a session's length after the release. */
   void finish() {
-    StampRead.THREADS.execute(this::writeDirectly);
     boolean interrupted = false;
     while (settled.getCount() > 0) {
       try {
@@ -102,7 +102,10 @@ final class StampWrite implements CuratorListener {
     }
   }
 
-  /** Needs no callback: the thread that closes may be ZooKeeper's event thread, or block it. */
+  /**
+   * Needs no callback, for which the application may keep the event thread too busy. A delete in
+   * the foreground needs none either, so this must hear of a lost connection as soon as that does.
+   */
   private void writeDirectly() {
     boolean needed = settled.getCount() > 0;
     while (needed) {
@@ -119,7 +122,8 @@ final class StampWrite implements CuratorListener {
   }
 
   private boolean needsRetryAfter(Code code) {
-    if (code != Code.CONNECTIONLOSS || !session.getState().isAlive()) {
+    boolean unanswered = code == Code.CONNECTIONLOSS || code == Code.REQUESTTIMEOUT;
+    if (!unanswered || !session.getState().isAlive()) {
       settle(code);
     }
     return settled.getCount() > 0;

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class StampedLock implements InterProcessLock {
   private record Entered(Resource.Hold hold, int depth) {}
 
+  private static final Map<Grant, Entered> ENTERED = new ConcurrentHashMap<>();
+
   private final InterProcessLock lock;
   private final Resource resource;
-  private final Map<Object, Entered> owners = new ConcurrentHashMap<>();
 
   StampedLock(InterProcessLock lock, Resource resource) {
     this.lock = lock;
@@ -37,9 +38,9 @@ final class StampedLock implements InterProcessLock {
   }
 
   private void enter() {
-    Entered outer = owners.get(owner());
-    owners.put(
-        owner(),
+    Entered outer = ENTERED.get(grant());
+    ENTERED.put(
+        grant(),
         outer == null
             ? new Entered(resource.acquired(), 1)
             : new Entered(outer.hold(), outer.depth() + 1));
@@ -47,9 +48,9 @@ final class StampedLock implements InterProcessLock {
 
   @Override
   public void release() throws Exception {
-    Entered entered = owners.remove(owner());
+    Entered entered = ENTERED.remove(grant());
     if (entered != null && entered.depth() > 1) {
-      owners.put(owner(), new Entered(entered.hold(), entered.depth() - 1));
+      ENTERED.put(grant(), new Entered(entered.hold(), entered.depth() - 1));
     } else if (entered != null) {
       entered.hold().release();
     }
@@ -57,8 +58,9 @@ final class StampedLock implements InterProcessLock {
   }
 
   /** A mutex, and each half of a read-write lock, belongs to a thread. Other locks do not. */
-  private Object owner() {
-    return lock instanceof InterProcessMutex ? Thread.currentThread() : this;
+  private Grant grant() {
+    return new Grant(
+        lock, resource.flag(), lock instanceof InterProcessMutex ? Thread.currentThread() : null);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutwatch.curator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
@@ -18,6 +19,10 @@ import org.apache.curator.framework.recipes.leader.LeaderSelector;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListenerAdapter;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
 import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+import org.apache.curator.framework.recipes.locks.InterProcessReadWriteLock;
+import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
+import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreV2;
+import org.apache.curator.framework.recipes.locks.Lease;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -84,6 +89,77 @@ class HandoverTest {
       a.close();
       server.expire(client);
       b.await();
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  /** The recipe's delete waits for the stamp here, so that nothing depends on a race. */
+  @Test
+  void aStampIsWrittenAgainWhileTheEventThreadIsBusy() throws Exception {
+    Semaphore reloaded = new Semaphore(0);
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      CuratorFramework other = server.client();
+      InterProcessLock cutAsItReleases =
+          new InterProcessMutex(client, PATH) {
+            @Override
+            public void release() throws Exception {
+              server.cutIgnored();
+              while (other.getChildren().forPath("/cutwatch/%2Felection").isEmpty()) {
+                Thread.sleep(10);
+              }
+              super.release();
+            }
+          };
+      InterProcessLock lock =
+          new CuratorOwnership(run.probe("a"), client).lock("lock", PATH, cutAsItReleases);
+      lock.acquire();
+      CountDownLatch reloading = new CountDownLatch(1);
+      client
+          .checkExists()
+          .inBackground(
+              (unused, event) -> {
+                reloading.countDown();
+                reloaded.acquire();
+              })
+          .forPath(PATH);
+      reloading.await();
+      server.ignore(client);
+      lock.release();
+      lockOnce(run, "b", other, PATH);
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    } finally {
+      reloaded.release();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLockThatIsWrappedAtEachUseHandsOver(boolean ofAThread) throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      for (String name : List.of("a", "b")) {
+        CuratorFramework client = server.client();
+        InterProcessLock lock =
+            ofAThread
+                ? new InterProcessReadWriteLock(client, PATH).writeLock()
+                : new InterProcessSemaphoreMutex(client, PATH);
+        new CuratorOwnership(run.probe(name), client).lock("lock", PATH, lock).acquire();
+        new CuratorOwnership(run.probe(name), client).lock("lock", PATH, lock).release();
+      }
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aLeaseThatIsWrappedAtEachUseHandsOver() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lease")))) {
+      for (String name : List.of("a", "b")) {
+        CuratorFramework client = server.client();
+        CuratorOwnership ownership = new CuratorOwnership(run.probe(name), client);
+        Lease lease = new InterProcessSemaphoreV2(client, PATH, 1).acquire();
+        ownership.lease("lease", PATH, lease);
+        requireNonNull(ownership.lease("lease", PATH, lease)).close();
+      }
       assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }

@@ -1,0 +1,15 @@
+# A Curator release was retried ahead of its stamp
+
+Found by the tester of `clients`, a model. 0.3.0, whose release waited for its write, did not have it.
+
+**How it showed.** A holder's connection broke once as it released a mutex, while one of its own watchers ran for 6 s. The handover was reported as an overlap.
+
+**Cause.** Only a callback, on ZooKeeper's event thread, queued the stamp again. Locks, leases and selectors delete in the foreground, and so retry without that thread.
+
+**Fix.** The write that needs no callback starts with the release, not with the client's close. It hears of a lost connection when the delete does, and has no retry policy to sleep for. The callback stays, since it orders the stamp before a latch's delete in the background.
+
+**Cost.** A release takes a pooled thread, and usually sends a second `create`, which finds the node there. It still waits for neither.
+
+**Still open.** The two retries are on two threads. If the event thread is busy, and the adapter's thread is also stalled for longer than Curator's sleep and the reconnection, the delete goes first. Only a release that waits for its stamp rules that out, and it would outlast the application's retry policy.
+
+**Test.** `HandoverTest.aStampIsWrittenAgainWhileTheEventThreadIsBusy`.
