@@ -145,23 +145,33 @@ public final class PartitionOwnership {
   }
 
   /**
-   * After a wakeup or an interrupt Kafka keeps the partitions and calls again, unless it was
-   * already closing. So each such call releases them, and the next takes them back first.
+   * After some failures Kafka keeps the partitions and calls again, unless it was already leaving
+   * the group. So each such call releases them, and the next takes them back first.
    */
   private void release(
       Member member, Collection<TopicPartition> given, Release how, Runnable callback) {
     List<TopicPartition> partitions = List.copyOf(given);
     takeBack(member, partitions);
-    boolean cutShort = false;
+    boolean cutShort = true; // No protocol goes on after an Error.
     try {
       callback.run();
-    } catch (WakeupException | InterruptException e) {
-      cutShort = true;
+      cutShort = false;
+    } catch (Exception e) {
+      cutShort = keepsPartitionsAfter(e, how);
       throw e;
     } finally {
       Map<TopicPartition, List<String>> released = lower(member, partitions, how, cutShort);
       member.stamps().leave(released, cutShort && how != Release.LOST ? Release.UNFINISHED : how);
     }
+  }
+
+  /** The classic protocol gives them up after any other exception. */
+  private boolean keepsPartitionsAfter(Exception failure, Release how) {
+    return failure instanceof WakeupException
+        || failure instanceof InterruptException
+        || (how == Release.REVOKED
+            && settings.get("group.protocol") instanceof String protocol
+            && protocol.trim().equalsIgnoreCase("consumer"));
   }
 
   private synchronized void takeBack(Member member, List<TopicPartition> partitions) {

@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -64,6 +66,9 @@ final class ReleaseStamps {
    */
   private final Set<TopicPartition> held = new HashSet<>();
 
+  /** This consumer's last stamps for each partition that it may yet release, oldest first. */
+  private final Map<TopicPartition, List<String>> own = new ConcurrentHashMap<>();
+
   ReleaseStamps(Probe probe, StampGroup group, Duration assignmentPatience) {
     this.probe = probe;
     this.group = group;
@@ -98,6 +103,12 @@ final class ReleaseStamps {
         .flatMap(List::stream)
         .distinct()
         .forEach(word -> probe.acceptText(StampWord.stampIn(word)));
+    own.keySet().removeAll(accepted.keySet());
+    List<TopicPartition> inherited = where(accepted, words -> !words.isEmpty());
+    if (!inherited.isEmpty()) {
+      List<String> atAssignment = List.of(StampWord.dated(probe.stampText()));
+      inherited.forEach(partition -> own.put(partition, atAssignment));
+    }
     return accepted;
   }
 
@@ -186,67 +197,87 @@ final class ReleaseStamps {
   /**
    * Leaves a stamp in place of those that were accepted, which it covers. Any others stay: an
    * expelled member that wakes must not erase the stamp of the one that replaced it.
+   *
+   * <p>A successor may refuse that stamp as too late. So the one before it is left too, from the
+   * assignment or from a callback that was cut short, and still covers the earlier owners.
    */
   void leave(Map<TopicPartition, List<String>> accepted, Release how) {
-    if (!accepted.isEmpty()) {
-      String stamp = StampWord.of(probe.stampText(), how);
-      errands.run(() -> attempt(() -> handOver(accepted, stamp, how)), RELEASE_PATIENCE);
+    if (accepted.isEmpty()) {
+      return;
     }
+    String stamp = how == Release.CLOSED ? probe.stampText() : StampWord.dated(probe.stampText());
+    Map<TopicPartition, List<String>> covered = new HashMap<>();
+    Map<TopicPartition, List<String>> left = new HashMap<>();
+    accepted.forEach(
+        (partition, words) -> {
+          List<String> earlier = Objects.requireNonNullElse(own.remove(partition), List.of());
+          covered.put(partition, joined(words, earlier));
+          left.put(
+              partition,
+              earlier.isEmpty() ? List.of(stamp) : List.of(earlier.get(earlier.size() - 1), stamp));
+        });
+    if (how == Release.UNFINISHED) {
+      own.putAll(left);
+    }
+    errands.run(() -> attempt(() -> handOver(covered, left, how)), RELEASE_PATIENCE);
   }
 
-  private void handOver(Map<TopicPartition, List<String>> accepted, String stamp, Release how)
+  private void handOver(
+      Map<TopicPartition, List<String>> covered,
+      Map<TopicPartition, List<String>> left,
+      Release how)
       throws ExecutionException, InterruptedException {
-    held.removeAll(accepted.keySet());
-    Map<TopicPartition, List<String>> stored = new HashMap<>(group.read(accepted.keySet()));
+    held.removeAll(covered.keySet());
+    Map<TopicPartition, List<String>> stored = new HashMap<>(group.read(covered.keySet()));
     Map<TopicPartition, List<String>> displaced = new HashMap<>();
     for (TopicPartition each :
         where(stored, words -> words.contains(DISPLACED) && !words.contains(mark))) {
       displaced.put(each, stored.remove(each));
     }
     if (!stored.isEmpty()) {
-      write(replaced(stored, accepted, stamp, how));
+      write(replaced(stored, covered, left, how));
     }
     if (!displaced.isEmpty()) {
-      Map<TopicPartition, List<String>> aside =
-          replaced(readAside(displaced), accepted, stamp, how);
+      Map<TopicPartition, List<String>> aside = replaced(readAside(displaced), covered, left, how);
       if (aside.isEmpty() || !group.writeAside(aside)) {
-        write(replaced(displaced, accepted, stamp, how));
+        write(replaced(displaced, covered, left, how));
       }
     }
-    clearCovered(readAside(stored), accepted);
+    clearCovered(readAside(stored), covered);
   }
 
   private Map<TopicPartition, List<String>> replaced(
       Map<TopicPartition, List<String>> stored,
-      Map<TopicPartition, List<String>> accepted,
-      String stamp,
+      Map<TopicPartition, List<String>> covered,
+      Map<TopicPartition, List<String>> left,
       Release how) {
-    Map<TopicPartition, List<String>> next = without(stored, accepted);
-    for (List<String> words : next.values()) {
-      if (how != Release.UNFINISHED) {
-        words.remove(mark);
-      }
-      words.add(stamp);
-    }
+    Map<TopicPartition, List<String>> next = without(stored, covered);
+    next.forEach(
+        (partition, words) -> {
+          if (how != Release.UNFINISHED) {
+            words.remove(mark);
+          }
+          words.addAll(left.getOrDefault(partition, List.of()));
+        });
     return next;
   }
 
   private static Map<TopicPartition, List<String>> without(
-      Map<TopicPartition, List<String>> stored, Map<TopicPartition, List<String>> accepted) {
+      Map<TopicPartition, List<String>> stored, Map<TopicPartition, List<String>> covered) {
     Map<TopicPartition, List<String>> rest = new HashMap<>();
     stored.forEach(
         (partition, all) -> {
           List<String> words = new ArrayList<>(all);
-          words.removeAll(accepted.getOrDefault(partition, List.of()));
+          words.removeAll(covered.getOrDefault(partition, List.of()));
           rest.put(partition, words);
         });
     return rest;
   }
 
   private void clearCovered(
-      Map<TopicPartition, List<String>> aside, Map<TopicPartition, List<String>> accepted)
+      Map<TopicPartition, List<String>> aside, Map<TopicPartition, List<String>> covered)
       throws ExecutionException, InterruptedException {
-    Map<TopicPartition, List<String>> rest = without(aside, accepted);
+    Map<TopicPartition, List<String>> rest = without(aside, covered);
     rest.entrySet().removeAll(aside.entrySet());
     if (!rest.isEmpty()) {
       group.writeAside(rest);

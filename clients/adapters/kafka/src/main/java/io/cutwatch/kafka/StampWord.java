@@ -1,11 +1,10 @@
 package io.cutwatch.kafka;
 
-import io.cutwatch.kafka.ReleaseStamps.Release;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A release's stamp as it is stored, with what tells a successor whether to count it as news.
+ * An owner's stamp as it is stored, with what tells a successor whether to count it as news.
  *
  * <pre>
  * nothing, or the wall clock's milliseconds and ":" | stamp
@@ -19,8 +18,8 @@ final class StampWord {
 
   private StampWord() {}
 
-  static String of(String stamp, Release how) {
-    return how == Release.CLOSED ? stamp : System.currentTimeMillis() + ":" + stamp;
+  static String dated(String stamp) {
+    return System.currentTimeMillis() + ":" + stamp;
   }
 
   static String stampIn(String word) {

@@ -33,6 +33,7 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
   final KafkaConsumer<String, String> consumer;
   private final Probe probe;
   private final Set<TopicPartition> assigned = new HashSet<>();
+  private boolean failsRevocation;
 
   Member(Probe probe, Map<String, Object> settings) {
     this.probe = probe;
@@ -69,6 +70,10 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
     } while (!Arrays.stream(members).allMatch(member -> member.assigned.size() == partitions));
   }
 
+  void failNextRevocation() {
+    failsRevocation = true;
+  }
+
   void poll() {
     consumer.poll(Duration.ofMillis(20));
   }
@@ -81,6 +86,10 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+    if (failsRevocation) {
+      failsRevocation = false;
+      throw new IllegalStateException("the application's");
+    }
     assigned.removeAll(partitions);
     partitions.forEach(partition -> probe.keyedFlag("works").set(partition.partition(), false));
   }

@@ -346,6 +346,22 @@ class PartitionOwnershipTest {
   }
 
   @Test
+  @Tag("kafka-4")
+  void aRevocationThatFailedInTheConsumerProtocolIsStampedAgainWhenItIsRepeated() {
+    try (TestRun run = TestRun.start(WATCHES);
+        Member a = new Member(run.probe("a"), settings(Protocol.CONSUMER))) {
+      settle(2, a);
+      a.failNextRevocation();
+      try (Member b = new Member(run.probe("b"), settings(Protocol.CONSUMER))) {
+        assertThatThrownBy(() -> settle(1, a, b)).hasStackTraceContaining("the application's");
+        settle(1, a, b);
+        assertThat(Overlaps.found(run, "owns")).isEmpty();
+        assertThat(Overlaps.found(run, "works")).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void settingsWithNoGroupAreRefused() {
     try (TestRun run = start()) {
       assertThatThrownBy(() -> new PartitionOwnership(run.probe("a"), "owns", Map.of()))

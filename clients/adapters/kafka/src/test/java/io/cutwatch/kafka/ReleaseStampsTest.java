@@ -234,6 +234,41 @@ class ReleaseStampsTest {
     }
   }
 
+  @Test
+  void anEarlierOwnerIsOrderedThoughTheFirstReadRefusesAnExpelledMembersStamp() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner earlier = new Owner(run, "z");
+      Owner a = new Owner(run, "a");
+      Owner b = new Owner(run, "b");
+      earlier.take();
+      earlier.leave(Release.REVOKED);
+      a.take();
+      b.group.beforeRead =
+          () -> {
+            b.group.beforeRead = () -> {};
+            stall();
+            a.leave(Release.LOST);
+          };
+      b.take();
+      assertThat(Overlaps.found(run, "owns")).containsExactly("0 a+b");
+    }
+  }
+
+  @Test
+  void storedStampsGrowWithNeitherOwnersNorRepeats() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      for (String name : List.of("a", "b", "c", "d")) {
+        Owner owner = new Owner(run, name);
+        owner.take();
+        owner.leave(Release.UNFINISHED);
+        owner.leave(Release.UNFINISHED);
+        owner.leave(Release.REVOKED);
+      }
+      assertThat(stored.get(PARTITION)).hasSizeBetween(1, 2);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
   private int overlapsIfBeforeFirstRead(Consumer<Owner> actOfOldOwner) {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
       Owner a = new Owner(run, "a");
