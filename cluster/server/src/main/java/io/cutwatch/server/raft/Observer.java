@@ -35,7 +35,7 @@ final class Observer implements Runnable {
   private final Replica replica;
   private final Divergence divergence;
   private final KnownPeers knownPeers;
-  private final Rpc rpc;
+  private final Caller rpc;
   private final Path download;
   private final BooleanSupplier mustRest;
   private final Runnable sourceChanged;
@@ -44,16 +44,23 @@ final class Observer implements Runnable {
   /** When each voter last let a request time out. */
   private final Map<Address, Long> silentNanos = new HashMap<>();
 
+  private Duration patience = SHORTEST_PATIENCE;
   private volatile @Nullable Source source;
 
   /** The voter that is being followed, and the leader that it knows. */
   record Source(Address voter, Address leader) {}
 
+  /** As {@link Rpc#await}. */
+  interface Caller {
+    <T> T await(Address node, Request request, Class<T> answer, Duration silence)
+        throws IOException;
+  }
+
   Observer(
       Replica replica,
       Divergence divergence,
       KnownPeers knownPeers,
-      Rpc rpc,
+      Caller rpc,
       Path download,
       BooleanSupplier mustRest,
       Runnable sourceChanged,
@@ -74,22 +81,12 @@ final class Observer implements Runnable {
 
   @Override
   public void run() {
-    Duration patience = SHORTEST_PATIENCE;
     try {
       while (true) {
         while (mustRest.getAsBoolean()) {
           stop.sleep(IDLE_PAUSE);
         }
-        long before = replica.applied();
-        for (Address contact : contactsToTry()) {
-          follow(contact, patience);
-        }
-        // A large entry on a slow link needs longer than it should take to notice a paused voter.
-        boolean stuck = replica.applied() == before && !mustRest.getAsBoolean();
-        patience =
-            stuck
-                ? Collections.min(List.of(patience.plusMillis(100), LONGEST_PATIENCE))
-                : SHORTEST_PATIENCE;
+        contactsToTry().forEach(this::follow);
         stop.sleep(PAUSE);
       }
     } catch (InterruptedException e) {
@@ -107,8 +104,7 @@ final class Observer implements Runnable {
     return contacts;
   }
 
-  private void follow(Address voter, Duration firstPatience) {
-    Duration patience = firstPatience;
+  private void follow(Address voter) {
     try {
       while (!stop.isRaised() && !mustRest.getAsBoolean() && !replica.isDamaged()) {
         // In this order, or Ratis might add an entry in between that the voter has yet to commit.
@@ -140,6 +136,8 @@ final class Observer implements Runnable {
     } catch (IOException | RuntimeException e) {
       if (e instanceof SocketTimeoutException) {
         silentNanos.put(voter, System.nanoTime());
+        // A large entry on a slow link needs longer than it should take to notice a paused voter.
+        patience = Collections.min(List.of(patience.plusMillis(100), LONGEST_PATIENCE));
       }
       LOG.debug("Cannot follow {}", voter, e);
     }

@@ -66,7 +66,7 @@ final class Supervisor implements Runnable {
             replica,
             divergence,
             knownPeers,
-            rpc,
+            rpc::await,
             download,
             this::observerMustRest,
             routeChanged,
