@@ -12,4 +12,4 @@ Found by the tester of `clients`, a model. 0.3.0, whose release waited for its w
 
 **Still open.** The two retries are on two threads. If the event thread is busy, and the adapter's thread is also stalled for longer than Curator's sleep and the reconnection, the delete goes first. Only a release that waits for its stamp rules that out, and it would outlast the application's retry policy.
 
-**Test.** `HandoverTest.aStampIsWrittenAgainWhileTheEventThreadIsBusy`.
+**Test.** `HandoverTest.aStampIsWrittenAgainWhileTheEventThreadIsBusy`. `aReleaseIsStampedThoughTheAdaptersThreadStallsToo` is expected to fail.

@@ -23,7 +23,11 @@ import org.apache.curator.framework.recipes.locks.InterProcessReadWriteLock;
 import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
 import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreV2;
 import org.apache.curator.framework.recipes.locks.Lease;
+import org.apache.curator.utils.ZookeeperFactory;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +41,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(120)
 class HandoverTest {
   private static final String PATH = "/election";
+  private static final String STAMPS = "/cutwatch/%2Felection";
 
   @AutoClose private final Server server;
 
@@ -96,16 +101,46 @@ class HandoverTest {
   /** The recipe's delete waits for the stamp here, so that nothing depends on a race. */
   @Test
   void aStampIsWrittenAgainWhileTheEventThreadIsBusy() throws Exception {
+    handOverWithABusyEventThread(server.client(), true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a release does not wait for its stamp, so the recipe's retry can go first",
+      withExceptions = AssertionError.class)
+  @SuppressWarnings("try")
+  void aReleaseIsStampedThoughTheAdaptersThreadStallsToo() throws Exception {
+    CountDownLatch scheduled = new CountDownLatch(1);
+    ZookeeperFactory stalling =
+        (address, timeoutMs, watcher, readOnly) ->
+            new ZooKeeper(address, timeoutMs, watcher, readOnly) {
+              @Override
+              public String create(String path, byte[] data, List<ACL> access, CreateMode mode)
+                  throws KeeperException, InterruptedException {
+                if (path.startsWith("/app" + STAMPS + "/")) {
+                  scheduled.await();
+                }
+                return super.create(path, data, access, mode);
+              }
+            };
+    try {
+      handOverWithABusyEventThread(server.client(stalling), false);
+    } finally {
+      scheduled.countDown();
+    }
+  }
+
+  private void handOverWithABusyEventThread(CuratorFramework client, boolean deleteAwaitsStamp)
+      throws Exception {
     Semaphore reloaded = new Semaphore(0);
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
-      CuratorFramework client = server.client();
       CuratorFramework other = server.client();
       InterProcessLock cutAsItReleases =
           new InterProcessMutex(client, PATH) {
             @Override
             public void release() throws Exception {
               server.cutIgnored();
-              while (other.getChildren().forPath("/cutwatch/%2Felection").isEmpty()) {
+              while (deleteAwaitsStamp && other.getChildren().forPath(STAMPS).isEmpty()) {
                 Thread.sleep(10);
               }
               super.release();
