@@ -63,6 +63,7 @@ enum Container {
       tomcat.setBaseDir(directory.toString());
       tomcat.setPort(0);
       tomcat.getConnector().setProperty("address", "127.0.0.1");
+      tomcat.getConnector().setProperty("compression", "on");
       StandardContext context = (StandardContext) tomcat.addContext("", null);
       context.setUnloadDelay(0);
       context.addServletContainerInitializer((types, at) -> register(at, probe, servlet), null);

@@ -302,13 +302,21 @@ abstract class ServletVerdicts {
   }
 
   private void assertOrdered(Answer answer, Consumer<HttpResponse<String>> check) throws Exception {
+    assertOrdered(HttpRequest.newBuilder(), answer, check);
+  }
+
+  void assertOrdered(
+      HttpRequest.Builder question, Answer answer, Consumer<HttpResponse<String>> check)
+      throws Exception {
     Handover.Program program =
         handover -> {
           try (Site site =
               container.start(
                   handover.giver(),
                   (request, response) -> answer.give(request, response, handover::release))) {
-            HttpResponse<String> response = site.get(Site.client(handover.taker()));
+            HttpResponse<String> response =
+                Site.client(handover.taker())
+                    .send(question.uri(site.uri()).build(), HttpResponse.BodyHandlers.ofString());
             handover.take();
             check.accept(response);
           }

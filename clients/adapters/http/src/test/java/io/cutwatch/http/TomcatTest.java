@@ -1,16 +1,22 @@
 package io.cutwatch.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cutwatch.harness.Library;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Servlet;
+import java.net.http.HttpRequest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TomcatTest extends ServletVerdicts {
+  private static final String FIXED_EARLY =
+      "Tomcat fixes the headers at the write, but sends them when the servlet returns";
+
   TomcatTest() {
     super(Container.TOMCAT);
   }
@@ -81,9 +87,7 @@ class TomcatTest extends ServletVerdicts {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Tomcat fixes the headers at the write, but sends them when the servlet returns",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
   void aTextFarBeyondItsDeclaredLengthIsStamped() throws Exception {
     assertOrdered(
         200,
@@ -92,5 +96,36 @@ class TomcatTest extends ServletVerdicts {
           response.getWriter().print("x".repeat(40_000));
           release.run();
         });
+  }
+
+  @Test
+  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
+  void theHeadOfALongPageIsStamped() throws Exception {
+    assertLongPageIsStamped(
+        HttpRequest.newBuilder().method("HEAD", HttpRequest.BodyPublishers.noBody()), 200);
+  }
+
+  @Test
+  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
+  void aLongPageWhoseStatusHasNoBodyIsStamped() throws Exception {
+    assertLongPageIsStamped(HttpRequest.newBuilder(), 304);
+  }
+
+  @Test
+  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
+  void aLongPageThatCompressesWellIsStamped() throws Exception {
+    assertLongPageIsStamped(HttpRequest.newBuilder().header("Accept-Encoding", "gzip"), 200);
+  }
+
+  private void assertLongPageIsStamped(HttpRequest.Builder question, int status) throws Exception {
+    assertOrdered(
+        question,
+        (request, response, release) -> {
+          response.setStatus(status);
+          response.setContentType("text/plain");
+          response.getOutputStream().write(new byte[40_000]);
+          release.run();
+        },
+        response -> assertThat(response.statusCode()).isEqualTo(status));
   }
 }
