@@ -6,8 +6,10 @@ Found by the tester of `clients`, a model. It came with [an earlier fix](kafka-f
 
 **Cause.** A release replaced the stamps that it had accepted with its own. A successor that refused this one was left with none.
 
-**Fix.** An owner also takes a stamp as it is assigned, before its flag rises, and leaves both. A repeated release leaves the stamp of the call before it instead.
+**Fix.** A stored stamp carries those that it replaced. A successor that refuses it judges these instead, each by its own time. If the broker has no room for them, a mark of a gap takes their place.
 
-**Cost.** A partition stores two stamps, so `vector` stamps reach `offset.metadata.max.bytes`, which is a gap, at half the size.
+**Tried.** Leaving the member's previous stamp too, from its assignment or a callback that was cut short. That one can be too late as well: the member may be paused in its assignment, or repeat its release during the read.
 
-**Test.** `ReleaseStampsTest.anEarlierOwnerIsOrderedThoughTheFirstReadRefusesAnExpelledMembersStamp`.
+**Cost.** A partition's metadata is about twice as long. `vector` stamps above about half of `offset.metadata.max.bytes` take a second write, and refusing one leaves a gap.
+
+**Test.** In `ReleaseStampsTest`, the three `anEarlierOwnerIsOrderedThough…`, `aStampThatHasNoRoomForThoseItReplacesStillOrdersItsSuccessor` and `refusingAStampThatHadNoRoomForThoseItReplacedLeavesAGap`.

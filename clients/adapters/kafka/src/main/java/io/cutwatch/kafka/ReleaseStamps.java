@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,9 +41,6 @@ final class ReleaseStamps {
   /** Stays once a mark has been displaced. Until then nobody need look aside. */
   private static final String DISPLACED = "displaced";
 
-  /** Is stored in place of stamps that do not fit. It is a damaged one, and so its reader's gap. */
-  private static final String UNREADABLE = "AA";
-
   /** How a consumer came to give up partitions. */
   enum Release {
     REVOKED,
@@ -66,8 +62,8 @@ final class ReleaseStamps {
    */
   private final Set<TopicPartition> held = new HashSet<>();
 
-  /** This consumer's last stamps for each partition that it may yet release, oldest first. */
-  private final Map<TopicPartition, List<String>> own = new ConcurrentHashMap<>();
+  /** The stamp of each release that was cut short, which that of its repeat replaces. */
+  private final Map<TopicPartition, String> unfinished = new ConcurrentHashMap<>();
 
   ReleaseStamps(Probe probe, StampGroup group, Duration assignmentPatience) {
     this.probe = probe;
@@ -102,13 +98,8 @@ final class ReleaseStamps {
     accepted.values().stream()
         .flatMap(List::stream)
         .distinct()
-        .forEach(word -> probe.acceptText(StampWord.stampIn(word)));
-    own.keySet().removeAll(accepted.keySet());
-    List<TopicPartition> inherited = where(accepted, words -> !words.isEmpty());
-    if (!inherited.isEmpty()) {
-      List<String> atAssignment = List.of(StampWord.dated(probe.stampText()));
-      inherited.forEach(partition -> own.put(partition, atAssignment));
-    }
+        .forEach(entry -> probe.acceptText(StampWord.stampIn(entry)));
+    unfinished.keySet().removeAll(accepted.keySet());
     return accepted;
   }
 
@@ -130,8 +121,7 @@ final class ReleaseStamps {
     long answeredMs = System.currentTimeMillis();
     first.replaceAll(
         (partition, words) ->
-            words.stream()
-                .filter(word -> !StampWord.wasTakenDuringRead(assignedMs, answeredMs, word))
+            entriesIn(words, entry -> !StampWord.wasTakenDuringRead(assignedMs, answeredMs, entry))
                 .toList());
     found.set(toAccept(first, latest, assignedMs));
     long nowNs = System.nanoTime();
@@ -143,7 +133,7 @@ final class ReleaseStamps {
     }
     Map<TopicPartition, List<String>> marked = new HashMap<>();
     latest.forEach((partition, words) -> marked.put(partition, withOwnMark(words)));
-    group.write(marked);
+    writeWhatFits(marked);
   }
 
   private List<String> withOwnMark(List<String> words) {
@@ -181,13 +171,18 @@ final class ReleaseStamps {
       long assignedMs) {
     Map<TopicPartition, List<String>> stamps = new HashMap<>();
     first.forEach(
-        (partition, words) -> {
+        (partition, entries) -> {
           Stream<String> late =
-              stampsIn(latest.getOrDefault(partition, List.of()))
-                  .filter(word -> StampWord.ledToAssignmentAt(assignedMs, word));
-          stamps.put(partition, Stream.concat(stampsIn(words), late).distinct().toList());
+              entriesIn(
+                  latest.getOrDefault(partition, List.of()),
+                  entry -> StampWord.ledToAssignmentAt(assignedMs, entry));
+          stamps.put(partition, Stream.concat(entries.stream(), late).distinct().toList());
         });
     return stamps;
+  }
+
+  private static Stream<String> entriesIn(List<String> words, Predicate<String> counts) {
+    return stampsIn(words).flatMap(word -> StampWord.entriesThatCount(word, counts));
   }
 
   private static Stream<String> stampsIn(List<String> words) {
@@ -197,9 +192,6 @@ final class ReleaseStamps {
   /**
    * Leaves a stamp in place of those that were accepted, which it covers. Any others stay: an
    * expelled member that wakes must not erase the stamp of the one that replaced it.
-   *
-   * <p>A successor may refuse that stamp as too late. So the one before it is left too, from the
-   * assignment or from a callback that was cut short, and still covers the earlier owners.
    */
   void leave(Map<TopicPartition, List<String>> accepted, Release how) {
     if (accepted.isEmpty()) {
@@ -207,25 +199,18 @@ final class ReleaseStamps {
     }
     String stamp = how == Release.CLOSED ? probe.stampText() : StampWord.dated(probe.stampText());
     Map<TopicPartition, List<String>> covered = new HashMap<>();
-    Map<TopicPartition, List<String>> left = new HashMap<>();
     accepted.forEach(
-        (partition, words) -> {
-          List<String> earlier = Objects.requireNonNullElse(own.remove(partition), List.of());
-          covered.put(partition, joined(words, earlier));
-          left.put(
-              partition,
-              earlier.isEmpty() ? List.of(stamp) : List.of(earlier.get(earlier.size() - 1), stamp));
+        (partition, entries) -> {
+          String earlier =
+              how == Release.UNFINISHED
+                  ? unfinished.put(partition, stamp)
+                  : unfinished.remove(partition);
+          covered.put(partition, earlier == null ? entries : joined(entries, List.of(earlier)));
         });
-    if (how == Release.UNFINISHED) {
-      own.putAll(left);
-    }
-    errands.run(() -> attempt(() -> handOver(covered, left, how)), RELEASE_PATIENCE);
+    errands.run(() -> attempt(() -> handOver(covered, stamp, how)), RELEASE_PATIENCE);
   }
 
-  private void handOver(
-      Map<TopicPartition, List<String>> covered,
-      Map<TopicPartition, List<String>> left,
-      Release how)
+  private void handOver(Map<TopicPartition, List<String>> covered, String stamp, Release how)
       throws ExecutionException, InterruptedException {
     held.removeAll(covered.keySet());
     Map<TopicPartition, List<String>> stored = new HashMap<>(group.read(covered.keySet()));
@@ -235,12 +220,12 @@ final class ReleaseStamps {
       displaced.put(each, stored.remove(each));
     }
     if (!stored.isEmpty()) {
-      write(replaced(stored, covered, left, how));
+      write(replaced(stored, covered, stamp, how));
     }
     if (!displaced.isEmpty()) {
-      Map<TopicPartition, List<String>> aside = replaced(readAside(displaced), covered, left, how);
-      if (aside.isEmpty() || !group.writeAside(aside)) {
-        write(replaced(displaced, covered, left, how));
+      Map<TopicPartition, List<String>> aside = replaced(readAside(displaced), covered, stamp, how);
+      if (aside.isEmpty() || !(group.writeAside(aside) || group.writeAside(shortened(aside)))) {
+        write(replaced(displaced, covered, stamp, how));
       }
     }
     clearCovered(readAside(stored), covered);
@@ -249,7 +234,7 @@ final class ReleaseStamps {
   private Map<TopicPartition, List<String>> replaced(
       Map<TopicPartition, List<String>> stored,
       Map<TopicPartition, List<String>> covered,
-      Map<TopicPartition, List<String>> left,
+      String stamp,
       Release how) {
     Map<TopicPartition, List<String>> next = without(stored, covered);
     next.forEach(
@@ -257,7 +242,7 @@ final class ReleaseStamps {
           if (how != Release.UNFINISHED) {
             words.remove(mark);
           }
-          words.addAll(left.getOrDefault(partition, List.of()));
+          words.add(StampWord.of(stamp, covered.getOrDefault(partition, List.of())));
         });
     return next;
   }
@@ -268,7 +253,8 @@ final class ReleaseStamps {
     stored.forEach(
         (partition, all) -> {
           List<String> words = new ArrayList<>(all);
-          words.removeAll(covered.getOrDefault(partition, List.of()));
+          List<String> entries = covered.getOrDefault(partition, List.of());
+          words.removeIf(word -> entries.contains(StampWord.ownEntry(word)));
           rest.put(partition, words);
         });
     return rest;
@@ -287,14 +273,33 @@ final class ReleaseStamps {
   private void write(Map<TopicPartition, List<String>> next)
       throws ExecutionException, InterruptedException {
     try {
-      group.write(next);
+      writeWhatFits(next);
     } catch (ExecutionException e) {
       if (e.getCause() instanceof OffsetMetadataTooLarge) {
-        next.replaceAll((partition, words) -> List.of(UNREADABLE));
+        next.replaceAll((partition, words) -> List.of(StampWord.UNREADABLE));
         group.write(next);
       }
       throw e;
     }
+  }
+
+  private void writeWhatFits(Map<TopicPartition, List<String>> next)
+      throws ExecutionException, InterruptedException {
+    try {
+      group.write(next);
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof OffsetMetadataTooLarge)) {
+        throw e;
+      }
+      group.write(shortened(next));
+    }
+  }
+
+  private static Map<TopicPartition, List<String>> shortened(
+      Map<TopicPartition, List<String>> stored) {
+    Map<TopicPartition, List<String>> shorter = new HashMap<>(stored);
+    shorter.replaceAll((partition, words) -> words.stream().map(StampWord::shortened).toList());
+    return shorter;
   }
 
   private interface Exchange {

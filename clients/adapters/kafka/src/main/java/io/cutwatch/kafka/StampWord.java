@@ -1,16 +1,27 @@
 package io.cutwatch.kafka;
 
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An owner's stamp as it is stored, with what tells a successor whether to count it as news.
  *
+ * <p>It carries the stamps that it replaced, for a successor that refuses it as too late.
+ *
  * <pre>
- * nothing, or the wall clock's milliseconds and ":" | stamp
+ * word:  entry, then "," and an entry for each stamp that it replaced
+ * entry: nothing, or the wall clock's milliseconds and ":" | stamp
  * </pre>
  */
 final class StampWord {
+  /** Is stored in place of stamps that do not fit. It is a damaged one, and so its reader's gap. */
+  static final String UNREADABLE = "AA";
+
+  private static final String SEPARATOR = ",";
   private static final Pattern TIME = Pattern.compile("([0-9]{1,18}):");
 
   /** How far the manual lets the hosts' clocks differ. */
@@ -22,8 +33,28 @@ final class StampWord {
     return System.currentTimeMillis() + ":" + stamp;
   }
 
-  static String stampIn(String word) {
-    return word.substring(word.indexOf(':') + 1);
+  static String of(String entry, List<String> replaced) {
+    return Stream.concat(Stream.of(entry), replaced.stream())
+        .collect(Collectors.joining(SEPARATOR));
+  }
+
+  static String ownEntry(String word) {
+    return word.split(SEPARATOR, 2)[0];
+  }
+
+  /** With a gap in place of the stamps that it replaced. */
+  static String shortened(String word) {
+    return word.contains(SEPARATOR) ? of(ownEntry(word), List.of(UNREADABLE)) : word;
+  }
+
+  /** Its own entry if that counts, or else those of the others that do. */
+  static Stream<String> entriesThatCount(String word, Predicate<String> counts) {
+    String own = ownEntry(word);
+    return counts.test(own) ? Stream.of(own) : Stream.of(word.split(SEPARATOR)).filter(counts);
+  }
+
+  static String stampIn(String entry) {
+    return entry.substring(entry.indexOf(':') + 1);
   }
 
   /**
@@ -31,8 +62,8 @@ final class StampWord {
    * its member was expelled, which it may not know. Only clocks can tell, and they have half a
    * second to spare: a member waits that long for its write before it lets its partitions go.
    */
-  static boolean ledToAssignmentAt(long assignedMs, String word) {
-    return timeIn(word) < assignedMs;
+  static boolean ledToAssignmentAt(long assignedMs, String entry) {
+    return timeIn(entry) < assignedMs;
   }
 
   /**
@@ -40,14 +71,14 @@ final class StampWord {
    * expelled member. A clean release may be only just older than the assignment, so the clocks need
    * leeway. A time after the answer shows a clock that is ahead, and proves nothing.
    */
-  static boolean wasTakenDuringRead(long assignedMs, long answeredMs, String word) {
-    long takenMs = timeIn(word);
+  static boolean wasTakenDuringRead(long assignedMs, long answeredMs, String entry) {
+    long takenMs = timeIn(entry);
     return takenMs > assignedMs + MOST_SKEW_MS && takenMs <= answeredMs;
   }
 
   /** 0 if it has none. */
-  private static long timeIn(String word) {
-    Matcher time = TIME.matcher(word);
+  private static long timeIn(String entry) {
+    Matcher time = TIME.matcher(entry);
     return time.lookingAt() ? Long.parseLong(time.group(1)) : 0;
   }
 }

@@ -16,11 +16,13 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +63,7 @@ class ReleaseStampsTest {
     volatile Runnable beforeWrite = () -> {};
     volatile Runnable beforeRead = () -> {};
     volatile Runnable afterRead = () -> {};
+    volatile int mostBytes = Integer.MAX_VALUE;
     final Semaphore writes = new Semaphore(0);
 
     Shared() {
@@ -76,7 +79,10 @@ class ReleaseStampsTest {
     }
 
     @Override
-    void write(Map<TopicPartition, List<String>> words) {
+    void write(Map<TopicPartition, List<String>> words) throws ExecutionException {
+      if (words.values().stream().anyMatch(all -> String.join(" ", all).length() > mostBytes)) {
+        throw new ExecutionException(new OffsetMetadataTooLarge());
+      }
       put(words, stored);
     }
 
@@ -237,21 +243,88 @@ class ReleaseStampsTest {
   @Test
   void anEarlierOwnerIsOrderedThoughTheFirstReadRefusesAnExpelledMembersStamp() {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
-      Owner earlier = new Owner(run, "z");
-      Owner a = new Owner(run, "a");
-      Owner b = new Owner(run, "b");
-      earlier.take();
-      earlier.leave(Release.REVOKED);
+      Owner a = successorOfZ(run);
       a.take();
-      b.group.beforeRead =
-          () -> {
-            b.group.beforeRead = () -> {};
-            stall();
-            a.leave(Release.LOST);
-          };
-      b.take();
+      takeAfterAStall(run, () -> a.leave(Release.LOST));
       assertThat(Overlaps.found(run, "owns")).containsExactly("0 a+b");
     }
+  }
+
+  @Test
+  void anEarlierOwnerIsOrderedThoughARefusedReleaseWasRepeated() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = successorOfZ(run);
+      a.take();
+      takeAfterAStall(
+          run,
+          () -> {
+            a.leave(Release.UNFINISHED);
+            a.leave(Release.REVOKED);
+          });
+      assertThat(Overlaps.found(run, "owns")).containsExactly("0 a+b");
+    }
+  }
+
+  @Test
+  void anEarlierOwnerIsOrderedThoughAMemberWasExpelledBeforeItHeardOfItsAssignment() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = successorOfZ(run);
+      takeAfterAStall(
+          run,
+          () -> {
+            a.take();
+            a.leave(Release.LOST);
+          });
+      assertThat(Overlaps.found(run, "owns")).containsExactly("0 a+b");
+    }
+  }
+
+  @Test
+  void aStampThatHasNoRoomForThoseItReplacesStillOrdersItsSuccessor() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = successorOfZ(run);
+      a.take();
+      leaveRoomForOneStamp(a);
+      a.leave(Release.REVOKED);
+      new Owner(run, "b").take();
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void refusingAStampThatHadNoRoomForThoseItReplacedLeavesAGap() {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      Owner a = successorOfZ(run);
+      a.take();
+      leaveRoomForOneStamp(a);
+      takeAfterAStall(run, () -> a.leave(Release.LOST));
+      assertThat(run.finish().watches().get(0).gaps())
+          .extracting(gap -> gap.process())
+          .containsOnly("b");
+    }
+  }
+
+  /** Returns a, which is yet to take what z has given up. */
+  private Owner successorOfZ(TestRun run) {
+    Owner earlier = new Owner(run, "z");
+    earlier.take();
+    earlier.leave(Release.REVOKED);
+    return new Owner(run, "a");
+  }
+
+  private void takeAfterAStall(TestRun run, Runnable beforeFirstAnswer) {
+    Owner b = new Owner(run, "b");
+    b.group.beforeRead =
+        () -> {
+          b.group.beforeRead = () -> {};
+          stall();
+          beforeFirstAnswer.run();
+        };
+    b.take();
+  }
+
+  private static void leaveRoomForOneStamp(Owner owner) {
+    owner.group.mostBytes = owner.probe.stampText().length() + 25;
   }
 
   @Test
@@ -264,7 +337,7 @@ class ReleaseStampsTest {
         owner.leave(Release.UNFINISHED);
         owner.leave(Release.REVOKED);
       }
-      assertThat(stored.get(PARTITION)).hasSizeBetween(1, 2);
+      assertThat(String.join(" ", stored.get(PARTITION)).split("[ ,]")).hasSize(3);
       assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
   }
