@@ -61,10 +61,7 @@ final class DetectionStreams {
   private void read(HttpNode node) throws IOException {
     String target = HttpNode.target("/api/stream", "run", run, "after", delivery.lastSequence());
     try (InputStream body = node.stream(target, PackedDetections.MEDIA_TYPE, SILENCE)) {
-      Reported last = delivery.last();
-      if (last != null) {
-        Bookmark.at(last).requireKept(run, (after, limit) -> page(node, after, limit));
-      }
+      delivery.delivered().requireAllKept(run, (after, limit) -> page(node, after, limit));
       var reader = new PackedDetections.Reader(body);
       boolean more = true;
       while (more && !delivery.ended().isDone()) {

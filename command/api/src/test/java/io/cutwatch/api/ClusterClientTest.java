@@ -135,6 +135,22 @@ class ClusterClientTest {
   }
 
   @Test
+  void endsASubscriptionThoughARestoreHasFoundTheLastDetectionAgain() throws IOException {
+    var other = new Detection("other", "i", Map.of(), List.of(), null, true, List.of());
+    List<Reported> before = List.of(reported(1), reported(2));
+    List<Reported> restored = List.of(new Reported(1, other), reported(2));
+    var hasDelivered = new AtomicBoolean();
+    Address node =
+        node(request -> answerPacked(request, hasDelivered.getAndSet(true) ? restored : before));
+    try (var client = new ClusterClient(List.of(node))) {
+      assertThat(client.follow("r", 0, each -> {}).ended())
+          .failsWithin(Duration.ofSeconds(20))
+          .withThrowableThat()
+          .withMessageContaining("restored");
+    }
+  }
+
+  @Test
   void triesAgainAfterTheErrorPageOfAServerThatIsStopping() throws IOException {
     var asked = new AtomicInteger();
     Address stopping =

@@ -4,6 +4,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.OrderedDelivery;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.RunInfo;
 import io.cutwatch.model.Detection;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -30,6 +31,10 @@ public final class RestoredCluster {
             new Class<?>[] {Debugger.class},
             (proxy, method, arguments) ->
                 switch (method.getName()) {
+                  case "runs" ->
+                      List.of(
+                          new RunInfo(
+                              "r", true, null, 1, detections.size(), 0, 0, 0L, null, List.of()));
                   case "watches" -> List.of();
                   case "awaitVerdicts" -> true;
                   case "report" -> new Report("r", true, true, 0, List.of(), List.of());

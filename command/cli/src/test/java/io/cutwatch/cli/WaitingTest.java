@@ -79,6 +79,14 @@ class WaitingTest {
     assertThat(printed).extracting(each -> each.detection().watch()).containsExactly("old");
   }
 
+  @Test
+  void aFollowerNoticesARestoreThatFindsItsLastDetectionAgain() {
+    var cluster = new RestoredCluster(List.of("old", "same"), List.of("new", "same"));
+    try (var live = new LiveDetections(cluster.debugger(), "r", 0, false, each -> {})) {
+      assertThatThrownBy(live::drain).hasMessageContaining("restored");
+    }
+  }
+
   private static void awaitDetection(Debugger node, long sequence) throws InterruptedException {
     while (node.detections("r", null, sequence - 1, 1).isEmpty()) {
       Thread.sleep(1);

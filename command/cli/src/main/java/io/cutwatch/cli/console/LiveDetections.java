@@ -7,7 +7,6 @@ import io.cutwatch.api.Subscription;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Hands a run's detections to a printer as they come, each once and in order. */
 public final class LiveDetections implements AutoCloseable {
@@ -18,7 +17,7 @@ public final class LiveDetections implements AutoCloseable {
   private final boolean onlyTheFirst;
   private final Consumer<Reported> printer;
   private final Subscription subscription;
-  private volatile @Nullable Reported last;
+  private volatile Bookmark printed;
 
   public LiveDetections(
       Debugger debugger, String run, long after, boolean onlyTheFirst, Consumer<Reported> printer) {
@@ -26,6 +25,7 @@ public final class LiveDetections implements AutoCloseable {
     this.run = run;
     this.onlyTheFirst = onlyTheFirst;
     this.printer = printer;
+    printed = Bookmark.startingAfter(after);
     subscription = debugger.follow(run, after, this::print);
   }
 
@@ -40,7 +40,7 @@ public final class LiveDetections implements AutoCloseable {
   }
 
   private boolean hasEnough() {
-    return onlyTheFirst && last != null;
+    return onlyTheFirst && printed.sequence() > printed.start();
   }
 
   /** Prints what is committed but has not arrived yet, and then no more. */
@@ -51,13 +51,11 @@ public final class LiveDetections implements AutoCloseable {
         (from, limit) -> debugger.detections(run, null, from, limit);
     while (!hasEnough()) {
       List<Reported> page = pages.read(after, PAGE);
-      Reported printed = last;
-      if (printed != null) {
-        Bookmark.at(printed).requireKept(run, pages);
-      }
       if (page.isEmpty()) {
+        printed.requireAllKept(run, pages);
         return;
       }
+      printed.requireLastKept(run, pages);
       page.forEach(this::print);
       after = page.get(page.size() - 1).sequence();
     }
@@ -66,7 +64,7 @@ public final class LiveDetections implements AutoCloseable {
   private void print(Reported detection) {
     if (!hasEnough()) {
       printer.accept(detection);
-      last = detection;
+      printed = printed.then(detection);
     }
   }
 

@@ -3,7 +3,6 @@ package io.cutwatch.cli.notify;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.cutwatch.api.Bookmark;
 import io.cutwatch.api.Json;
-import io.cutwatch.api.Reported;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.CheckedFile;
 import java.io.IOException;
@@ -13,31 +12,38 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The last detection that was delivered, for each run. */
+/** What was delivered, for each run. */
 public final class Cursors {
   private static final int VERSION = 2;
 
   /**
    * A stored format.
    *
-   * @param marks tell each of those detections from one that has its number in another cluster, or
-   *     after a restore. Version 1 has none
+   * @param marks and {@code digests} are those of a {@link Bookmark}. Version 1 has neither
    */
-  record Saved(int version, Map<String, Long> delivered, @Nullable Map<String, String> marks) {}
+  record Saved(
+      int version,
+      Map<String, Long> delivered,
+      @Nullable Map<String, String> marks,
+      @Nullable Map<String, Long> digests) {}
 
   private final @Nullable Path file;
-  private final Map<String, Long> delivered = new TreeMap<>();
-  private final Map<String, String> marks = new TreeMap<>();
+  private final Map<String, Bookmark> bookmarks = new TreeMap<>();
   private final boolean isNew;
 
   private Cursors(@Nullable Path file, @Nullable Saved saved) {
     this.file = file;
     isNew = saved == null;
     if (saved != null) {
-      delivered.putAll(saved.delivered());
-      marks.putAll(Objects.requireNonNullElse(saved.marks(), Map.of()));
+      Map<String, String> marks = Objects.requireNonNullElse(saved.marks(), Map.of());
+      Map<String, Long> digests = Objects.requireNonNullElse(saved.digests(), Map.of());
+      saved
+          .delivered()
+          .forEach(
+              (run, last) -> moveTo(run, new Bookmark(0, last, marks.get(run), digests.get(run))));
     }
   }
 
@@ -63,39 +69,39 @@ public final class Cursors {
     return isNew;
   }
 
-  long of(String run) {
-    return delivered.getOrDefault(run, 0L);
+  Bookmark of(String run) {
+    return bookmarks.getOrDefault(run, Bookmark.startingAfter(0));
   }
 
-  /** Null if nothing of the run has been delivered. */
-  @Nullable Bookmark bookmark(String run) {
-    return of(run) == 0 ? null : new Bookmark(of(run), marks.get(run));
-  }
-
-  void moveTo(String run, Reported detection) {
-    delivered.put(run, detection.sequence());
-    marks.put(run, Bookmark.at(detection).mark());
+  void moveTo(String run, Bookmark bookmark) {
+    bookmarks.put(run, bookmark);
   }
 
   void rewind(String run) {
-    delivered.remove(run);
-    marks.remove(run);
+    bookmarks.remove(run);
   }
 
   void keepOnly(Set<String> runs) {
-    delivered.keySet().retainAll(runs);
-    marks.keySet().retainAll(runs);
+    bookmarks.keySet().retainAll(runs);
   }
 
   /** They are on disk when this returns. */
   void save() {
     if (file != null) {
+      var saved =
+          new Saved(
+              VERSION, known(Bookmark::sequence), known(Bookmark::mark), known(Bookmark::digest));
       try {
-        CheckedFile.write(
-            file, Json.MAPPER.writeValueAsBytes(new Saved(VERSION, delivered, marks)));
+        CheckedFile.write(file, Json.MAPPER.writeValueAsBytes(saved));
       } catch (IOException e) {
         throw new BadInputException(file + ": cannot be written (" + e + ")");
       }
     }
+  }
+
+  private <T> Map<String, T> known(Function<Bookmark, @Nullable T> part) {
+    Map<String, T> parts = new TreeMap<>();
+    bookmarks.forEach((run, bookmark) -> parts.compute(run, (name, none) -> part.apply(bookmark)));
+    return parts;
   }
 }

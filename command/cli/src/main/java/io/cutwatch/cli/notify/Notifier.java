@@ -31,6 +31,12 @@ public final class Notifier {
   /** Runs take turns, so that a flood in one does not hold up the others. */
   private static final int DETECTIONS_PER_TURN = 20;
 
+  /** Nothing tells of a restore, so all that was delivered is read again from time to time. */
+  private static final Duration LEAST_REREAD_PAUSE = Duration.ofSeconds(5);
+
+  /** The pause is at least so many times as long as that reading took. */
+  private static final int REREAD_PAUSE_FACTOR = 20;
+
   /** How one of many runs stands. */
   private static final class Turn {
     /** The run as it was when it last had nothing to deliver. */
@@ -51,6 +57,7 @@ public final class Notifier {
   private final Hook hook;
   private final Cursors cursors;
   private final CountDownLatch stopped = new CountDownLatch(1);
+  private long rereadAtNanos = System.nanoTime();
 
   public Notifier(Debugger debugger, @Nullable String onlyRun, Hook hook, Cursors cursors) {
     this.debugger = debugger;
@@ -78,10 +85,13 @@ public final class Notifier {
     long pauseMillis = 0;
     while (!stopped.await(pauseMillis, TimeUnit.MILLISECONDS)) {
       try {
+        if (System.nanoTime() - rereadAtNanos >= 0) {
+          rereadAll();
+        }
         boolean isFinal = finality != null && finality.await(Duration.ZERO);
         boolean hadAny =
             onlyRun == null ? deliverForEachRun() : deliver(next(onlyRun), onlyRun, pause);
-        if (isFinal && !hadAny) {
+        if (onlyRun != null && isFinal && !hadAny && reread(onlyRun)) {
           return;
         }
         pause.succeeded();
@@ -96,7 +106,7 @@ public final class Notifier {
   private void skipToEnd(RunInfo run) {
     if (run.detections() > 0) {
       unlessDeleted(() -> debugger.detections(run.name(), null, run.detections() - 1, 1))
-          .forEach(last -> cursors.moveTo(run.name(), last));
+          .forEach(last -> cursors.moveTo(run.name(), Bookmark.skippingTo(last)));
     }
   }
 
@@ -133,18 +143,55 @@ public final class Notifier {
   }
 
   private List<Reported> next(String run) {
-    Bookmark.Pages<RuntimeException> pages =
-        (after, limit) -> debugger.detections(run, null, after, limit);
-    List<Reported> page = pages.read(cursors.of(run), DETECTIONS_PER_TURN);
-    Bookmark last = cursors.bookmark(run);
-    if (last == null || !last.wasTakenBack(pages)) {
+    Bookmark.Pages<RuntimeException> pages = pagesOf(run);
+    List<Reported> page = pages.read(cursors.of(run).sequence(), DETECTIONS_PER_TURN);
+    if (!cursors.of(run).lastWasTakenBack(pages)) {
       return page;
     }
+    startOver(run);
+    return pages.read(0, DETECTIONS_PER_TURN);
+  }
+
+  private Bookmark.Pages<RuntimeException> pagesOf(String run) {
+    return (after, limit) -> debugger.detections(run, null, after, limit);
+  }
+
+  private void rereadAll() {
+    long began = System.nanoTime();
+    List<String> runs =
+        onlyRun == null ? debugger.runs().stream().map(RunInfo::name).toList() : List.of(onlyRun);
+    for (String run : runs) {
+      try {
+        if (stopped.getCount() > 0) {
+          reread(run);
+        }
+      } catch (BadInputException justDeleted) {
+        // The next turn finds that out too.
+      }
+    }
+    long now = System.nanoTime();
+    rereadAtNanos =
+        now + Math.max(LEAST_REREAD_PAUSE.toNanos(), (now - began) * REREAD_PAUSE_FACTOR);
+  }
+
+  /** Returns whether the run still has all that was delivered. If not, it is started over. */
+  private boolean reread(String run) {
+    Bookmark found = cursors.of(run).reread(pagesOf(run));
+    if (found == null) {
+      startOver(run);
+    } else if (!found.equals(cursors.of(run))) {
+      cursors.moveTo(run, found);
+      cursors.save();
+    }
+    return found != null;
+  }
+
+  private void startOver(String run) {
     Terminal.tell(
         "run %s is not the one that was delivered from, as in a new or restored cluster; starting it over"
             .formatted(run));
     cursors.rewind(run);
-    return pages.read(0, DETECTIONS_PER_TURN);
+    turns.computeIfAbsent(run, name -> new Turn()).levelWith = null;
   }
 
   private boolean deliver(List<Reported> page, String run, RetryPause pause)
@@ -161,7 +208,7 @@ public final class Notifier {
         String which = "detection " + detection.sequence() + " of run " + run;
         throw new IOException(which + ": " + e.getMessage(), e);
       }
-      cursors.moveTo(run, detection);
+      cursors.moveTo(run, cursors.of(run).then(detection));
       cursors.save();
       pause.succeeded();
     }

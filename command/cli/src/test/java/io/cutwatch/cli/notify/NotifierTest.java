@@ -1,5 +1,6 @@
 package io.cutwatch.cli.notify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Debugger;
@@ -9,13 +10,19 @@ import io.cutwatch.api.RunStart;
 import io.cutwatch.cli.RestoredCluster;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.os.CheckedFile;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,13 +49,57 @@ class NotifierTest {
 
   @Test
   void aRestoreJustBeforeAPageIsReadSkipsNothing() throws Exception {
-    var cluster = new RestoredCluster(List.of("old"), List.of("first", "second"));
-    List<String> delivered = new ArrayList<>();
-    Hook hook = body -> delivered.add(Json.MAPPER.readTree(body).findValue("watch").asText());
+    assertThat(deliveredFrom(new RestoredCluster(List.of("old"), List.of("first", "second")), null))
+        .containsExactly("old", "first", "second");
+  }
 
-    new Notifier(cluster.debugger(), "r", hook, Cursors.open(null)).run();
+  @Test
+  void aRestoreThatFindsTheLastDetectionAgainSkipsNothing() throws Exception {
+    var cluster = new RestoredCluster(List.of("old", "same"), List.of("new", "same"));
 
-    assertThat(delivered).containsExactly("old", "first", "second");
+    assertThat(deliveredFrom(cluster, null)).containsExactly("old", "same", "new", "same");
+  }
+
+  @Test
+  void aRestartRepeatsNothingUnlessAnEarlierDetectionIsAnother(@TempDir Path root)
+      throws Exception {
+    Path state = root.resolve("state");
+    assertThat(deliveredFrom(having("old", "same"), state)).containsExactly("old", "same");
+
+    assertThat(deliveredFrom(having("old", "same", "next"), state)).containsExactly("next");
+    assertThat(deliveredFrom(having("new", "same", "next"), state))
+        .containsExactly("new", "same", "next");
+    assertThat(deliveredFrom(having("new", "same", "next"), state)).isEmpty();
+  }
+
+  @Test
+  void aStateOfTheFirstVersionRepeatsNothingAndThenNoticesARestore(@TempDir Path root)
+      throws Exception {
+    Path state = root.resolve("state");
+    CheckedFile.write(state, "{\"version\":1,\"delivered\":{\"r\":2}}".getBytes(UTF_8));
+
+    assertThat(deliveredFrom(having("old", "same"), state)).isEmpty();
+    assertThat(deliveredFrom(having("new", "same"), state)).containsExactly("new", "same");
+  }
+
+  @Test
+  void aRestoreIsNoticedThoughTheListOfRunsIsAsBefore() throws Exception {
+    var cluster = new RestoredCluster(List.of("old", "same"), List.of("new", "same"));
+    BlockingQueue<String> delivered = new LinkedBlockingQueue<>();
+    var notifier = new Notifier(cluster.debugger(), null, watchesTo(delivered), Cursors.open(null));
+    var running =
+        new FutureTask<>(
+            () -> {
+              notifier.run();
+              return true;
+            });
+    new Thread(running).start();
+    try {
+      assertThat(delivered.take()).isEqualTo("new");
+    } finally {
+      notifier.stop();
+    }
+    running.get();
   }
 
   @Test
@@ -70,6 +121,21 @@ class NotifierTest {
         .filteredOn(line -> line.contains("429"))
         .extracting(line -> line.replaceFirst(".* in ", ""))
         .containsExactly("500 ms", "1000 ms", "500 ms", "500 ms");
+  }
+
+  private static RestoredCluster having(String... watches) {
+    return new RestoredCluster(List.of(watches), List.of(watches));
+  }
+
+  private static List<String> deliveredFrom(RestoredCluster cluster, @Nullable Path state)
+      throws InterruptedException {
+    List<String> delivered = new ArrayList<>();
+    new Notifier(cluster.debugger(), "r", watchesTo(delivered), Cursors.open(state)).run();
+    return delivered;
+  }
+
+  private static Hook watchesTo(Collection<String> delivered) {
+    return body -> delivered.add(Json.MAPPER.readTree(body).findValue("watch").asText());
   }
 
   private static Debugger withPagesOfOne(Debugger node) {
