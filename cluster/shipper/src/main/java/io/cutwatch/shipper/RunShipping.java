@@ -4,6 +4,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class RunShipping {
   static final String REBOOT = "its host restarted before the history was stored in full";
   static final String DELETED = "its spool was deleted before the history was stored in full";
+  static final String TRUNCATED = "its spool was truncated before the history was stored in full";
 
   /** After this long a history is listed though unconfirmed, so that the gap can name it. */
   static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
@@ -48,7 +50,12 @@ final class RunShipping {
   private boolean marked;
   private boolean archiveChecked;
   private boolean listed;
+
+  /**
+   * Nothing is deleted while that mark is due, since only it shows that a restore lost the list.
+   */
   private boolean markListed;
+
   private boolean archiveDeleted;
 
   RunShipping(RunDirectory directory, Dispatcher dispatcher, int endedKept) {
@@ -170,7 +177,7 @@ final class RunShipping {
       if (shipment.isCutShort()) {
         dispatcher.streams.remove(shipment);
         shipment.giveUp();
-        reportLoss(shipment, DELETED);
+        reportLoss(shipment, shipment.isTruncated() ? TRUNCATED : DELETED);
       }
     }
   }
@@ -204,10 +211,9 @@ final class RunShipping {
     }
     if (listed) {
       if (markListed && dispatcher.requests.isEmpty()) {
-        markListed = false;
-        spools.put(Spools.Mark.LISTED);
+        tryToMarkListed();
       }
-      archiveDeleted = archiveDeleted || spools.deleteSomeArchived();
+      archiveDeleted = archiveDeleted || (!markListed && spools.deleteSomeArchived());
       listEndings();
       return;
     }
@@ -236,8 +242,19 @@ final class RunShipping {
     list(List.copyOf(shipments.values()), true, () -> {});
     listed = true;
     behind = false;
-    markListed = directory.isAwaited();
+    markListed |= directory.isAwaited();
     lengthsAtFinish = null;
+  }
+
+  private void tryToMarkListed() {
+    try {
+      spools.put(Spools.Mark.LISTED);
+      markListed = false;
+    } catch (NoSuchFileException directoryIsGone) {
+      markListed = false; // That is a sign of its own.
+    } catch (IOException e) {
+      dispatcher.noteTrouble(e);
+    }
   }
 
   /** Null while the directory may lack histories, and the ledger does not know that yet. */
@@ -245,6 +262,8 @@ final class RunShipping {
     if (!directory.isSound(false)) {
       return null;
     }
+    // An earlier shipper may have given the list, and stopped before it had marked that.
+    markListed |= !marked && spools.has(Spools.Mark.FINISHED);
     spools.put(Spools.Mark.FINISHED);
     marked = true;
     checkAll();
@@ -295,7 +314,7 @@ final class RunShipping {
    * Lists again the histories that ended after the finish, and deletes the spools that are done.
    */
   private void listEndings() throws IOException {
-    if (!dispatcher.requests.isEmpty() || listDelivered()) {
+    if (!dispatcher.requests.isEmpty() || listDelivered() || markListed) {
       return;
     }
     for (Shipment shipment : List.copyOf(shipments.values())) {

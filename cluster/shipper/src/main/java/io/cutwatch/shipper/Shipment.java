@@ -3,8 +3,10 @@ package io.cutwatch.shipper;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import io.cutwatch.wire.PageBuilder;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
 
 /** One history on its way from its spool to the stores. */
 final class Shipment {
@@ -27,9 +29,10 @@ final class Shipment {
   private boolean foundEnded;
   private long confirmed;
 
-  /** The latest try to read its next bytes, or to seal it, found a file missing. */
-  private boolean readLackedFile;
+  /** How the latest try to read its next bytes found them missing, if it did. */
+  private @Nullable IOException lackOfBytes;
 
+  /** The latest try to seal it found a file missing. */
   private boolean sealLackedFile;
 
   private long paged;
@@ -147,11 +150,11 @@ final class Shipment {
       return false;
     }
     int count = (int) Math.min(maxBytes, length - paged);
-    readLackedFile = false;
+    lackOfBytes = null;
     try {
       spool.read(paged, page.room(count), page.position(), count);
-    } catch (NoSuchFileException e) {
-      readLackedFile = true;
+    } catch (NoSuchFileException | EOFException e) {
+      lackOfBytes = e;
       throw e;
     }
     boolean more = paged + count < length;
@@ -187,9 +190,13 @@ final class Shipment {
     return state != State.EARLIER_BOOT && !lost;
   }
 
-  /** Whether its process is gone, and the rest cannot be sent since a file has been deleted. */
+  /** Whether its process is gone, and the rest cannot be sent since a file is gone or truncated. */
   boolean isCutShort() {
-    return !lost && confirmed >= paged && (sealLackedFile || (readLackedFile && isOver()));
+    return !lost && confirmed >= paged && (sealLackedFile || (lackOfBytes != null && isOver()));
+  }
+
+  boolean isTruncated() {
+    return lackOfBytes instanceof EOFException;
   }
 
   /** Gives up the rest. Its length stays, since its latest sighting holds for no shorter one. */

@@ -12,6 +12,7 @@ import io.cutwatch.wire.HostRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -117,16 +118,44 @@ class DeletedBacklogTest {
   void itIsNotLostIfTheFileIsBackByTheFinish() throws Exception {
     Path file = lastOverflowFile();
     Path away = Files.move(file, directory.resolve("away"));
-    long before = numberOf(file) << 20;
-    cluster.restart(1);
-    await(
-        "all that can be read",
-        () -> cluster.lengths(0).values().stream().anyMatch(length -> length > before - 16_384));
+    storeAllBefore(file);
     Files.move(away, file);
     finish();
 
     assertThat(shipper.retire(PATIENCE)).isTrue();
     assertThat(losses()).isEmpty();
+  }
+
+  @Test
+  void itIsLostIfOneFileOfItsBacklogIsTruncated() throws Exception {
+    Files.write(lastOverflowFile(), new byte[0]);
+    finish();
+    cluster.restart(1);
+
+    await("the loss", () -> !losses().isEmpty());
+    assertThat(losses()).extracting(RunFacts.Loss::cause).containsOnly(RunShipping.TRUNCATED);
+    assertThat(shipper.retire(PATIENCE)).isTrue();
+  }
+
+  @Test
+  void itIsNotLostIfTheFileIsWholeAgainByTheFinish() throws Exception {
+    Path file = lastOverflowFile();
+    Path whole = Files.copy(file, directory.resolve("whole"));
+    Files.write(file, new byte[0]);
+    storeAllBefore(file);
+    Files.move(whole, file, StandardCopyOption.ATOMIC_MOVE);
+    finish();
+
+    assertThat(shipper.retire(PATIENCE)).isTrue();
+    assertThat(losses()).isEmpty();
+  }
+
+  private void storeAllBefore(Path file) throws IOException, InterruptedException {
+    long before = numberOf(file) << 20;
+    cluster.restart(1);
+    await(
+        "all that can be read",
+        () -> cluster.lengths(0).values().stream().anyMatch(length -> length > before - 16_384));
   }
 
   private void finish() throws InterruptedException {

@@ -2,6 +2,7 @@ package io.cutwatch.probe.spool;
 
 import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -74,6 +75,8 @@ final class Overflow {
     try (RandomAccessFile in = openToRead(path)) {
       in.seek(offset % FILE_BYTES);
       in.readFully(into, at, count);
+    } catch (EOFException e) {
+      throw new EOFException(path + " has been truncated");
     }
     return count;
   }

@@ -108,6 +108,7 @@ public final class SpoolReader implements AutoCloseable {
    * Copies bytes that lie between {@link #released} and {@link #length}.
    *
    * @throws java.nio.file.NoSuchFileException if a file that had them has been deleted
+   * @throws java.io.EOFException if it has been truncated
    */
   public void read(long offset, byte[] into, int at, int count) throws IOException {
     if (offset < released() || count < 0 || isPastEnd(offset + count)) {
