@@ -6,7 +6,8 @@ Found by the tester of the operator's tools, a model.
 
 **Cause.** A shipper remembered only the runs that it had taken up, so it vouched for this one's empty directory.
 
-**Fix.** It also remembers a run whose spools it deletes unread.
+**Fix.** It also remembers a run whose spools or marks it deletes, unless it remembers one of that name already.
+The next tester found that the first fix missed a directory which 0.3.0 had claimed, and marks with no spool. It also told names apart by `hashCode` alone, and now does by a digest.
 
 **Cost.** The ledger keeps no start time of a deleted run. So if a restore frees that name and a new run takes it, that run has a needless gap for the host.
 

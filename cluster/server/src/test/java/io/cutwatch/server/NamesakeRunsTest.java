@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What another cluster, or an undone state of this one, has said of a run is never obeyed. */
@@ -148,13 +150,18 @@ class NamesakeRunsTest extends HostFixture {
     assertLostOnlyThrough(finalWatch(RUN), "was restored");
   }
 
-  @Test
-  void spoolsThatWentWithADeletedRunBeforeTheyWereTakenUpAreAGap() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spoolsThatWentWithADeletedRunBeforeTheyWereTakenUpAreAGap(boolean onlyMarksAreLeft)
+      throws Exception {
     ship("h", "spool").close();
     start(RUN);
     backUp();
     live(RUN, "spool", "b", true);
     SpoolRun deleted = directory();
+    if (onlyMarksAreLeft) {
+      deleted.delete();
+    }
     cluster.client.deleteRun(RUN);
     ship("h", "spool");
     eventually("its spools are gone", () -> !Files.exists(deleted.directory()) && hasNoMarks());
@@ -166,6 +173,22 @@ class NamesakeRunsTest extends HostFixture {
     finish(RUN);
 
     assertLostOnlyThrough(finalWatch(RUN), "were deleted");
+  }
+
+  @Test
+  void theyAreNothingToARunWhoseNameHashesAlike() throws Exception {
+    ship("h", "spool").close();
+    start("Aa");
+    live("Aa", "spool", "b", true);
+    cluster.client.deleteRun("Aa");
+    ship("h", "spool");
+    eventually("its marks are gone", this::hasNoMarks);
+
+    start("BB");
+    liveHarmlessly("BB", "spool");
+    finish("BB");
+
+    assertThat(finalWatch("BB").gaps()).isEmpty();
   }
 
   @Test

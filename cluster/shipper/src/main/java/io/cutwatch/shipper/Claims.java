@@ -1,11 +1,14 @@
 package io.cutwatch.shipper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.shipper.Spools.Owner;
 import io.cutwatch.shipper.Spools.RunId;
 import io.cutwatch.wire.ClusterView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 
 /** The files that tie a run's directory to one run, of all those that may have its name. */
 final class Claims {
@@ -37,10 +40,25 @@ final class Claims {
     }
   }
 
-  /** It lies outside the run's directory, so as to outlive it. */
-  static Path memento(Path root, RunId run) {
-    return root.resolve(MEMENTOS)
-        .resolve(claimOf(run) + '-' + Integer.toHexString(run.name().hashCode()));
+  /** The memento lies outside the run's directory, so as to outlive it. */
+  static void remember(Path root, RunId run) throws IOException {
+    EmptyFiles.createWithDirectory(memento(root, run, run.startedMicros()));
+  }
+
+  /** An unknown start, in the run or in a memento, stands for any. */
+  static boolean remembers(Path root, RunId run) throws IOException {
+    return run.startedMicros() == ClusterView.Run.UNKNOWN_START
+        ? !EmptyFiles.startingWith(mementoPrefix(run), root.resolve(MEMENTOS)).isEmpty()
+        : EmptyFiles.exists(memento(root, run, run.startedMicros()))
+            || EmptyFiles.exists(memento(root, run, ClusterView.Run.UNKNOWN_START));
+  }
+
+  private static Path memento(Path root, RunId run, long startedMicros) {
+    return root.resolve(MEMENTOS).resolve(mementoPrefix(run) + Long.toHexString(startedMicros));
+  }
+
+  private static String mementoPrefix(RunId run) {
+    return undatedClaimOf(run) + '-' + UUID.nameUUIDFromBytes(run.name().getBytes(UTF_8)) + '-';
   }
 
   private static String claimOf(RunId run) {

@@ -9,7 +9,6 @@ import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.probe.spool.SpoolScan;
 import io.cutwatch.probe.spool.UnshippedMarks;
-import io.cutwatch.wire.ClusterView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -61,14 +60,12 @@ final class LocalSpools implements Spools {
 
   @Override
   public boolean remembers(RunId run) throws IOException {
-    var asDeleted = new RunId(run.name(), run.cluster(), ClusterView.Run.UNKNOWN_START);
-    return EmptyFiles.exists(Claims.memento(root.path, run))
-        || EmptyFiles.exists(Claims.memento(root.path, asDeleted));
+    return Claims.remembers(root.path, run);
   }
 
   @Override
   public void remember(RunId run) throws IOException {
-    EmptyFiles.createWithDirectory(Claims.memento(root.path, run));
+    Claims.remember(root.path, run);
   }
 
   @Override

@@ -134,11 +134,19 @@ final class RunIntake {
             .map(ClusterView.Run::name)
             .toList();
     try {
-      if (confirmed) {
-        spools.dropStrayMarks(present);
-      } else if (spools.hasStrayMarks(present)) {
-        dispatcher.views.confirm();
+      if (!spools.hasStrayMarks(present)) {
+        return;
       }
+      if (!confirmed) {
+        dispatcher.views.confirm();
+        return;
+      }
+      for (ClusterView.Run run : view.runs()) {
+        if (run.state() == RunState.DELETED && spools.hasUnshipped(run.name())) {
+          rememberDeleted(idOf(run, view));
+        }
+      }
+      spools.dropStrayMarks(present);
     } catch (IOException e) {
       dispatcher.noteTrouble(e);
     }
@@ -223,14 +231,21 @@ final class RunIntake {
     passedOver.add(id.name());
     heldBack.remove(id.name());
     if (confirmed) {
-      boolean neverTakenUp = run.owner(id) == Owner.NOBODY && !run.histories(true).isEmpty();
+      boolean hadHistories = !run.histories(true).isEmpty();
       run.delete();
       spools.runNames(true, this::failed);
-      if (neverTakenUp) {
-        spools.remember(id); // A restore may bring the run back. Last, as the disk may be full.
+      if (hadHistories) {
+        rememberDeleted(id); // Last, as the disk may be full.
       }
     } else {
       dispatcher.views.confirm(); // A restore may have freed the name for a new run.
+    }
+  }
+
+  /** A restore may bring the run back. If it was taken up, its own memento is more exact. */
+  private void rememberDeleted(Spools.RunId id) throws IOException {
+    if (!spools.remembers(id)) {
+      spools.remember(id);
     }
   }
 
