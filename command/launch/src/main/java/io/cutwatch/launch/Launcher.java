@@ -1,8 +1,10 @@
 package io.cutwatch.launch;
 
 import io.cutwatch.api.DebuggerException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts {@code cutwatch} commands through the launcher script, which alone knows their JVM flags.
@@ -17,6 +19,12 @@ public final class Launcher {
   public static final String PARENT_PID = "cutwatch.parentPid";
 
   private Launcher() {}
+
+  /** The credential that commands take from the environment which they inherit, if any. */
+  public static @Nullable Path inheritedCredential() {
+    String file = System.getenv("CUTWATCH_CREDENTIAL");
+    return file == null ? null : Path.of(file);
+  }
 
   /** A command that stops by itself if this process dies. */
   public static ProcessBuilder command(String... arguments) {

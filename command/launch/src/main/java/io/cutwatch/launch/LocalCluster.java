@@ -8,6 +8,7 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.os.DirectoryLock;
 import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Credential;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -173,9 +174,11 @@ public final class LocalCluster {
 
   /** Waits until every node can serve, or has found that it has left the cluster. */
   public void awaitReady() throws IOException, InterruptedException {
+    Path file = Launcher.inheritedCredential();
+    var tls = file == null ? null : Credential.load(file).sslContext().getSocketFactory();
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
     for (int node = 0; node < nodes.size(); node++) {
-      while (!nodes.get(node).isReady() && !hasLeft(node)) {
+      while (!nodes.get(node).isReady(tls) && !hasLeft(node)) {
         requireAllRunning();
         if (System.nanoTime() - deadline > 0) {
           throw exited(node, "is not ready after " + START_TIMEOUT.toSeconds() + " s");

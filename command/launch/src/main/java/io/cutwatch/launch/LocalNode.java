@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}: its files, and the process that may be running it. */
 final class LocalNode {
@@ -72,9 +74,9 @@ final class LocalNode {
     }
   }
 
-  boolean isReady() {
+  boolean isReady(@Nullable SSLSocketFactory tls) {
     try {
-      new HttpNode(address, null).requireReady(ANSWER_TIMEOUT);
+      new HttpNode(address, tls).requireReady(ANSWER_TIMEOUT);
       return true;
     } catch (IOException | BadInputException | DebuggerException e) {
       return false;

@@ -3,6 +3,7 @@ package io.cutwatch.load.rig;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Status;
+import io.cutwatch.launch.Launcher;
 import io.cutwatch.launch.LocalCluster;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
@@ -51,7 +52,8 @@ public final class Rig implements AutoCloseable {
     for (int node = 0; node < NODES; node++) {
       workspace.adopt(nodes.pid(node), 0);
     }
-    Rig rig = new Rig(workspace, new ClusterAccess(nodes.addresses(), null), nodes);
+    var access = new ClusterAccess(nodes.addresses(), Launcher.inheritedCredential());
+    Rig rig = new Rig(workspace, access, nodes);
     rig.addHosts(List.of(), shippers);
     return rig;
   }
