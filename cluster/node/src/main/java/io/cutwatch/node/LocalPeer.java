@@ -13,6 +13,7 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.peers.Stock;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.Copy;
 import io.cutwatch.store.StoreStatus;
@@ -91,6 +92,11 @@ public final class LocalPeer implements Peer {
         missing.unfillable(shorter),
         data.checkerBytes(),
         disk.secondsUntilFull());
+  }
+
+  @Override
+  public Stock stock() {
+    return Stock.of(histories.status());
   }
 
   @Override

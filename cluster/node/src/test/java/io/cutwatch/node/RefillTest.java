@@ -33,17 +33,17 @@ class RefillTest {
   @Test
   void aBadFileIsADoubtUntilEveryStoreHasBeenHeard() {
     var refill = new Refill(new StoreMark(store, NODE, null));
-    refill.review(status(0), false);
+    refill.review(status(0), false, () -> true);
     assertThat(refill.mayLackCopies(status(0, "silent"))).isFalse();
 
     for (int round = 0; round < 3; round++) {
       assertThat(refill.mayLackCopies(status(1, "silent"))).isTrue();
-      refill.review(status(1, "silent"), false);
+      refill.review(status(1, "silent"), false, () -> true);
     }
-    refill.review(status(1), true);
+    refill.review(status(1), true, () -> true);
     assertThat(refill.mayLackCopies(status(1))).as("while it is leaving").isTrue();
 
-    refill.review(status(1), false);
+    refill.review(status(1), false, () -> true);
     assertThat(refill.mayLackCopies(status(1, "silent"))).isFalse();
   }
 
@@ -54,7 +54,7 @@ class RefillTest {
     stopWithNoDoubt();
     try (var mark = new StoreMark(store, NODE, cluster)) {
       assertThat(mark.vouches()).isTrue();
-      new Refill(mark).review(status(1, "silent"), false);
+      new Refill(mark).review(status(1, "silent"), false, () -> true);
     }
 
     assertThat(startsInDoubt()).as("after a bad file").isTrue();
@@ -150,7 +150,7 @@ class RefillTest {
 
   private void stopWithNoDoubt(Path directory, String node) {
     try (var mark = new StoreMark(directory, node, cluster)) {
-      new Refill(mark).review(status(0), false);
+      new Refill(mark).review(status(0), false, () -> true);
     }
   }
 
@@ -166,6 +166,7 @@ class RefillTest {
 
   private static StoreStatus status(int badFiles, String... unheard) {
     var doubts = new StoreStatus.Doubts(List.of(unheard), List.of());
-    return new StoreStatus(0, 0, 0, 0, StoreStatus.Share.NONE, null, doubts, badFiles, List.of());
+    return new StoreStatus(
+        0, 0, 0, 0, StoreStatus.Share.NONE, null, doubts, badFiles, false, List.of());
   }
 }

@@ -22,7 +22,9 @@ import io.cutwatch.node.checking.StoreCensus;
 import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.peers.Stock;
 import io.cutwatch.node.requests.CopyHandover;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
@@ -287,10 +289,15 @@ public final class Node implements AutoCloseable {
 
   private void reviewRefill() {
     try {
-      refill.review(store.status(), membership.isLeaving());
+      refill.review(store.status(), membership.isLeaving(), this::isMadeUpFor);
     } catch (CompletionException e) {
       LOG.log(Level.DEBUG, "The store is too busy to answer", e);
     }
+  }
+
+  private boolean isMadeUpFor() {
+    var members = peers.addresses();
+    return Stock.makeUpFor(config.self(), members, peers.ask(members, Peer::stock));
   }
 
   RaftLedger ledger() {

@@ -404,14 +404,6 @@ class LeaveTest {
     assertThat(cluster.client.runs()).hasSize(1);
   }
 
-  private static final class Deaf implements Link.Handler {
-    @Override
-    public void received(Message message) {}
-
-    @Override
-    public void closed() {}
-  }
-
   @Test
   void aLeaveThatWasCutShortIsCalledOffByJoiningAgain() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));

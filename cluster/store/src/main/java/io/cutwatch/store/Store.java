@@ -463,6 +463,7 @@ public final class Store {
         problem,
         doubts,
         catalog.setAside.everFound() + log.unreadable().size(),
+        catalog.streams().stream().anyMatch(Stream::isReconfirming),
         shippers.status());
   }
 }

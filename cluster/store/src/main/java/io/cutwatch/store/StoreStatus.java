@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param problem why it takes no writes just now, such as a full disk
  * @param doubts why more may be missing than it can tell
  * @param badFiles how many it has found damaged or unreadable since its start
+ * @param reconfirming it has {@link RecoveredBytes} that are not confirmed again, and so not
+ *     offered
  * @param hosts the shippers that are connected
  */
 public record StoreStatus(
@@ -24,6 +26,7 @@ public record StoreStatus(
     @Nullable String problem,
     Doubts doubts,
     int badFiles,
+    boolean reconfirming,
     List<Host> hosts) {
   /**
    * The groups that belong on a store, and their histories of which it knows bytes to be missing.

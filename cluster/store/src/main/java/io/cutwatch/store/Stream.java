@@ -110,6 +110,11 @@ final class Stream {
     replayed = next();
   }
 
+  /** Whether pages from before the restart are not known to be confirmed. */
+  boolean isReconfirming() {
+    return confirmed < replayed;
+  }
+
   /** Call when the log has synced a stretch. Others may have confirmed some of it first. */
   void noteSynced(Stretch stretch) {
     long end = Math.min(stretch.end(), handed);

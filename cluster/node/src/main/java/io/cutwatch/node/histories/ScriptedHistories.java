@@ -87,6 +87,7 @@ public final class ScriptedHistories implements Histories {
         null,
         StoreStatus.Doubts.NONE,
         0,
+        false,
         List.of());
   }
 

@@ -55,6 +55,8 @@ public interface Peer {
 
   Inventory inventory();
 
+  Stock stock();
+
   Index index(Job job);
 
   /** Opens the job's checker if it must: from its snapshot or, with none, from nothing. */

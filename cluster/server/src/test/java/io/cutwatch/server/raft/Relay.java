@@ -1,5 +1,7 @@
 package io.cutwatch.server.raft;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
 import java.io.Closeable;
@@ -8,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -17,6 +20,7 @@ public final class Relay implements AutoCloseable {
   private final ServerSocket listener;
   private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
   private volatile boolean silent;
+  private volatile List<String> triggers = List.of();
 
   Relay(Address target) {
     this(0, target);
@@ -46,6 +50,16 @@ public final class Relay implements AutoCloseable {
     silent = true;
   }
 
+  /** From now on, one direction of a connection falls silent when it carries one of these. */
+  public void silenceAt(String... words) {
+    triggers = List.of(words);
+  }
+
+  private boolean hasTrigger(byte[] bytes, int count) {
+    return triggers.stream()
+        .anyMatch(word -> new String(bytes, 0, count, ISO_8859_1).contains(word));
+  }
+
   private void accept() {
     while (!listener.isClosed()) {
       try {
@@ -73,10 +87,12 @@ public final class Relay implements AutoCloseable {
 
   private void copy(Socket from, Socket to) {
     byte[] buffer = new byte[8192];
+    boolean triggered = false;
     try (to) {
       to.setTcpNoDelay(true);
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
-        if (!silent) {
+        triggered |= hasTrigger(buffer, count);
+        if (!silent && !triggered) {
           to.getOutputStream().write(buffer, 0, count);
         }
       }
