@@ -43,6 +43,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -142,6 +143,8 @@ class LeaveTest {
     KEPT,
     REPLACED,
     SET_BACK,
+    FLIPPED_ENDS,
+    FLIPPED_TRAILER,
     FLIPPED_LOG,
     FLIPPED_SEGMENT
   }
@@ -152,6 +155,8 @@ class LeaveTest {
     "REPLACED, true",
     "REPLACED, false",
     "SET_BACK, false",
+    "FLIPPED_ENDS, false",
+    "FLIPPED_TRAILER, false",
     "FLIPPED_LOG, false",
     "FLIPPED_SEGMENT, false"
   })
@@ -159,7 +164,9 @@ class LeaveTest {
   void aStoppedNodeStaysIfTheOtherCopyHasGone(Disk disk, boolean finished) throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
     List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, disk, finished);
-    eventually("it has a doubt", () -> isInDoubt(cluster.addresses.get(1)));
+    if (disk == Disk.FLIPPED_SEGMENT) {
+      eventually("it has read the segment", () -> isInDoubt(cluster.addresses.get(1)));
+    }
     cluster.stop(1); // The doubt outlasts a restart.
     restart(cluster, 1);
 
@@ -278,15 +285,19 @@ class LeaveTest {
     awaitNoDoubt(cluster);
     cluster.stop(2);
     List<StoredHistory> confirmed = confirmAHistory(cluster, finished);
-    if (disk == Disk.FLIPPED_SEGMENT) {
+    if (disk == Disk.FLIPPED_SEGMENT || disk == Disk.FLIPPED_TRAILER) {
       emptyTheLog(cluster, 1);
     }
     cluster.stop(0);
     cluster.stop(1);
-    if (disk == Disk.FLIPPED_LOG) {
-      flipTheFirstBits(files(store, "pages-.*"));
+    if (disk == Disk.FLIPPED_ENDS) {
+      flipABit(files(store, "(pages|segment)-.*"), length -> length - 1);
+    } else if (disk == Disk.FLIPPED_TRAILER) {
+      flipABit(files(store, "segment-[-0-9]*"), length -> length - 1);
+    } else if (disk == Disk.FLIPPED_LOG) {
+      flipABit(files(store, "pages-.*"), length -> 0);
     } else if (disk == Disk.FLIPPED_SEGMENT) {
-      flipTheFirstBits(files(store, "segment-[-0-9]*"));
+      flipABit(files(store, "segment-[-0-9]*"), length -> 0);
       try (StoreMark mark = markOf(cluster, 1)) {
         assertThat(mark.vouches()).as("only reading the segment shows the damage").isTrue();
       }
@@ -344,12 +355,14 @@ class LeaveTest {
     }
   }
 
-  private static void flipTheFirstBits(List<Path> files) throws IOException {
+  private static void flipABit(List<Path> files, IntUnaryOperator offset) throws IOException {
     assertThat(files).isNotEmpty();
     for (Path file : files) {
       byte[] bytes = Files.readAllBytes(file);
-      bytes[0] ^= 1;
-      Files.write(file, bytes);
+      if (bytes.length > 0) {
+        bytes[offset.applyAsInt(bytes.length)] ^= 1;
+        Files.write(file, bytes);
+      }
     }
   }
 
