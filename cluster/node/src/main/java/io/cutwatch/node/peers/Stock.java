@@ -14,15 +14,16 @@ import java.util.Set;
  *
  * @param filledGroups those that belong on it, and of which it has all that others have offered
  * @param unheard the stores that may have more to offer
- * @param reconfirming as in {@link StoreStatus}
+ * @param hasUnoffered it has pages to confirm again, or files that it cannot read just now
  */
-public record Stock(Set<Integer> filledGroups, List<String> unheard, boolean reconfirming) {
+public record Stock(Set<Integer> filledGroups, List<String> unheard, boolean hasUnoffered) {
   public static Stock of(StoreStatus status) {
     Set<Integer> groups = new HashSet<>(status.share().groups());
     status.share().lacks().stream()
         .filter(StoreStatus.Lack::offered)
         .forEach(lack -> groups.remove(Placement.groupOf(lack.history())));
-    return new Stock(groups, status.doubts().unheard(), status.reconfirming());
+    boolean hasUnoffered = status.reconfirming() || !status.doubts().unreadable().isEmpty();
+    return new Stock(groups, status.doubts().unheard(), hasUnoffered);
   }
 
   /**
@@ -36,7 +37,7 @@ public record Stock(Set<Integer> filledGroups, List<String> unheard, boolean rec
     for (Address member : members) {
       Stock stock = stocks.get(member);
       boolean own = member.equals(node);
-      if (stock == null || (stock.reconfirming && !own)) {
+      if (stock == null || (stock.hasUnoffered && !own)) {
         return false;
       }
       if (stock.unheard.stream().allMatch(node.store().toString()::equals)) {

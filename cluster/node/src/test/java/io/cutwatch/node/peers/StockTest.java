@@ -62,13 +62,24 @@ class StockTest {
     assertThat(makeUp()).as("if it does not say").isFalse();
   }
 
+  @Test
+  void norAFileThatItCannotRead() {
+    var doubts = new StoreStatus.Doubts(List.of(), List.of("pages-0"));
+    var status =
+        new StoreStatus(0, 0, 0, 0, StoreStatus.Share.NONE, null, doubts, 1, false, List.of());
+    stocks.put(NODE, ownStock(0, false));
+    stocks.put(SECOND, Stock.of(status));
+
+    assertThat(makeUp()).isFalse();
+  }
+
   private boolean makeUp() {
     return Stock.makeUpFor(NODE, List.of(NODE, FIRST, SECOND), stocks);
   }
 
-  private static Stock ownStock(int firstGroup, boolean reconfirming) {
+  private static Stock ownStock(int firstGroup, boolean hasUnoffered) {
     var groups = IntStream.range(firstGroup, Placement.GROUPS).boxed().collect(Collectors.toSet());
-    return new Stock(groups, List.of(), reconfirming);
+    return new Stock(groups, List.of(), hasUnoffered);
   }
 
   private static Stock lacking(boolean offered) {
