@@ -31,10 +31,15 @@ public final class MemoryNote implements AutoCloseable {
     return file;
   }
 
-  /** Only the owner of {@code home} is believed, since every user may write to shared memory. */
+  /**
+   * Only the owner of {@code home} is believed, since every user may write to shared memory. Nor is
+   * a note that cannot be replaced, since the last process may have outgrown it.
+   */
   public Optional<byte[]> read(Path home) {
     try {
-      if (Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(home))) {
+      if (Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(home))
+          && Files.isWritable(file)
+          && Files.isWritable(file.resolveSibling("."))) {
         return Optional.of(Files.readAllBytes(file));
       }
     } catch (IOException e) {
