@@ -110,6 +110,10 @@ final class Inventory {
     return ByteBuffer.wrap(digest.digest(facts.array())).getLong();
   }
 
+  boolean hasLog(long number) {
+    return logs.containsKey(number);
+  }
+
   void putLog(long number, Prefix synced) {
     logs.put(number, synced);
   }

@@ -53,10 +53,11 @@ final class MarkedDisk implements Disk {
 
     @Override
     public void write(long position, byte[] bytes, int length) throws IOException {
-      file.write(position, bytes, length);
       if (position == 0) {
+        mark.aboutToStartLog(number);
         logChecksum.reset();
       }
+      file.write(position, bytes, length);
       logChecksum.update(bytes, 0, length);
       end = position + length;
     }

@@ -130,6 +130,13 @@ public final class StoreMark implements AutoCloseable {
     }
   }
 
+  /** The store takes a number only if it saw no such log, so one that the mark knows was lost. */
+  synchronized void aboutToStartLog(long number) {
+    if (inventory.hasLog(number)) {
+      withdraw();
+    }
+  }
+
   synchronized void change(Consumer<Inventory> change) {
     change.accept(inventory);
     if (note != null) {

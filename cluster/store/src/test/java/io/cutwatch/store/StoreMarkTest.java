@@ -128,6 +128,29 @@ class StoreMarkTest {
     assertThat(mark.vouches()).isEqualTo(!setBack);
   }
 
+  /** The start moves the older log's last page to a new log, which gets the lost one's number. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orOneWhoseStartWritesALogInThePlaceOfALostOne(boolean setBack) throws IOException {
+    ship();
+    restart();
+    ship();
+    node.close();
+    mark.close();
+    mark = new StoreMark(directory, "a", cluster);
+    if (setBack) {
+      Files.delete(directory.resolve("pages-2"));
+    }
+
+    openStore();
+
+    assertThat(directory.resolve("pages-2")).exists();
+    assertThat(mark.vouches()).isEqualTo(!setBack);
+    if (setBack) {
+      assertThat(StoreMark.noteOf(cluster, "a").file()).as("for a kill just now").doesNotExist();
+    }
+  }
+
   @Test
   void aSegmentThatHasVanishedStaysOwedThoughTheStoreHasDroppedIt() throws IOException {
     ship();
@@ -181,6 +204,10 @@ class StoreMarkTest {
 
   private void start() throws IOException {
     mark = new StoreMark(directory, "a", cluster);
+    openStore();
+  }
+
+  private void openStore() throws IOException {
     var disk = new CountingDisk(directory);
     disk.aroundChange = () -> aroundChange.run();
     node = new SteppedStore(disk, new MarkedDisk(disk, mark), LIMITS);
