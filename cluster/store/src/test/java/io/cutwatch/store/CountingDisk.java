@@ -17,6 +17,7 @@ final class CountingDisk implements Disk, AutoCloseable {
   long opens;
   long freeBytes = 1L << 30;
   long changesLeft = Long.MAX_VALUE;
+  boolean syncsFail;
   BooleanSupplier full = () -> false;
   Runnable aroundChange = () -> {};
   BiPredicate<String, Long> unreadable = (file, position) -> false;
@@ -65,7 +66,10 @@ final class CountingDisk implements Disk, AutoCloseable {
 
   /** No test cuts the power, so none need wait for the disk. */
   @Override
-  public void sync(String file) {
+  public void sync(String file) throws IOException {
+    if (syncsFail) {
+      throw new IOException("Input/output error");
+    }
     syncs++;
   }
 

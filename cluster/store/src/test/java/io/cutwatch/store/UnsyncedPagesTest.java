@@ -11,12 +11,14 @@ import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages that two other stores have confirmed before this one has synced them. */
 class UnsyncedPagesTest {
@@ -122,6 +124,26 @@ class UnsyncedPagesTest {
     disk.full = () -> false;
     node.ticks(30);
     assertCopyOutlivesAKill(10);
+  }
+
+  /** Linux keeps the bytes of a failed sync readable, and never writes them. */
+  @Test
+  @ExpectedToFail(
+      value = "a start writes only the unconfirmed pages again, and the rest wait for a filing",
+      withExceptions = AssertionError.class)
+  void aConfirmedPageWhoseSyncFailedIsNoCopyAfterARestart() throws IOException {
+    node.disk.syncsFail = true;
+    shipConfirmed(0);
+    node.work();
+    kill();
+    start();
+    long counted = copied();
+
+    kill();
+    Files.write(directory.resolve("pages-0"), new byte[0]); // The power fails.
+    start();
+
+    assertThat(copied()).isEqualTo(counted);
   }
 
   private void shipConfirmed(long number) {
