@@ -9,7 +9,7 @@ B vouched, `cluster leave` of A ended with 0, and the history was gone.
 
 **Fix.** `MemoryNote.read` gives nothing unless the note and its directory are writable.
 
-**Cost.** A node with a read-only `/dev/shm` starts as one that has none.
+**Cost.** A node with a read-only `/dev/shm` starts as one that has none: its store is in doubt, and its voter waits for those that are away.
 
 **Still open.** If `/dev/shm` becomes writable again and the disk is set back before the next start, the old note matches the old disk.
 For that machine's memory this is a [stand-in that ran elsewhere](replaced-store-vouches.md).
