@@ -48,19 +48,27 @@ final class StampedLock implements InterProcessLock {
 
   @Override
   public void release() throws Exception {
-    Entered entered = ENTERED.remove(grant());
+    Grant ending = ending();
+    Entered entered = ENTERED.remove(ending);
     if (entered != null && entered.depth() > 1) {
-      ENTERED.put(grant(), new Entered(entered.hold(), entered.depth() - 1));
+      ENTERED.put(ending, new Entered(entered.hold(), entered.depth() - 1));
     } else if (entered != null) {
       entered.hold().release();
     }
     lock.release();
   }
 
-  /** A mutex, and each half of a read-write lock, belongs to a thread. Other locks do not. */
+  /** Each thread has its own, since several may hold a lock that is made of read locks. */
   private Grant grant() {
-    return new Grant(
-        lock, resource.flag(), lock instanceof InterProcessMutex ? Thread.currentThread() : null);
+    return new Grant(lock, resource.flag(), Thread.currentThread());
+  }
+
+  /** A mutex, and each half of a read-write lock, belongs to a thread. Other locks need not. */
+  private Grant ending() {
+    Grant own = grant();
+    return lock instanceof InterProcessMutex || ENTERED.containsKey(own)
+        ? own
+        : ENTERED.keySet().stream().filter(own::isOfSameLock).findAny().orElse(own);
   }
 
   @Override

@@ -8,8 +8,14 @@ import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +24,7 @@ import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderSelector;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListenerAdapter;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
+import org.apache.curator.framework.recipes.locks.InterProcessMultiLock;
 import org.apache.curator.framework.recipes.locks.InterProcessMutex;
 import org.apache.curator.framework.recipes.locks.InterProcessReadWriteLock;
 import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
@@ -181,6 +188,54 @@ class HandoverTest {
         new CuratorOwnership(run.probe(name), client).lock("lock", PATH, lock).acquire();
         new CuratorOwnership(run.probe(name), client).lock("lock", PATH, lock).release();
       }
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void threadsThatShareAMultiLockOfReadLocksHandItOver() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      CuratorOwnership ownership = new CuratorOwnership(run.probe("a"), client);
+      CyclicBarrier together = new CyclicBarrier(4);
+      InterProcessLock shared =
+          new InterProcessMultiLock(
+              List.of(new InterProcessReadWriteLock(client, PATH).readLock())) {
+            @Override
+            public void acquire() throws Exception {
+              super.acquire();
+              together.await();
+            }
+          };
+      Callable<Boolean> read =
+          () -> {
+            ownership.lock("lock", PATH, shared).acquire();
+            together.await();
+            ownership.lock("lock", PATH, shared).release();
+            return true;
+          };
+      ExecutorService threads = Executors.newCachedThreadPool();
+      for (Future<Boolean> reader : threads.invokeAll(Collections.nCopies(4, read))) {
+        reader.get();
+      }
+      threads.shutdown();
+      lockOnce(run, "b", server.client(), PATH);
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aLockOfNoThreadMayBeReleasedByAnother() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      InterProcessLock lock =
+          new CuratorOwnership(run.probe("a"), client)
+              .lock("lock", PATH, new InterProcessSemaphoreMutex(client, PATH));
+      FutureTask<Boolean> acquiring = new FutureTask<>(() -> lock.acquire(1, TimeUnit.MINUTES));
+      new Thread(acquiring).start();
+      assertThat(acquiring.get()).isTrue();
+      lock.release();
+      lockOnce(run, "b", server.client(), PATH);
       assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
