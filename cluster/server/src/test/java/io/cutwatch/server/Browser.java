@@ -115,7 +115,28 @@ final class Browser implements AutoCloseable {
   }
 
   void click(String selector) {
-    driver.findElement(By.cssSelector(selector)).click();
+    click(driver.findElement(By.cssSelector(selector)));
+  }
+
+  /**
+   * The driver aims and clicks in separate steps, between which an answer may move the page. So a
+   * link is aimed at and followed in one. It must still be what a pointer there would hit.
+   */
+  private void click(WebElement element) {
+    if (!element.getTagName().equals("a")) {
+      element.click();
+      return;
+    }
+    String aimAndFollow =
+        """
+        const link = arguments[0];
+        link.scrollIntoView({block: "center"});
+        const box = link.getClientRects()[0];
+        const hit = document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2);
+        hit.dispatchEvent(new MouseEvent("click", {bubbles: true, cancelable: true}));
+        return link.contains(hit);
+        """;
+    assertThat(driver.executeScript(aimAndFollow, element)).as("the link is hit").isEqualTo(true);
   }
 
   void doubleClick(String selector) {
@@ -123,7 +144,7 @@ final class Browser implements AutoCloseable {
   }
 
   void clickLink(String text) {
-    driver.findElement(By.partialLinkText(text)).click();
+    click(driver.findElement(By.partialLinkText(text)));
   }
 
   /** For what is too thin for a pointer to hit every time. */
