@@ -223,6 +223,8 @@ class SpoolFile:
                 if block >= self._first_kept(self._load(SPILLED)):  # Otherwise its slot may have been reused.
                     number, within = divmod(block * BLOCK, _OVERFLOW_FILE)
                     with open(os.open(f"{self._path}.{number}", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                        if file.seek(0, os.SEEK_END) < within and self._load(RELEASED) < block * BLOCK:
+                            return False  # It has been truncated, and a hole would be read as records.
                         file.seek(within)
                         file.write(content)
                 state.spilled = (block + 1) * BLOCK

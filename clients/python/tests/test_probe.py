@@ -64,6 +64,18 @@ class ProbeTest(unittest.TestCase):
         self.open("a")
         self.assertEqual([mark.name for mark in self.root.glob("unshipped/*/*")], [f"{history.stem}.{length}"])
 
+    def test_it_leaves_no_zeros_in_place_of_a_backlog_that_was_truncated(self) -> None:
+        flag = self.open("a").flag("x")
+        (history,) = self.histories()
+        backlog = Path(f"{history}.0")
+        for change in range(500):
+            flag.set(change % 2 == 0, "n" * 900)
+        self.assertGreater(backlog.stat().st_size, 0)
+        backlog.write_bytes(b"")
+        for change in range(500):
+            flag.set(change % 2 == 0, "n" * 900)
+        self.assertEqual(backlog.stat().st_size, 0)
+
     def test_with_no_run_it_does_nothing(self) -> None:
         with open_probe("a", run="", spool=self.root) as probe:
             probe.flag("x").set(True)

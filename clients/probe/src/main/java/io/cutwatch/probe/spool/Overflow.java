@@ -62,6 +62,10 @@ final class Overflow {
     VarHandle.acquireFence();
     if (file.firstKeptBlock()
         == block) { // Otherwise the slot may have been reused during the copy.
+      // A hole would be read as records. The file is measured first, since a release deletes it.
+      if (out.length() < offset % FILE_BYTES && file.released() < offset) {
+        throw truncated(entry.overflowFile(numberOf(offset)));
+      }
       out.seek(offset % FILE_BYTES);
       out.write(bytes);
       file.raiseSpilled(offset + BLOCK_BYTES);
@@ -76,9 +80,13 @@ final class Overflow {
       in.seek(offset % FILE_BYTES);
       in.readFully(into, at, count);
     } catch (EOFException e) {
-      throw new EOFException(path + " has been truncated");
+      throw truncated(path);
     }
     return count;
+  }
+
+  private static EOFException truncated(Path path) {
+    return new EOFException(path + " has been truncated");
   }
 
   /**
