@@ -8,6 +8,4 @@ Suspected by a model that read the code, and shown by a developer, a model, on t
 
 **Fix.** Only a node whose store has never been a part of the cluster may. It costs nothing.
 
-**What is left.** A founder that first gets in after another has left, and before any run, still enters all of the founders.
-
 **Test.** `ClusterIT.aNodeThatHasLeftStaysOutOfTheNextUp`.

@@ -94,7 +94,8 @@ final class Membership {
     }
     // A founder may be started again before it has got in. Once it has, only a leave takes it out.
     boolean founding = unused && owner.isUnclaimed();
-    if (config.start() == NodeConfig.Start.INITIALISE && founding) {
+    // Whoever entered this founder entered all of them, and some may have left since.
+    if (config.start() == NodeConfig.Start.INITIALISE && founding && !isMember()) {
       add(config.peers());
     } else if (config.start() == NodeConfig.Start.JOIN || founding) {
       add(List.of(config.self()));

@@ -1,0 +1,43 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.ledger.Member;
+import io.cutwatch.os.Directories;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A founder has no store, as if it had stopped before it got in, and the cluster has no run. */
+@Timeout(180)
+class LateFounderTest {
+  @TempDir Path root;
+
+  @Test
+  void itDoesNotBringBackOneThatHasLeft() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 4, null)) {
+      IntStream.range(0, 4).forEach(node -> awaitEntry(cluster, node));
+      cluster.stop(3);
+      cluster.client.removeMember(cluster.addresses.get(3));
+      cluster.stop(2);
+      Directories.deleteTree(cluster.directory(2).resolve("store"));
+
+      cluster.start(2, NodeConfig.Start.INITIALISE);
+      awaitEntry(cluster, 2);
+
+      assertThat(cluster.ledger(2).view().members())
+          .extracting(Member::name)
+          .hasSize(3)
+          .doesNotContain(cluster.addresses.get(3).toString());
+    }
+  }
+
+  private static void awaitEntry(TestCluster cluster, int node) {
+    var owner = new StoreOwner(cluster.directory(node).resolve("store"));
+    eventually("it has got in", () -> !owner.isUnclaimed());
+  }
+}
