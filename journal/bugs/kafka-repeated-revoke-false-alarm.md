@@ -8,6 +8,6 @@ Found by the tester of `clients`, a model. It is what [an earlier fix](kafka-wak
 
 **Fix.** Those count as well. A repeat replaces the member's older stamps, so a listener that fails at every poll does not fill the offset's metadata.
 
-**Cost.** If the listener throws inside `close` or `unsubscribe` in the consumer protocol, the member's mark stays, and the next owner waits up to 3 s. The flag is false between the two calls, since the adapter cannot tell whether a second will come.
+**Cost.** If the listener throws inside `close` or `unsubscribe` in the consumer protocol, the member's mark stays, and the next owner waits up to 3 s. The flag is false between the two calls, since the adapter cannot tell whether a second will come. That can hide an overlap, as `PartitionOwnershipTest.aMemberThatIsExpelledAfterAFailedRevocationOverlaps` shows.
 
 **Test.** `PartitionOwnershipTest.aRevocationThatFailedInTheConsumerProtocolIsStampedAgainWhenItIsRepeated` and `ReleaseStampsTest.storedStampsGrowWithNeitherOwnersNorRepeats`.

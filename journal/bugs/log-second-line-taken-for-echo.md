@@ -8,7 +8,7 @@ Found by a tester of the reading of logs, a model.
 
 **Fix.** A later event excuses a line only if the line has its whole text, and it receives nothing. Text before an event on its line is tried if it has more words than that before the last event, which tells it from a prefix.
 
-**Limit.** A second line that repeats the next event's whole text still passes for its echo.
+**Limit.** A second line that repeats the next event's whole text still passes for its echo, whose bytes are the same. That can hide a match or raise a false alarm, as `StrayLinesTest.aSecondLineThatRepeatsTheNextEventHidesNoMatch` and `norDoesItRaiseAFalseAlarmWithNoGap` show.
 
 **Cost.** An echo that is printed before an event that receives is a gap.
 

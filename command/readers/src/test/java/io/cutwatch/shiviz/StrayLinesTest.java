@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A line of no event is tried as the text of the events beside it, and changes nothing else. */
 class StrayLinesTest {
@@ -57,6 +58,25 @@ class StrayLinesTest {
     String text = TEXT_FIRST + "up|b {'b':1}|won, leads|a {'a':1}|still leads|slow disk|a {'a':2}|";
     assertThat(check(text, "while: leads").verdict()).isEqualTo("incomplete");
     assertThat(check(text, "raise: leads").verdict()).isEqualTo("never-held");
+  }
+
+  @Test
+  @ExpectedToFail("it has the same bytes as a console's echo of the next event")
+  void aSecondLineThatRepeatsTheNextEventHidesNoMatch() {
+    String text = "a {\"a\":1}\nslow disk\ntook door\na {\"a\":2}\ntook door\n";
+    String flags = "{f: {raise: took}, g: {while: slow}}";
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, flags, "f@a AND g@a");
+    assertThat(checked.verdict()).isNotEqualTo("never-held");
+  }
+
+  @Test
+  @ExpectedToFail("it has the same bytes as a console's echo of the next event")
+  void norDoesItRaiseAFalseAlarmWithNoGap() {
+    String text = "a {'a':1}|took|a {'a':2}|sent|left|a {'a':3}|left|b {'a':2,'b':1}|took|";
+    Checked checked = check(text, "raise: took, lower: left");
+    assertThat(checked.verdict().equals("never-held") || !checked.log.gaps().isEmpty())
+        .as("%s, with the gaps %s", checked.verdict(), checked.log.gaps())
+        .isTrue();
   }
 
   @Test

@@ -362,6 +362,31 @@ class PartitionOwnershipTest {
   }
 
   @Test
+  @Tag("kafka-4")
+  @ExpectedToFail("the adapter cannot tell whether Kafka will call again, so it lowers the flag")
+  void aMemberThatIsExpelledAfterAFailedRevocationOverlaps() {
+    ConsumerRebalanceListener failing =
+        new ConsumerRebalanceListener() {
+          @Override
+          public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+
+          @Override
+          public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            throw new IllegalStateException("the application's");
+          }
+        };
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a =
+          new PartitionOwnership(run.probe("a"), "owns", settings(Protocol.CONSUMER))
+              .listener(idleConsumer(), failing);
+      a.onPartitionsAssigned(first);
+      assertThatThrownBy(() -> a.onPartitionsRevoked(first)).hasMessage("the application's");
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).hasSize(1);
+    }
+  }
+
+  @Test
   void settingsWithNoGroupAreRefused() {
     try (TestRun run = start()) {
       assertThatThrownBy(() -> new PartitionOwnership(run.probe("a"), "owns", Map.of()))
