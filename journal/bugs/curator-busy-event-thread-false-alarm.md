@@ -8,8 +8,10 @@ Found by the tester of `clients`, a model. 0.3.0, whose release waited for its w
 
 **Fix.** The write that needs no callback starts with the release, not with the client's close. It hears of a lost connection when the delete does, and has no retry policy to sleep for. The callback stays, since it orders the stamp before a latch's delete in the background.
 
-**Cost.** A release takes a pooled thread, and usually sends a second `create`, which finds the node there. It still waits for neither.
+**Cost.** The release of a lock, lease or selector takes a pooled thread, and usually sends a second `create`, which finds the node there. It still waits for neither.
 
 **Still open.** The two retries are on two threads. If the event thread is busy, and the adapter's thread is also stalled for longer than Curator's sleep and the reconnection, the delete goes first. Only a release that waits for its stamp rules that out, and it would outlast the application's retry policy.
 
 **Test.** `HandoverTest.aStampIsWrittenAgainWhileTheEventThreadIsBusy`. `aReleaseIsStampedThoughTheAdaptersThreadStallsToo` is expected to fail.
+
+The next tester found that a thread for every write gave a process with 1,000 latches 2,000 threads in an outage. A latch deletes in the background, so it takes none now: `SilentServerTest.latchesThatCloseMeanwhileTakeNoThreads`.

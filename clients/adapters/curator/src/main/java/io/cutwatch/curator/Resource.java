@@ -53,8 +53,17 @@ final class Resource {
       }
     }
 
-    /** Call this before the recipe deletes its node. It does not wait. */
+    /** Call this before the recipe deletes its node, and waits for that. It does not wait. */
     void release() {
+      releaseInBackground();
+      StampWrite started = write;
+      if (started != null) {
+        started.bypassEventThread();
+      }
+    }
+
+    /** The same, for a recipe whose delete is retried by way of the event thread. */
+    void releaseInBackground() {
       lowerFlag();
       write = stamps.leave(path, found);
     }

@@ -3,6 +3,7 @@ package io.cutwatch.curator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.CuratorEvent;
 import org.apache.curator.framework.api.CuratorEventType;
@@ -33,6 +34,7 @@ final class StampWrite implements CuratorListener {
   private final List<String> covered;
   private final long deadlineNs;
   private final CountDownLatch settled = new CountDownLatch(1);
+  private final AtomicBoolean bypassing = new AtomicBoolean();
 
   StampWrite(
       ZooKeeper session,
@@ -52,7 +54,13 @@ final class StampWrite implements CuratorListener {
   void start() {
     clientEvents.addListener(this);
     queue();
-    StampRead.THREADS.execute(this::writeDirectly);
+  }
+
+  /** Takes a thread until the stamp is settled, so it is only for a caller who waits too. */
+  void bypassEventThread() {
+    if (settled.getCount() > 0 && !bypassing.getAndSet(true)) {
+      StampRead.THREADS.execute(this::writeDirectly);
+    }
   }
 
   /**
@@ -87,6 +95,7 @@ final class StampWrite implements CuratorListener {
 
   /** Waits until the stamp is written, or a session's length after the release. */
   void finish() {
+    bypassEventThread();
     boolean interrupted = false;
     while (settled.getCount() > 0) {
       try {

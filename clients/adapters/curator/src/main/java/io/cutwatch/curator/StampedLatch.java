@@ -88,7 +88,7 @@ final class StampedLatch extends LeaderLatch {
 
   private void leaveStamp() {
     if (latest != null) {
-      latest.release();
+      latest.releaseInBackground();
     }
   }
 

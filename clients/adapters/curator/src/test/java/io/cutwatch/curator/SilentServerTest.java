@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.curator.framework.CuratorFramework;
@@ -25,6 +26,32 @@ class SilentServerTest {
 
   SilentServerTest() throws Exception {
     server = new Server();
+  }
+
+  @Test
+  void latchesThatCloseMeanwhileTakeNoThreads() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      CuratorFramework client = server.client();
+      CuratorOwnership ownership = new CuratorOwnership(run.probe("a"), client);
+      List<LeaderLatch> latches = new ArrayList<>();
+      for (int shard = 0; shard < 40; shard++) {
+        LeaderLatch latch = ownership.latch("leader", PATH + shard, "a");
+        latch.start();
+        latch.await();
+        latches.add(latch);
+      }
+      server.ignore(client);
+      for (LeaderLatch latch : latches) {
+        latch.close();
+      }
+      long writing =
+          Thread.getAllStackTraces().values().stream()
+              .flatMap(Arrays::stream)
+              .filter(frame -> frame.getMethodName().equals("writeDirectly"))
+              .count();
+      server.disconnect(client);
+      assertThat(writing).isLessThan(10);
+    }
   }
 
   /** The server answers again only once the acquire has returned, so no length of wait passes. */

@@ -337,6 +337,7 @@ class ReleaseStampsTest {
         owner.leave(Release.UNFINISHED);
         owner.leave(Release.REVOKED);
       }
+      assertThat(stored.get(PARTITION)).hasSize(1);
       assertThat(String.join(" ", stored.get(PARTITION)).split("[ ,]")).hasSize(3);
       assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
