@@ -11,4 +11,7 @@ So it did when the line's key was too long or not UTF-8, or when `${host}` stood
 
 **Cost.** Noise, such as a long dump or binary output, can make a whole log `incomplete`. Detections are still reported.
 
-**Test.** `StrayLinesTest`.
+A tester, a model, then found that `.*acquired.*` made a gap of a classpath of 5,000 characters. A pattern that starts with `.*` and runs out of steps
+is now tried without it. If that finds nothing, the text does not match, be it a stray line or an event.
+
+**Tests.** `StrayLinesTest`, and `UnreadTextTest.aLongLineIsNoGapIfOnlyALeadingWildcardMakesThePatternSlow`.

@@ -6,7 +6,7 @@ Found by a tester of the reading of logs, a model.
 
 **Cause.** Any event of that host beside the line excused it by having the same effect, though a later one plays the change too late. And only whole lines were tried.
 
-**Fix.** A later event excuses a line only if the line has its whole text, and it receives nothing. Text before an event on its line is tried if it has more words than that before the last event, which tells it from a prefix.
+**Fix.** A later event excuses a line only if the line has its whole text, and it receives nothing. Text before an event on its line is tried unless it [looks like a prefix](log-clean-lines-gave-gaps.md).
 
 **Limit.** A second line that repeats the next event's whole text still passes for its echo, whose bytes are the same. That can hide a match or raise a false alarm, as `StrayLinesTest.aSecondLineThatRepeatsTheNextEventHidesNoMatch` and `norDoesItRaiseAFalseAlarmWithNoGap` show.
 

@@ -106,12 +106,27 @@ final class CompiledPattern {
   private List<Regex.Match> find(String text, String host, boolean all) {
     Regex own = pattern.source().contains(OWN_HOST) ? withHost(pattern.source(), host) : regex;
     List<Regex.Match> matches = new ArrayList<>();
-    for (Regex.Match match = own.find(text, 0);
+    for (Regex.Match match = findFirst(own, text, host);
         match != null;
         match = all ? own.find(text, match.next()) : null) {
       matches.add(match);
     }
     return matches;
+  }
+
+  /**
+   * A leading {@code .*} takes quadratic time to fail, but has no say in whether a text matches.
+   */
+  private Regex.@Nullable Match findFirst(Regex own, String text, String host) {
+    try {
+      return own.find(text, 0);
+    } catch (Regex.TooSlow e) {
+      String rest = pattern.source().replaceFirst("^\\.\\*\\??+(?!\\{)", "");
+      if (rest.equals(pattern.source()) || withHost(rest, host).find(text, 0) != null) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   /** Whether it looks for something in the group {@code event}, unlike {@code ^(?!ERROR)}. */

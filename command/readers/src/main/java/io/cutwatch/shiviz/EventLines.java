@@ -49,14 +49,16 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
         .toList();
   }
 
-  /** Whether its first line is blank, and is where the expression looks for the event's text. */
-  boolean startsWithBlankLineOfText() {
+  /** Whether its first line is blank, and is the only place that it has for the event's text. */
+  boolean needsBlankFirstLineForText() {
     int firstEnd = text.indexOf('\n');
     if (firstEnd < 0 || !TerminalText.isBlank(text.substring(0, firstEnd))) {
       return false;
     }
     Regex.Match filled = longerEventIn("x" + text);
-    return filled != null && filled.group("event").startsWith("x");
+    return filled != null
+        && filled.group("event").startsWith("x")
+        && sameEventIn(text.substring(firstEnd + 1)) == null;
   }
 
   private EventLines widenedTo(String wider, int widerStart, int widerEnd) {
@@ -77,11 +79,15 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
 
   /** The same event, if one of its groups has more in these lines. */
   private Regex.@Nullable Match longerEventIn(String lines) {
+    Regex.Match found = sameEventIn(lines);
+    return found != null && !groupsOf(found).equals(groupsOf(match)) ? found : null;
+  }
+
+  private Regex.@Nullable Match sameEventIn(String lines) {
     Regex.Match found = regex.find(lines + "\n", 0);
     return found != null
             && found.group("host").equals(match.group("host"))
             && found.group("clock").equals(match.group("clock"))
-            && !groupsOf(found).equals(groupsOf(match))
         ? found
         : null;
   }

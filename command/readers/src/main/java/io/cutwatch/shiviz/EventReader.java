@@ -238,11 +238,11 @@ final class EventReader {
     return !hasText(lines.match())
         && start > 0
         && window.text.charAt(start - 1) != '\n'
-        && lines.startsWithBlankLineOfText();
+        && lines.needsBlankFirstLineForText();
   }
 
   /** Those of a prefix, such as a container runner puts on each line. */
-  static int wordsBefore(String text, int index) {
+  private static int wordsBefore(String text, int index) {
     return new StringTokenizer(text.substring(text.lastIndexOf('\n', index - 1) + 1, index))
         .countTokens();
   }

@@ -32,7 +32,7 @@ final class StrayLines {
   private final List<Unread> gaps = new ArrayList<>();
   private @Nullable Neighbour previous;
   private int readTo;
-  private int wordsOfPrefix = Integer.MAX_VALUE;
+  private @Nullable LinePrefix lastPrefix;
 
   /**
    * @param copies one for each watched flag, since a pattern remembers its matches and its work,
@@ -53,23 +53,24 @@ final class StrayLines {
       start = text.indexOf('\n', start) + 1;
     }
     for (int end = text.indexOf('\n', start);
-        end >= 0 && end < to - window.offset;
+        end >= 0 && end <= to - window.offset;
         start = end + 1, end = text.indexOf('\n', start)) {
       takeIn(window, start, end, next);
     }
-    if (next != null && to == next.start()) {
-      takeInStartOfLine(window, next);
+    int lineStart = window.offset + start;
+    if (next != null && to == next.start() && from <= lineStart && lineStart <= to) {
+      takeInStartOfLine(window, start, next);
     }
   }
 
-  /** Text before an event on its own line is a mere prefix, unless it is longer than the last. */
-  private void takeInStartOfLine(Window window, Regex.Match next) {
+  /** Takes in the text before the first event of a line, unless it is a mere prefix. */
+  private void takeInStartOfLine(Window window, int start, Regex.Match next) {
     int end = next.start() - window.offset;
-    int words = EventReader.wordsBefore(window.text, end);
-    if (words > wordsOfPrefix) {
-      takeIn(window, window.text.lastIndexOf('\n', end - 1) + 1, end, next);
+    LinePrefix prefix = LinePrefix.of(window.text.substring(start, end));
+    if (lastPrefix != null && prefix.hasTextBefore(lastPrefix)) {
+      takeIn(window, start, end, next);
     }
-    wordsOfPrefix = words;
+    lastPrefix = prefix;
   }
 
   private void takeIn(Window window, int start, int end, Regex.@Nullable Match next) {

@@ -19,7 +19,7 @@ class StrayLinesTest {
     String words = "word ".repeat(60);
     String text =
         "a {'a':1}|up|" + dump + "a {'a':2}|" + words + "|" + words + "took|b {'b':1}|up|";
-    Checked checked = check(text, "raise: '.*took'");
+    Checked checked = check(text, "raise: '(.*)took'");
     assertThat(checked.log.gaps())
         .satisfiesExactly(
             gap -> assertThat(gap).startsWith("log:3: ").contains("too many steps"),

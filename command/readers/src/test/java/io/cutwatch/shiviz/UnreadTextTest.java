@@ -65,6 +65,7 @@ class UnreadTextTest {
         A_HOLDS + "b {'b':2}|so|took key|b {'b':3}|again took key|; log:7: this line would",
         A_HOLDS + "b {'b':2}|so|took key|b {'a':1,'b':3}|took key|; log:7: this line would",
         A_HOLDS + "b {'b':2}|so|took door and b {'b':3}|up|; log:7: this line would",
+        "1: a {'a':1}|took door|2: b {'b':1}|up|took door 3: b {'b':2}|up|; log:5: this line would",
         A_HOLDS + "b; log:5: the file seems cut off",
         TEXT_FIRST + "up|b {'b':1}|took door|a {'a':1}|took door|; log:7: the log is cut off"
       })
@@ -81,6 +82,9 @@ class UnreadTextTest {
         A_HOLDS + "b {'b':2}||",
         A_HOLDS + "console: took key|b {'b':2}|took key|console: took key|",
         A_HOLDS + "b {'b':2}|took key|console: took key|b {'a':1,'b':3}|up|",
+        "1: [main] a {'a':1}|took door|2: [who took it] b {'b':1}|up|",
+        "[main] a {'a':1}|took door|[who took it] b {'b':1}|up|",
+        "main a {'a':1}|took door|who took it b {'b':1}|up|",
         "took 1s a {'a':1}|took door|took 2s b {'b':1}|up|",
         A_HOLDS + "b {'b':2}||bye|",
         A_HOLDS + "b {'b':2}||a {'a':2}|took door|",
@@ -141,6 +145,62 @@ class UnreadTextTest {
     var format = new LogFormat("\\n(?<host>\\w+) (?<clock>{.*}) ?(?<event>.*)", null, null, null);
     String text = log("start|a {'a':1} took door|b {'b':1}|");
     assertThat(Checked.of(text, format, FLAGS, TWO).verdict()).isEqualTo("never-held");
+  }
+
+  @Test
+  void aStrayLineIsFoundThoughTheExpressionStartsWithItsLineBreak() {
+    var format = new LogFormat("\\n(?<host>\\w+) (?<clock>{.*}) (?<event>.*)", null, null, null);
+    String text = log("start|a {'a':1} took door|b {'b':1} up|took door|b {'b':2} up|");
+    assertThat(Checked.of(text, format, FLAGS, TWO).verdict()).isEqualTo("incomplete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(?<event>.*)\\n+", "(?<event>.*)\\s+", "(?<event>[^]*?)\\n"})
+  void anEmptyTextThatHasItsLineIsNotLost(String start) {
+    assertThat(withTextFirst(start, "took door|a {'a':1}||b {'b':1}|")).isEqualTo("never-held");
+    assertThat(withTextFirst(start, "took door|a {'a':1}|b {'b':1}|")).isEqualTo("incomplete");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " "})
+  void anEmptyTextOnItsClocksLineIsNotLost(String space) {
+    String text = "took door a {'a':1}|" + space + "b {'b':1}|";
+    assertThat(withTextFirst("(?<event>.*?)\\s*", text)).isEqualTo("never-held");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "to this expression, a clock alone on its line is a whole event with an empty text",
+      withExceptions = AssertionError.class)
+  void aLostLineIsAGapThoughTheExpressionNeedsNoLineBreak() {
+    assertThat(withTextFirst("(?<event>.*?)\\s*", "took door|a {'a':1}|b {'b':1}|"))
+        .isEqualTo("incomplete");
+  }
+
+  private static String withTextFirst(String start, String lines) {
+    var format = new LogFormat(start + "(?<host>\\S+) (?<clock>{.*})", null, null, null);
+    return Checked.of(log(lines), format, FLAGS, TWO).verdict();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a prefix with more words, as a thread's name may have",
+      withExceptions = AssertionError.class)
+  void textBeforeAPrefixThatStartsLikeItIsAGap() {
+    String text = "INFO a {'a':1}|took door|INFO b {'b':1}|up|took door INFO b {'b':2}|up|";
+    assertThat(check(text).verdict()).isEqualTo("incomplete");
+  }
+
+  @Test
+  void aLongLineIsNoGapIfOnlyALeadingWildcardMakesThePatternSlow() {
+    String flags = "f: {raise: '.*took.*'}";
+    String classpath = "/lib/x.jar ".repeat(2000);
+    String text = log(A_HOLDS + classpath + "|");
+    assertThat(Checked.of(text, LogFormat.DEFAULT, flags, "f@a AND f@b").verdict())
+        .isEqualTo("never-held");
+    text = log(A_HOLDS + classpath + "\u2028took|");
+    assertThat(Checked.of(text, LogFormat.DEFAULT, flags, "f@a AND f@b").verdict())
+        .isEqualTo("incomplete");
   }
 
   @Test
