@@ -14,4 +14,5 @@ Found by the tester of `clients`, a model. 0.3.0, whose release waited for its w
 
 **Test.** `HandoverTest.aStampIsWrittenAgainWhileTheEventThreadIsBusy`. `aReleaseIsStampedThoughTheAdaptersThreadStallsToo` is expected to fail.
 
-The next tester found that a thread for every write gave a process with 1,000 latches 2,000 threads in an outage. A latch deletes in the background, so it takes none now: `SilentServerTest.latchesThatCloseMeanwhileTakeNoThreads`.
+The next tester found that a thread for every write gave a process with 1,000 latches 2,000 threads in an outage. With none, the tester after that saw a latch's second retry pass its stamp.
+So all latches share one, which can leave a stamp waiting behind others: `SilentServerTest.latchesThatCloseMeanwhileTakeFewThreads` and `HandoverTest.soIsTheStampOfALatch`.

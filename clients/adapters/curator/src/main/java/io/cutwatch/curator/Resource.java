@@ -1,5 +1,6 @@
 package io.cutwatch.curator;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a recipe guards: its path, and the flag that says that this process holds it. */
@@ -55,17 +56,21 @@ final class Resource {
 
     /** Call this before the recipe deletes its node, and waits for that. It does not wait. */
     void release() {
-      releaseInBackground();
-      StampWrite started = write;
-      if (started != null) {
-        started.bypassEventThread();
-      }
+      leaveStamp(StampWrite::bypassEventThread);
     }
 
-    /** The same, for a recipe whose delete is retried by way of the event thread. */
+    /** The same, for a recipe that does not wait for its delete. */
     void releaseInBackground() {
+      leaveStamp(StampWrite::bypassEventThreadInTurn);
+    }
+
+    private void leaveStamp(Consumer<StampWrite> bypass) {
       lowerFlag();
-      write = stamps.leave(path, found);
+      StampWrite started = stamps.leave(path, found);
+      write = started;
+      if (started != null) {
+        bypass.accept(started);
+      }
     }
 
     /** Waits for the stamp of a release, if there was one. Any thread may call this. */

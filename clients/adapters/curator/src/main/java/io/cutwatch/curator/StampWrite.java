@@ -2,6 +2,9 @@ package io.cutwatch.curator;
 
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.framework.CuratorFramework;
@@ -9,6 +12,7 @@ import org.apache.curator.framework.api.CuratorEvent;
 import org.apache.curator.framework.api.CuratorEventType;
 import org.apache.curator.framework.api.CuratorListener;
 import org.apache.curator.framework.listen.Listenable;
+import org.apache.curator.utils.ThreadUtils;
 import org.apache.curator.utils.ZKPaths;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -26,6 +30,15 @@ final class StampWrite implements CuratorListener {
 
   /** A stamp has no data. Its parent says who may list or delete it. */
   private static final List<ACL> ACCESS = ZooDefs.Ids.READ_ACL_UNSAFE;
+
+  private static final Executor SHARED_THREAD =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          ThreadUtils.newGenericThreadFactory("cutwatch-curator-latches"));
 
   private final ZooKeeper session;
   private final Listenable<CuratorListener> clientEvents;
@@ -56,6 +69,11 @@ final class StampWrite implements CuratorListener {
     queue();
   }
 
+  /** Shares one thread with all others, since a process may close thousands of latches. */
+  void bypassEventThreadInTurn() {
+    SHARED_THREAD.execute(this::writeDirectly);
+  }
+
   /** Takes a thread until the stamp is settled, so it is only for a caller who waits too. */
   void bypassEventThread() {
     if (settled.getCount() > 0 && !bypassing.getAndSet(true)) {
@@ -64,8 +82,8 @@ final class StampWrite implements CuratorListener {
   }
 
   /**
-   * Goes ahead of the recipe's delete, without waiting. A delete in the background hears of a lost
-   * connection on the event thread too, so this is queued again first.
+   * Goes ahead of the recipe's delete, without waiting. A delete in the background first hears of a
+   * lost connection on the event thread too, so this is queued again before it.
    */
   private void queue() {
     session.create(

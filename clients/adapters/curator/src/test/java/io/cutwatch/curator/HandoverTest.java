@@ -156,16 +156,7 @@ class HandoverTest {
       InterProcessLock lock =
           new CuratorOwnership(run.probe("a"), client).lock("lock", PATH, cutAsItReleases);
       lock.acquire();
-      CountDownLatch reloading = new CountDownLatch(1);
-      client
-          .checkExists()
-          .inBackground(
-              (unused, event) -> {
-                reloading.countDown();
-                reloaded.acquire();
-              })
-          .forPath(PATH);
-      reloading.await();
+      keepEventThreadBusy(client, reloaded);
       server.ignore(client);
       lock.release();
       lockOnce(run, "b", other, PATH);
@@ -173,6 +164,44 @@ class HandoverTest {
     } finally {
       reloaded.release();
     }
+  }
+
+  @Test
+  void soIsTheStampOfALatch() throws Exception {
+    Semaphore reloaded = new Semaphore(0);
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      CuratorFramework client = server.client();
+      CuratorFramework other = server.client();
+      LeaderLatch latch = new CuratorOwnership(run.probe("a"), client).latch("leader", PATH, "a");
+      latch.start();
+      latch.await();
+      keepEventThreadBusy(client, reloaded);
+      server.ignore(client);
+      latch.close();
+      server.cutIgnored();
+      List<String> stamps = List.of();
+      for (int look = 0; look < 3_000 && stamps.isEmpty(); look++) {
+        Thread.sleep(10);
+        stamps = other.getChildren().forPath("/cutwatch/%2Felection");
+      }
+      assertThat(stamps).hasSize(1);
+    } finally {
+      reloaded.release();
+    }
+  }
+
+  private static void keepEventThreadBusy(CuratorFramework client, Semaphore until)
+      throws Exception {
+    CountDownLatch busy = new CountDownLatch(1);
+    client
+        .checkExists()
+        .inBackground(
+            (unused, event) -> {
+              busy.countDown();
+              until.acquire();
+            })
+        .forPath(PATH);
+    busy.await();
   }
 
   @ParameterizedTest

@@ -29,7 +29,7 @@ class SilentServerTest {
   }
 
   @Test
-  void latchesThatCloseMeanwhileTakeNoThreads() throws Exception {
+  void latchesThatCloseMeanwhileTakeFewThreads() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
       CuratorFramework client = server.client();
       CuratorOwnership ownership = new CuratorOwnership(run.probe("a"), client);
