@@ -6,6 +6,9 @@ Found by the tester of the newest adapter fixes, a model.
 
 **Cause.** Only a mutex had a hold for each thread. Two threads of any other lock each counted a hold, and one overwrote the other's entry.
 
-**Fix.** Each thread has its own. One that has none, and releases a lock that is no mutex, ends another's.
+**Fix.** Each thread has its own. One that has none, and releases a semaphore mutex, ends another's.
 
-**Tests.** `HandoverTest.threadsThatShareAMultiLockOfReadLocksHandItOver` and `aLockOfNoThreadMayBeReleasedByAnother`.
+**Still open.** Other locks do not say whether another thread may release them. The next tester found that a release which Curator refused ended the holder's hold, and hid an overlap.
+Now that needs the holder's own wrapper, as it did in 0.3.0: `norDoesOneThroughTheHoldersWrapper` is expected to fail. Taking the hold back after the refusal would race with the holder's release.
+
+**Tests.** `HandoverTest.threadsThatShareAMultiLockOfReadLocksHandItOver`, `aReleaseThatCuratorRefusesEndsNoHold` and `aLockOfNoThreadMayBeReleasedByAnother`.

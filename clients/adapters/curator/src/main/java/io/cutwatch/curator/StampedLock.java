@@ -5,11 +5,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
 import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
 import org.jspecify.annotations.Nullable;
 
 /** A lock that holds its resource from the outermost acquire to the outermost release. */
 final class StampedLock implements InterProcessLock {
-  private record Entered(Resource.Hold hold, int depth) {}
+  private record Entered(Resource.Hold hold, int depth, StampedLock wrapper) {}
 
   private static final Map<Grant, Entered> ENTERED = new ConcurrentHashMap<>();
 
@@ -42,8 +43,8 @@ final class StampedLock implements InterProcessLock {
     ENTERED.put(
         grant(),
         outer == null
-            ? new Entered(resource.acquired(), 1)
-            : new Entered(outer.hold(), outer.depth() + 1));
+            ? new Entered(resource.acquired(), 1, this)
+            : new Entered(outer.hold(), outer.depth() + 1, outer.wrapper()));
   }
 
   @Override
@@ -51,7 +52,7 @@ final class StampedLock implements InterProcessLock {
     Grant ending = ending();
     Entered entered = ENTERED.remove(ending);
     if (entered != null && entered.depth() > 1) {
-      ENTERED.put(ending, new Entered(entered.hold(), entered.depth() - 1));
+      ENTERED.put(ending, new Entered(entered.hold(), entered.depth() - 1, entered.wrapper()));
     } else if (entered != null) {
       entered.hold().release();
     }
@@ -63,12 +64,21 @@ final class StampedLock implements InterProcessLock {
     return new Grant(lock, resource.flag(), Thread.currentThread());
   }
 
-  /** A mutex, and each half of a read-write lock, belongs to a thread. Other locks need not. */
   private Grant ending() {
     Grant own = grant();
-    return lock instanceof InterProcessMutex || ENTERED.containsKey(own)
+    return ENTERED.containsKey(own)
         ? own
-        : ENTERED.keySet().stream().filter(own::isOfSameLock).findAny().orElse(own);
+        : ENTERED.entrySet().stream()
+            .filter(other -> own.isOfSameLock(other.getKey()) && mayEnd(other.getValue()))
+            .map(Map.Entry::getKey)
+            .findAny()
+            .orElse(own);
+  }
+
+  /** Only a mutex and a semaphore say whether Curator lets this thread release another's hold. */
+  private boolean mayEnd(Entered ofAnotherThread) {
+    return lock instanceof InterProcessSemaphoreMutex
+        || (!(lock instanceof InterProcessMutex) && equals(ofAnotherThread.wrapper()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cutwatch.curator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
@@ -250,6 +251,37 @@ class HandoverTest {
       threads.shutdown();
       lockOnce(run, "b", server.client(), PATH);
       assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  @Test
+  void aReleaseThatCuratorRefusesEndsNoHold() throws Exception {
+    assertThat(verdictAfterARefusedRelease(/* sameWrapper= */ false)).isEqualTo(Verdict.DETECTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a multi-lock does not say whether another thread may release it",
+      withExceptions = AssertionError.class)
+  void norDoesOneThroughTheHoldersWrapper() throws Exception {
+    assertThat(verdictAfterARefusedRelease(/* sameWrapper= */ true)).isEqualTo(Verdict.DETECTED);
+  }
+
+  /** Then b takes the lock, of which a's node is gone, while a still holds it. */
+  private Verdict verdictAfterARefusedRelease(boolean sameWrapper) throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      CuratorOwnership ownership = new CuratorOwnership(run.probe("a"), client);
+      InterProcessLock shared = new InterProcessMultiLock(client, List.of(PATH));
+      InterProcessLock held = ownership.lock("lock", PATH, shared);
+      FutureTask<Boolean> acquiring = new FutureTask<>(() -> held.acquire(1, TimeUnit.MINUTES));
+      new Thread(acquiring).start();
+      acquiring.get();
+      assertThatThrownBy((sameWrapper ? held : ownership.lock("lock", PATH, shared))::release)
+          .hasStackTraceContaining("You do not own the lock");
+      client.delete().forPath(PATH + "/" + client.getChildren().forPath(PATH).get(0));
+      lockOnce(run, "b", server.client(), PATH);
+      return run.finish().watches().get(0).verdict();
     }
   }
 
