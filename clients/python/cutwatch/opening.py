@@ -19,7 +19,7 @@ from .name_index import NameIndex
 from .own_errors import is_own
 from .ownership import Owner
 from .probe import Probe
-from .recorder import Recorder
+from .recorder import NoRoom, Recorder
 from .spool_file import SpoolFile
 from .spool_layout import Predecessor
 from .stamps import UNREADABLE
@@ -122,7 +122,14 @@ class _Opener:
         heard = list(inherited)
         for predecessor in (each for each in earlier if not each.forked):
             doubles = _doubles_of(predecessor, earlier)
-            opened = self._continue(predecessor, inherits=bool(heard or doubles))
+            try:
+                opened = self._continue(predecessor, inherits=bool(heard or doubles))
+            except NoRoom:  # Room may never return, as after the loss of a backlog's file.
+                logging.getLogger("cutwatch").warning(
+                    "not continuing %s: the disk is full, or its backlog is damaged", predecessor.path
+                )
+                heard.append(UNREADABLE)
+                continue
             if isinstance(opened, _Opened):
                 heard += filter(None, (self._stamp_if_ended(other) or self._end(other) for other in doubles))
                 break
@@ -150,7 +157,7 @@ class _Opener:
             opened.recorder.close()
             self._check_unfinished()  # The shipper may have listed it without that last event.
             return stamp
-        except _Finished:
+        except (_Finished, NoRoom):
             return UNREADABLE
 
     def _stamp_if_ended(self, double: Predecessor) -> bytes | None:

@@ -21,6 +21,10 @@ _RAISES_IN_A_DRAFT = 64
 _RESUME_KEYS_MISSING = 1
 
 
+class NoRoom(Exception):
+    """A history cannot be continued: the disk is full, or its backlog is damaged."""
+
+
 @dataclass
 class Trace:
     """What can be kept of a recorder without keeping its spool mapped."""
@@ -81,7 +85,7 @@ class Recorder:
         def draft(writer: Writer) -> None:
             writer.overdrawing = True
             if not writer.has_room(_RESTART_BYTES):
-                raise OSError("the disk has no room to continue the history")
+                raise NoRoom
             if writer.state.dropping:
                 writer.skip()
             if not writer.state.ended:

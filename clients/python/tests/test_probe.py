@@ -76,6 +76,21 @@ class ProbeTest(unittest.TestCase):
             flag.set(change % 2 == 0, "n" * 900)
         self.assertEqual(backlog.stat().st_size, 0)
 
+    def test_a_restart_with_no_room_starts_a_history_in_doubt(self) -> None:
+        def work() -> None:
+            with self.open("a") as probe:
+                for change in range(500):
+                    probe.flag("x").set(change % 2 == 0, "n" * 900)
+
+        work()
+        (history,) = self.histories()
+        Path(f"{history}.0").unlink()
+        work()
+        for _ in range(100):
+            work()
+        self.assertTrue(is_tainted(self.open("a")))
+        self.assertEqual(len(self.histories()), 2)
+
     def test_with_no_run_it_does_nothing(self) -> None:
         with open_probe("a", run="", spool=self.root) as probe:
             probe.flag("x").set(True)

@@ -1,5 +1,6 @@
 package io.cutwatch.server;
 
+import static io.cutwatch.api.Verdict.INCOMPLETE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.Probe;
@@ -9,12 +10,14 @@ import io.cutwatch.probe.spool.SpoolReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog's file loses its bytes before it is full. Zeros in their place read as receives. */
 class HoledBacklogTest extends HostFixture {
   private static final int BEYOND_THE_SLOTS = 400_000;
+  private static final int BEYOND_THE_RESERVE = 40;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -45,6 +48,34 @@ class HoledBacklogTest extends HostFixture {
     assertThat(finalWatch(RUN).gaps())
         .as("the gaps of %s", finalWatch(RUN))
         .anyMatch(gap -> gap.reason().contains("before the history was stored in full"));
+  }
+
+  /** Only the lost bytes show that a's last life leads after b has stopped. */
+  @Test
+  void aRestartWithNoRoomStartsAHistoryInDoubt() throws IOException, InterruptedException {
+    start(RUN);
+    Path file;
+    try (Probe a = open(RUN, "spool", "a");
+        Probe b = open(RUN, "spool", "b")) {
+      file = Path.of(spoolOfA() + ".0");
+      b.flag("leader").set(true);
+      b.flag("leader").set(false);
+      a.accept(b.stamp());
+      workUntil(a, file, 1);
+    }
+    Files.delete(file);
+    try (Probe a = open(RUN, "spool", "a")) {
+      work(a, BEYOND_THE_SLOTS);
+    }
+    for (int life = 0; life < BEYOND_THE_RESERVE; life++) {
+      live(RUN, "spool", "a", false);
+    }
+    live(RUN, "spool", "a", true);
+    assertThat(new Spool(root.resolve("spool")).run(RUN).histories()).hasSize(3);
+    ship("h", "spool");
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).verdict()).as("%s", finalWatch(RUN)).isEqualTo(INCOMPLETE);
   }
 
   private Path spoolOfA() throws IOException {

@@ -46,6 +46,14 @@ final class ProbeOpener {
     }
   }
 
+  private static final class NoRoomException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NoRoomException(SpoolEntry entry) {
+      super(entry.file() + " has a full disk or a damaged backlog");
+    }
+  }
+
   private final SpoolRun run;
   private final String process;
   private final StampKind kind;
@@ -73,7 +81,13 @@ final class ProbeOpener {
       if (probe == null && !predecessor.forked()) {
         Acquisition turn = takeOver(predecessor.entry(), true);
         List<Predecessor> doubles = doublesOf(predecessor, earlier);
-        probe = writeTo(predecessor.entry(), turn, true, Life.of(inDoubt || !doubles.isEmpty()));
+        try {
+          probe = writeTo(predecessor.entry(), turn, true, Life.of(inDoubt || !doubles.isEmpty()));
+        } catch (NoRoomException full) {
+          // Room may never return, as after the loss of a backlog's file.
+          Warnings.warn("not continuing a history of " + process + ": " + full.getMessage());
+          inDoubt = true;
+        }
         if (probe != null) {
           end(doubles, probe);
         }
@@ -272,7 +286,7 @@ final class ProbeOpener {
       }
       file.syncHeader(); // Or a power loss could bring back a header that says "ended".
     } else {
-      throw new IOException("the disk has no room to continue " + entry.file());
+      throw new NoRoomException(entry);
     }
     if (life == Life.DOUBLE) {
       file.markEndedAsDouble();
