@@ -77,7 +77,7 @@ final class MissingCopies {
         .map(RunFacts.Listed::history)
         .filter(history -> store.share().groups().contains(Placement.groupOf(history)))
         .filter(history -> !counted.contains(history) && !isLost(run.name(), history))
-        .map(history -> new StoreStatus.Lack(run.name(), history, false))
+        .map(history -> new StoreStatus.Lack(run.name(), history, false, false))
         .toList();
   }
 

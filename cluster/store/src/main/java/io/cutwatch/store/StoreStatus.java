@@ -39,8 +39,9 @@ public record StoreStatus(
    * A history of which bytes are missing.
    *
    * @param offered another store has some of them
+   * @param isHole this one has later bytes, which it offers only once the hole is filled
    */
-  public record Lack(String run, long history, boolean offered) {}
+  public record Lack(String run, long history, boolean offered, boolean isHole) {}
 
   /**
    * What a store has not been able to look at.

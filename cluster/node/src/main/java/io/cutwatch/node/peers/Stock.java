@@ -14,7 +14,8 @@ import java.util.Set;
  *
  * @param filledGroups those that belong on it, and of which it has all that others have offered
  * @param unheard the stores that may have more to offer
- * @param hasUnoffered it has pages to confirm again, or files that it cannot read just now
+ * @param hasUnoffered it has bytes behind a hole that may yet be filled, pages to confirm again, or
+ *     files that it cannot read just now
  */
 public record Stock(Set<Integer> filledGroups, List<String> unheard, boolean hasUnoffered) {
   public static Stock of(StoreStatus status) {
@@ -22,7 +23,11 @@ public record Stock(Set<Integer> filledGroups, List<String> unheard, boolean has
     status.share().lacks().stream()
         .filter(StoreStatus.Lack::offered)
         .forEach(lack -> groups.remove(Placement.groupOf(lack.history())));
-    boolean hasUnoffered = status.reconfirming() || !status.doubts().unreadable().isEmpty();
+    boolean mayHearMore = !status.doubts().unheard().isEmpty();
+    boolean hasUnoffered =
+        status.share().lacks().stream().anyMatch(l -> l.isHole() && (l.offered() || mayHearMore))
+            || status.reconfirming()
+            || !status.doubts().unreadable().isEmpty();
     return new Stock(groups, status.doubts().unheard(), hasUnoffered);
   }
 

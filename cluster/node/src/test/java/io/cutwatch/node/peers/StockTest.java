@@ -42,6 +42,14 @@ class StockTest {
   }
 
   @Test
+  void oneThatCanBeFilledIsThoughTheGroupBelongsOnTheNode() {
+    stocks.put(NODE, ownStock(0, false));
+    stocks.put(SECOND, lacking(true, /* isHole= */ true));
+
+    assertThat(makeUp()).isFalse();
+  }
+
+  @Test
   void thoseStoresMustHaveHeardAllButTheNode() {
     stocks.put(SECOND, new Stock(Set.of(0), List.of(FIRST.store().toString()), false));
     assertThat(makeUp()).isFalse();
@@ -83,7 +91,12 @@ class StockTest {
   }
 
   private static Stock lacking(boolean offered) {
-    var share = new StoreStatus.Share(Set.of(0), List.of(new Lack("run", OF_GROUP_ZERO, offered)));
+    return lacking(offered, !offered);
+  }
+
+  private static Stock lacking(boolean offered, boolean isHole) {
+    var share =
+        new StoreStatus.Share(Set.of(0), List.of(new Lack("run", OF_GROUP_ZERO, offered, isHole)));
     return Stock.of(
         new StoreStatus(0, 0, 0, 0, share, null, StoreStatus.Doubts.NONE, 0, false, List.of()));
   }
