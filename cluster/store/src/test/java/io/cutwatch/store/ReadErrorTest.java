@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store with the only copy of a history, on a disk whose reads fail for a while. */
 class ReadErrorTest {
@@ -115,6 +116,17 @@ class ReadErrorTest {
     node.fromPeer("b", new Message.Bytes(fetch.id(), page(HISTORY, 0, 100, 0)));
 
     assertRecovers();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a file whose directory cannot be read keeps other stores from vouching",
+      withExceptions = AssertionError.class)
+  void aBlockThatCannotBeReadIsADoubt() throws IOException {
+    node.disk.unreadable = (file, position) -> position == 0;
+    meetTheError();
+
+    assertThat(node.store.status().doubts().unreadable()).isNotEmpty();
   }
 
   @Test
