@@ -18,3 +18,5 @@ That is within the promise, but not by much.
 **Cost.** Two more atomic instructions in each call of a probe whose threads race, and [a longer p99.9 on three cores](../../docs/performance.md#what-the-fixes-since-030-cost). Vector stamps, and rare work with direct ones, still take a lock.
 
 **Test.** `RightOfWayTest`, and `RacingTest` for a stalled thread. The build has none for the delay, which is a matter of time: `measuring/benchmarks/run crowd` measures it. Expected to fail: `LockedWriterTest`.
+
+**Still open.** On another idle machine of 32 cores the case failed in all five plays, with 3.0 to 3.7 calls in 1,000 over 1 ms, at `e94c7925` and at `8fcfad48`. Why the machines differ is not known.
