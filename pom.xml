@@ -10,19 +10,19 @@
 
   <modules>
     <module>clients/probe</module>
-    <module>detect/model</module>
+    <module>common/model</module>
+    <module>common/wire</module>
+    <module>common/api</module>
+    <module>common/report</module>
     <module>detect/checker</module>
     <module>detect/verify</module>
-    <module>cluster/wire</module>
     <module>cluster/shipper</module>
     <module>cluster/store</module>
     <module>cluster/node</module>
     <module>cluster/ledger</module>
     <module>cluster/server</module>
-    <module>command/api</module>
     <module>command/launch</module>
     <module>command/readers</module>
-    <module>command/report</module>
     <module>command/cli</module>
     <module>testing/oracle</module>
     <module>testing/simulation</module>

@@ -1,7 +1,7 @@
 package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.history.HistoryDecoder;
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.history.HistoryFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
-import io.cutwatch.store.GrowthListener;
+import io.cutwatch.store.bytes.GrowthListener;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
 import io.cutwatch.wire.Address;

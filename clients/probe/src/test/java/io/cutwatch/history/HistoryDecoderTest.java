@@ -5,8 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.HistoryFormat;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.cutwatch.probe;
 import static io.cutwatch.probe.StampKind.DIRECT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.Death;
-import io.cutwatch.probe.internal.HistoryFormat;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.cutwatch.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.probe.internal.HistoryFormat;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

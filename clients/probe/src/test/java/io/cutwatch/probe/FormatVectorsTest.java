@@ -3,7 +3,7 @@ package io.cutwatch.probe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.Hash;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

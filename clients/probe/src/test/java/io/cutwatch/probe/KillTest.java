@@ -3,7 +3,7 @@ package io.cutwatch.probe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.RecordingProbe;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.cutwatch.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;

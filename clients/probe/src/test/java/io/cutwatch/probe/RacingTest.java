@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.cutwatch.probe.internal.RecordingProbe;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.StallingSpool;
 import io.cutwatch.probe.spool.StallingSpool.Point;

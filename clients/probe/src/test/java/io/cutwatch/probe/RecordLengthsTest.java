@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.DirectStamp;
 import io.cutwatch.probe.internal.Hash;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.cutwatch.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

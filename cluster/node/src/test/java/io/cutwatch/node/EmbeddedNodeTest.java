@@ -18,7 +18,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.report.TextReport;
 import java.io.ByteArrayOutputStream;

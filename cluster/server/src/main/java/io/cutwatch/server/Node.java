@@ -42,7 +42,7 @@ import io.cutwatch.server.http.RequestMemory;
 import io.cutwatch.server.http.ViewerAccess;
 import io.cutwatch.server.raft.LedgerStatus;
 import io.cutwatch.server.raft.RaftLedger;
-import io.cutwatch.server.raft.RaftLedgerConfig;
+import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreMark;
 import io.cutwatch.wire.Address;

@@ -18,7 +18,7 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.NodeConfig.Start;
 import io.cutwatch.server.raft.Relay;
-import io.cutwatch.store.Copy;
+import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;

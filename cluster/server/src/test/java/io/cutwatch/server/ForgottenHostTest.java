@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.node.Patience;
 import io.cutwatch.server.raft.RaftLedger;
-import io.cutwatch.server.raft.RaftLedgerConfig;
+import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.nio.file.Path;

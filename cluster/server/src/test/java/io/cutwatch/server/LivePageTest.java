@@ -9,7 +9,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Patience;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.shipper.RecordedHistory;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.wire.Address;

@@ -1,5 +1,14 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.DiskHealth;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.disk.Worker;
+import io.cutwatch.store.partitions.DamagedFile;
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
+import io.cutwatch.store.partitions.Segment;
+import io.cutwatch.store.partitions.SegmentFiles;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageCursor;

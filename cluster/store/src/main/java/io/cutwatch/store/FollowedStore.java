@@ -1,5 +1,6 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.DialledLink;
 import io.cutwatch.wire.Link;

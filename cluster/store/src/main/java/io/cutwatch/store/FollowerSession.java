@@ -1,5 +1,8 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.bytes.Read;
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;

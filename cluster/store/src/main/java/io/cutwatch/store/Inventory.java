@@ -3,6 +3,8 @@ package io.cutwatch.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.store.partitions.RunStorage;
+import io.cutwatch.store.partitions.Segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;

@@ -1,5 +1,7 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.Records;
 import io.cutwatch.wire.Encoder;
 import io.cutwatch.wire.Stretch;
 import java.io.IOException;

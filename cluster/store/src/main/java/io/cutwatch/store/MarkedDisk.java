@@ -1,5 +1,7 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.partitions.Segment;
 import java.io.IOException;
 import java.util.List;
 import java.util.zip.CRC32C;

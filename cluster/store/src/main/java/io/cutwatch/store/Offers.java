@@ -1,5 +1,9 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.bytes.Coverage;
+import io.cutwatch.store.bytes.HistorySlots;
+import io.cutwatch.store.mirror.Mirror;
+import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;

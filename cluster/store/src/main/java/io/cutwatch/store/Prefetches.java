@@ -1,5 +1,7 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Placement;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -11,24 +13,24 @@ import org.jspecify.annotations.Nullable;
  * Fetches from other stores that start before their reads. With one round trip at a time, a checker
  * would read a backlog of many histories more slowly than it grows. Thread-safe.
  */
-final class Prefetches {
+public final class Prefetches {
   private record Key(String run, long history, long offset, int length) {}
 
   /** This leaves a peer room for the reads that wait. */
-  static final int MAX_OPEN = FollowerSession.MAX_OPEN_FETCHES / 2;
+  public static final int MAX_OPEN = FollowerSession.MAX_OPEN_FETCHES / 2;
 
   private final Store store;
 
   /** A fetch that has ended has left its bytes in the mirror's cache. */
   private final Map<Key, CompletableFuture<byte[]>> open = new ConcurrentHashMap<>();
 
-  Prefetches(Store store) {
+  public Prefetches(Store store) {
     this.store = store;
   }
 
   /** Does nothing if the bytes are here, or too many fetches are open. */
   @SuppressWarnings("FutureReturnValueIgnored") // The read meets any failure.
-  void start(String run, long history, long offset, int length) {
+  public void start(String run, long history, long offset, int length) {
     if (isHere(run, history, offset, length)) {
       return;
     }
@@ -44,7 +46,8 @@ final class Prefetches {
   }
 
   /** As {@link Store#fetch}, but it joins the same fetch if that is open. */
-  @Nullable CompletableFuture<byte[]> fetch(String run, long history, long offset, int length) {
+  public @Nullable CompletableFuture<byte[]> fetch(
+      String run, long history, long offset, int length) {
     CompletableFuture<byte[]> started = open.get(new Key(run, history, offset, length));
     return started != null ? started : store.fetch(run, history, offset, length);
   }

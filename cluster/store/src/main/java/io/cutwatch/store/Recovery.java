@@ -1,5 +1,11 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.DamageException;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.Records;
+import io.cutwatch.store.partitions.RunStorage;
+import io.cutwatch.store.partitions.Segment;
+import io.cutwatch.store.partitions.SegmentDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

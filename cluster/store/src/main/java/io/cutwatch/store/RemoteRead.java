@@ -1,6 +1,8 @@
 package io.cutwatch.store;
 
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.store.mirror.Mirror;
+import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Page;

@@ -1,5 +1,7 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;

@@ -1,5 +1,7 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.Segment;
 import io.cutwatch.wire.Clock;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -1,5 +1,16 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.bytes.Copy;
+import io.cutwatch.store.bytes.GrowthListener;
+import io.cutwatch.store.bytes.Read;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.disk.Worker;
+import io.cutwatch.store.mirror.FetchedBytes;
+import io.cutwatch.store.mirror.Mirror;
+import io.cutwatch.store.partitions.DamagedFile;
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostControl;
@@ -49,7 +60,7 @@ public final class Store {
   final Clock clock;
   final Loop thread;
   final HostControl control;
-  final StoreCatalog catalog;
+  public final StoreCatalog catalog;
   final FileKeeper files;
   final Worker reader;
   final Repairer repairer;

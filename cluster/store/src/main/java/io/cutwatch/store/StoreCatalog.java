@@ -1,5 +1,13 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.bytes.BlockPool;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.mirror.Mirror;
+import io.cutwatch.store.partitions.DirectoryCache;
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
+import io.cutwatch.store.partitions.SetAside;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.Placement;
@@ -17,7 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All the runs, partitions and streams of a store. For its thread, except where noted. */
-final class StoreCatalog {
+public final class StoreCatalog {
   final BlockPool pool;
   final SetAside setAside;
 
@@ -63,7 +71,7 @@ final class StoreCatalog {
     return streams.values();
   }
 
-  Placement placement() {
+  public Placement placement() {
     return placement;
   }
 

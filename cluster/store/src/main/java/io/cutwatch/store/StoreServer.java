@@ -1,5 +1,13 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.bytes.Copy;
+import io.cutwatch.store.bytes.GrowthListener;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.InlineWorker;
+import io.cutwatch.store.disk.LocalDisk;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.disk.ThreadWorker;
+import io.cutwatch.store.disk.Worker;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;

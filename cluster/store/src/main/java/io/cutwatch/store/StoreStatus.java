@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why it takes no writes just now, such as a full disk
  * @param doubts why more may be missing than it can tell
  * @param badFiles how many it has found damaged or unreadable since its start
- * @param reconfirming it has {@link RecoveredBytes} that are not confirmed again, and so not
+ * @param reconfirming it has {@code RecoveredBytes} that are not confirmed again, and so not
  *     offered
  * @param hosts the shippers that are connected
  */

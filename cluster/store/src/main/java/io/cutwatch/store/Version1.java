@@ -1,6 +1,13 @@
 package io.cutwatch.store;
 
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.store.bytes.Memtable;
+import io.cutwatch.store.bytes.RecentBytes;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.Records;
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
+import io.cutwatch.store.partitions.Segment;
 import io.cutwatch.wire.Decoder;
 import io.cutwatch.wire.Encoder;
 import io.cutwatch.wire.Page;

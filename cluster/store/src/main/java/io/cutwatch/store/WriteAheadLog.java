@@ -1,5 +1,9 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.DamageException;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.DiskHealth;
+import io.cutwatch.store.disk.Worker;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Encoder;
 import io.cutwatch.wire.Stretch;

@@ -1,5 +1,7 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,22 +11,22 @@ import java.util.function.BooleanSupplier;
 /**
  * A real disk that counts its work, and can be made to fail reads, or all after so many changes.
  */
-final class CountingDisk implements Disk, AutoCloseable {
-  long reads;
-  long readBytes;
-  long writtenBytes;
+public final class CountingDisk implements Disk, AutoCloseable {
+  public long reads;
+  public long readBytes;
+  public long writtenBytes;
   long syncs;
   long opens;
-  long freeBytes = 1L << 30;
+  public long freeBytes = 1L << 30;
   long changesLeft = Long.MAX_VALUE;
   boolean syncsFail;
-  BooleanSupplier full = () -> false;
+  public BooleanSupplier full = () -> false;
   Runnable aroundChange = () -> {};
   BiPredicate<String, Long> unreadable = (file, position) -> false;
 
   private final LocalDisk disk;
 
-  CountingDisk(Path directory) throws IOException {
+  public CountingDisk(Path directory) throws IOException {
     disk = new LocalDisk(directory);
   }
 

@@ -5,6 +5,7 @@ import static io.cutwatch.store.SteppedStore.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.store.SteppedStore.TestLink;
+import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;

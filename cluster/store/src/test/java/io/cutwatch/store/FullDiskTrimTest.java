@@ -3,6 +3,10 @@ package io.cutwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.store.disk.LocalDisk;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,7 @@ package io.cutwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.store.SteppedStore.TestLink;
+import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Encoder;
 import io.cutwatch.wire.Link;

@@ -5,6 +5,8 @@ import static io.cutwatch.store.SteppedStore.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;

@@ -3,6 +3,10 @@ package io.cutwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Pieces;
+import io.cutwatch.store.bytes.GrowthListener;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.disk.Worker;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
@@ -24,11 +28,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A store named "a", stepped by hand. The test plays its shippers and its peers. */
-final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoCloseable {
-  static final String RUN = "../run";
+public final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoCloseable {
+  public static final String RUN = "../run";
 
   /** The store's end of a link. */
-  static final class TestLink implements Link {
+  public static final class TestLink implements Link {
     final List<Message> sent = new ArrayList<>();
     boolean reading = true;
     boolean closed;
@@ -53,18 +57,18 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
       closed = true;
     }
 
-    <T> List<T> sent(Class<T> type) {
+    public <T> List<T> sent(Class<T> type) {
       return sent.stream().filter(type::isInstance).map(type::cast).toList();
     }
   }
 
-  final CountingDisk disk;
-  final Store store;
-  final List<String> growth = new ArrayList<>();
-  final List<Pieces> pages = new ArrayList<>();
-  final Map<String, Link.Handler> peers = new HashMap<>();
+  public final CountingDisk disk;
+  public final Store store;
+  public final List<String> growth = new ArrayList<>();
+  public final List<Pieces> pages = new ArrayList<>();
+  public final Map<String, Link.Handler> peers = new HashMap<>();
   final Map<String, TestLink> peerLinks = new HashMap<>();
-  long nowMillis;
+  public long nowMillis;
   int waits;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -80,7 +84,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
     store = new Store("a", world, limits, this, request -> new CompletableFuture<>());
   }
 
-  SteppedStore(CountingDisk disk, StoreLimits limits, String... others) throws IOException {
+  public SteppedStore(CountingDisk disk, StoreLimits limits, String... others) throws IOException {
     this(disk, disk, limits, others);
   }
 
@@ -95,7 +99,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
     peers.forEach((name, peer) -> peer.received(new Message.Welcome("cluster", name)));
   }
 
-  static SteppedStore withNoView(CountingDisk disk, StoreLimits limits) throws IOException {
+  public static SteppedStore withNoView(CountingDisk disk, StoreLimits limits) throws IOException {
     return new SteppedStore(limits, disk, disk);
   }
 
@@ -104,7 +108,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
   }
 
   /** What every test's histories hold. */
-  static byte[] bytes(long history, long offset, int length) {
+  public static byte[] bytes(long history, long offset, int length) {
     byte[] bytes = new byte[length];
     for (int i = 0; i < length; i++) {
       bytes[i] = (byte) (history * 31 + (offset + i) * 7 + (offset + i) / 251);
@@ -112,46 +116,46 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
     return bytes;
   }
 
-  static Page page(long history, long offset, int length, long aliveMicros) {
+  public static Page page(long history, long offset, int length, long aliveMicros) {
     return new PageBuilder()
         .add(history, offset, bytes(history, offset, length), aliveMicros)
         .build();
   }
 
-  Link.Handler shipper(TestLink link) {
+  public Link.Handler shipper(TestLink link) {
     Link.Handler shipper = store.accept(link);
     shipper.received(new Message.Ship("host"));
     return shipper;
   }
 
-  void fromPeer(String name, Message message) {
+  public void fromPeer(String name, Message message) {
     Objects.requireNonNull(peers.get(name)).received(message);
   }
 
-  TestLink linkTo(String name) {
+  public TestLink linkTo(String name) {
     return Objects.requireNonNull(peerLinks.get(name));
   }
 
-  void assertServes(String run, long history, long offset, int length) {
+  public void assertServes(String run, long history, long offset, int length) {
     byte[] read = new byte[length];
     store.read(run, history, offset, read, length);
     assertThat(read).isEqualTo(bytes(history, offset, length));
   }
 
-  Map<Long, Long> lengths(String run) {
+  public Map<Long, Long> lengths(String run) {
     Map<Long, Long> lengths = new HashMap<>();
     store.histories(run, (same, history, length, alive) -> lengths.put(history, length));
     return lengths;
   }
 
   /** Does the disk's work and the timers', with no tick. */
-  void work() {
+  public void work() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
   }
 
-  void ticks(int count) {
+  public void ticks(int count) {
     work();
     for (int i = 0; i < count; i++) {
       nowMillis += Store.TICK_MILLIS;
@@ -161,7 +165,7 @@ final class SteppedStore implements Clock, Loop, Worker, GrowthListener, AutoClo
   }
 
   /** Lets the log grow old, so that all is moved into segments. */
-  void fileAll() {
+  public void fileAll() {
     nowMillis += 60_000;
     ticks(2);
   }

@@ -3,6 +3,8 @@ package io.cutwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.store.bytes.GrowthListener;
+import io.cutwatch.store.disk.ThreadWorker;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostControl;

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.store.SteppedStore.TestLink;
+import io.cutwatch.store.disk.LocalDisk;
+import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.MalformedException;

@@ -3,6 +3,8 @@ package io.cutwatch.store;
 import static io.cutwatch.store.SteppedStore.RUN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;

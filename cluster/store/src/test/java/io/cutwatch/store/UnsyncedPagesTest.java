@@ -5,6 +5,8 @@ import static io.cutwatch.store.SteppedStore.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.store.SteppedStore.TestLink;
+import io.cutwatch.store.bytes.Copy;
+import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;

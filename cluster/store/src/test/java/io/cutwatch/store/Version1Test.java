@@ -3,6 +3,8 @@ package io.cutwatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;

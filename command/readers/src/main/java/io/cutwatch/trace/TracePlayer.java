@@ -1,10 +1,10 @@
 package io.cutwatch.trace;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.HistoryFormat;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Watch;

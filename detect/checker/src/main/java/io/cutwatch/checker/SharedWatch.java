@@ -1,10 +1,10 @@
 package io.cutwatch.checker;
 
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.match.Assignment;
-import io.cutwatch.checker.match.RunGaps;
-import io.cutwatch.checker.match.Suggestions;
 import io.cutwatch.checker.match.WatchChecker;
+import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.checker.match.results.RunGaps;
+import io.cutwatch.checker.match.results.Suggestions;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.model.Conclusion;

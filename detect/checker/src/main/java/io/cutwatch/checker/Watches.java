@@ -5,7 +5,7 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Saver;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Gap;
-import io.cutwatch.probe.internal.HistoryFormat;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;

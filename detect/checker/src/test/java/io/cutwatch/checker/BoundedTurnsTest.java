@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

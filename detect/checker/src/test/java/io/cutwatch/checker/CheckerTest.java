@@ -9,7 +9,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;

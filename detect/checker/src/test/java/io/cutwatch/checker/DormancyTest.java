@@ -2,10 +2,10 @@ package io.cutwatch.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.cutwatch.checker.match.CountedList;
+import io.cutwatch.checker.match.results.CountedList;
 import io.cutwatch.model.RunFacts;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,7 +3,7 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Gap;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -6,7 +6,7 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import org.junit.jupiter.api.Test;
 
 class OversizedDetectionTest {

@@ -3,7 +3,7 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Detection;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

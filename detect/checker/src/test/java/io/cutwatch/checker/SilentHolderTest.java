@@ -4,7 +4,7 @@ import static io.cutwatch.checker.ScriptedRun.send;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

@@ -8,7 +8,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,10 +1,10 @@
 package io.cutwatch.verify;
 
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
-import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.probe.internal.HistoryFormat.PEER;
+import static io.cutwatch.history.HistoryFormat.FLAG;
+import static io.cutwatch.history.HistoryFormat.MARK;
+import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.history.HistoryFormat.PEER;
 
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;

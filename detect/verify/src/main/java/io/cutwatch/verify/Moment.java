@@ -2,12 +2,12 @@ package io.cutwatch.verify;
 
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP_AT_END;
-import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
-import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
-import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.GAP;
+import static io.cutwatch.history.HistoryFormat.GAP_AT_END;
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+import static io.cutwatch.history.HistoryFormat.SKIP;
+import static io.cutwatch.history.HistoryFormat.TAINT;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;

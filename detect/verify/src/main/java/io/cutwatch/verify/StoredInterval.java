@@ -1,8 +1,8 @@
 package io.cutwatch.verify;
 
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
+import static io.cutwatch.history.HistoryFormat.GAP;
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+import static io.cutwatch.history.HistoryFormat.RESTART;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.Death;

@@ -1,6 +1,6 @@
 package io.cutwatch.verify;
 
-import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
 
 import io.cutwatch.history.Death;
 import io.cutwatch.model.CutEntry;

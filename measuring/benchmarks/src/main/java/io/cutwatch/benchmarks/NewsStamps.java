@@ -1,9 +1,9 @@
 package io.cutwatch.benchmarks;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.internal.DirectStamp;
 import io.cutwatch.probe.internal.Hash;
-import io.cutwatch.probe.internal.HistoryFormat;
 import java.nio.ByteBuffer;
 import java.util.Random;
 

@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,21 +27,20 @@ class ArchitectureTest {
   /** Not among them: the verifier to the checker, or any part of the data path to the ledger. */
   @ParameterizedTest
   @CsvSource({
-    "history,  probe",
     "watch,    model",
-    "checker,  model watch history probe",
+    "checker,  model watch history",
     "wire,     model os",
     "store,    model os wire",
-    "shipper,  model os wire probe",
+    "shipper,  model os wire history probe",
     "ledger,   model os watch wire",
     "node,     model os watch wire history probe checker store shipper ledger api report verify",
     "server,   model os watch wire checker store ledger node api report",
     "api,      model os wire",
-    "trace,    model watch probe",
+    "trace,    model watch history probe",
     "shiviz,   model watch trace",
     "report,   model watch api",
     "launch,   model os wire api",
-    "verify,   model watch history probe api",
+    "verify,   model watch history api",
   })
   void aPartFollowsOnlyItsArrows(String part, String allowed) {
     noClasses()
@@ -53,8 +53,67 @@ class ArchitectureTest {
         .check(MAIN);
   }
 
+  /** Each package of a divided part is followed by the others of that part which it may use. */
   @ParameterizedTest
-  @ValueSource(strings = {"probe", "oracle", "model", "os"})
+  @CsvSource({
+    "store,         disk,",
+    "store,         bytes,",
+    "store,         mirror,      disk bytes",
+    "store,         partitions,  disk bytes mirror",
+    "server.raft,   log,",
+    "server.raft,   disk,        log",
+    "server.raft,   voting,      log disk",
+    "server.raft,   admission,   log disk voting",
+    "checker.match, pattern,",
+    "checker.match, elimination, pattern results retention keys",
+    "checker.match, results,     pattern elimination keys",
+    "checker.match, retention,   pattern elimination results fixed",
+    "checker.match, fixed,       pattern elimination results retention",
+    "checker.match, changes,     elimination",
+    "checker.match, keys,        pattern elimination retention changes variables",
+    "checker.match, variables,   pattern elimination results retention changes keys quotas",
+    "checker.match, quotas,      pattern elimination results retention keys variables",
+  })
+  void aPackageFollowsOnlyItsArrows(String part, String name, @Nullable String allowed) {
+    String[] reachable =
+        Pattern.compile(" ")
+            .splitAsStream(allowed == null ? name : name + " " + allowed)
+            .map(each -> ROOT + part + "." + each + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(ROOT + part + "." + name + "..")
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage(ROOT + part + "..")
+                .and(DescribedPredicate.not(resideInAnyPackage(reachable))))
+        .check(MAIN);
+  }
+
+  @Test
+  void onlyTheProbeUsesItsInternals() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(ROOT + "probe..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(ROOT + "probe.internal..")
+        .check(MAIN);
+  }
+
+  @Test
+  void theProbeNeedsOnlyTheJdkAndTheHistoryFormat() {
+    classes()
+        .that()
+        .resideInAPackage(ROOT + "probe..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(ROOT + "probe..", ROOT + "history..", "java..", "org.jspecify..", "")
+        .check(MAIN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"history", "oracle", "model", "os"})
   void aPartNeedsOnlyTheJdk(String part) {
     classes()
         .that()

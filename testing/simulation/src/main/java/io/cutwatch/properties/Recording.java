@@ -2,12 +2,12 @@ package io.cutwatch.properties;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.HistoryFormat;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.properties.Faults.Fault;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

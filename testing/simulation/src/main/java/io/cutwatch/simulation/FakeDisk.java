@@ -1,6 +1,6 @@
 package io.cutwatch.simulation;
 
-import io.cutwatch.store.Disk;
+import io.cutwatch.store.disk.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

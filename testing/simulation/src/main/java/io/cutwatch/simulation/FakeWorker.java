@@ -1,6 +1,6 @@
 package io.cutwatch.simulation;
 
-import io.cutwatch.store.Worker;
+import io.cutwatch.store.disk.Worker;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;

@@ -5,7 +5,7 @@ import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Recording;
-import io.cutwatch.store.StoreLimits;
+import io.cutwatch.store.disk.StoreLimits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.cutwatch.properties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Excerpt;
@@ -15,7 +16,6 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.properties.Faults.Fault;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;

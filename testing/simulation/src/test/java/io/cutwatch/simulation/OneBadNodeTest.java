@@ -2,7 +2,7 @@ package io.cutwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.store.StoreLimits;
+import io.cutwatch.store.disk.StoreLimits;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;

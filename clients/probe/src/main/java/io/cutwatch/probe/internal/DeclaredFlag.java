@@ -1,9 +1,9 @@
 package io.cutwatch.probe.internal;
 
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.LOWER;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
 import static io.cutwatch.probe.internal.TrueKeys.NONE;
 

@@ -1,7 +1,8 @@
 package io.cutwatch.probe.internal;
 
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Channel;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

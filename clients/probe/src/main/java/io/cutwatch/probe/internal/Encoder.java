@@ -2,6 +2,7 @@ package io.cutwatch.probe.internal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.history.HistoryFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

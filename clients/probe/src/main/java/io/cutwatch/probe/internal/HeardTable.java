@@ -1,5 +1,7 @@
 package io.cutwatch.probe.internal;
 
+import io.cutwatch.history.HistoryFormat;
+
 /**
  * For direct stamps, each peer's number and the latest time recorded for it. The table is a bare
  * array, so that a receive reaches its peer in one step and on one cache line.

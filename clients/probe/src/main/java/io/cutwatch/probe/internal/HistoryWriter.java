@@ -1,17 +1,18 @@
 package io.cutwatch.probe.internal;
 
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
-import static io.cutwatch.probe.internal.HistoryFormat.PEER;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
-import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
-import static io.cutwatch.probe.internal.HistoryFormat.UNSTAMPED;
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.FLAG;
+import static io.cutwatch.history.HistoryFormat.GAP;
+import static io.cutwatch.history.HistoryFormat.MARK;
+import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.history.HistoryFormat.OPEN;
+import static io.cutwatch.history.HistoryFormat.PEER;
+import static io.cutwatch.history.HistoryFormat.RESTART;
+import static io.cutwatch.history.HistoryFormat.SKIP;
+import static io.cutwatch.history.HistoryFormat.TAINT;
+import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
 
+import io.cutwatch.history.HistoryFormat;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a whole history on the heap, after a header that only its {@link Tail} uses. It never runs
  * out of room, and has no successor to serve.
  */
-final class MemorySink implements HistorySink {
+public final class MemorySink implements HistorySink {
   private ByteBuffer bytes = ByteBuffer.allocate(Tail.HEADER_BYTES + 64);
 
   @SuppressWarnings("NullAway.Init")
@@ -30,11 +30,11 @@ final class MemorySink implements HistorySink {
     tail.moveTo(Tail.HEADER_BYTES, bytes.capacity() - Tail.HEADER_BYTES);
   }
 
-  int length() {
+  public int length() {
     return (int) tail.length();
   }
 
-  void read(long offset, byte[] into, int at, int count) {
+  public void read(long offset, byte[] into, int at, int count) {
     Objects.checkFromIndexSize(offset, count, length());
     bytes.get(Tail.HEADER_BYTES + (int) offset, into, at, count);
   }

@@ -1,13 +1,14 @@
 package io.cutwatch.probe.internal;
 
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP_UNRECORDED;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_CLOSED;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN_DIRECT;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.RESUME;
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.GAP_UNRECORDED;
+import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.history.HistoryFormat.MARK_CLOSED;
+import static io.cutwatch.history.HistoryFormat.OPEN_DIRECT;
+import static io.cutwatch.history.HistoryFormat.RESTART;
+import static io.cutwatch.history.HistoryFormat.RESUME;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
@@ -31,14 +32,14 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   /** Room for the records that start a history again: a SKIP, a TAINT and a RESTART. */
   private static final int RESTART_BYTES = 40;
 
-  final long id;
+  public final long id;
   final RunKeys keys;
   TrueKeys trueKeys = new TrueKeys(false);
 
   /** A change or a receive came after the close, so no stamp can tell what this process knows. */
   boolean clockLost;
 
-  boolean closed;
+  public boolean closed;
 
   private boolean changedAfterClose;
   private boolean unborn;
@@ -367,7 +368,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     publishClock();
   }
 
-  final void markAlive() {
+  public final void markAlive() {
     locked(
         () -> {
           if (!closed) {
@@ -376,7 +377,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
         });
   }
 
-  final void beginGap() {
+  public final void beginGap() {
     locked(
         () -> {
           if (!closed) {
@@ -386,7 +387,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   @Override
-  final boolean resume() {
+  public final boolean resume() {
     boolean done;
     lock();
     try {

@@ -1,5 +1,6 @@
 package io.cutwatch.probe.internal;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;

@@ -1,6 +1,6 @@
 package io.cutwatch.probe.internal;
 
-import static io.cutwatch.probe.internal.HistoryFormat.MAX_TEXT_BYTES;
+import static io.cutwatch.history.HistoryFormat.MAX_TEXT_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;

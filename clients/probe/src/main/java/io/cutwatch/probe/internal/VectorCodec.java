@@ -1,7 +1,8 @@
 package io.cutwatch.probe.internal;
 
-import static io.cutwatch.probe.internal.HistoryFormat.ID_BYTES;
+import static io.cutwatch.history.HistoryFormat.ID_BYTES;
 
+import io.cutwatch.history.HistoryFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

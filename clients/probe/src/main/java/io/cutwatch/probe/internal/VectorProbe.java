@@ -1,6 +1,6 @@
 package io.cutwatch.probe.internal;
 
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
 
 import io.cutwatch.probe.Channel;
 import io.cutwatch.probe.internal.VectorCodec.Link;

@@ -1,9 +1,9 @@
 package io.cutwatch.probe.spool;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.Hash;
-import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.IdleProbe;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Rehearsal;

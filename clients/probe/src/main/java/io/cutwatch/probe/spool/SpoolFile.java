@@ -11,9 +11,9 @@ import static io.cutwatch.probe.internal.Tail.WALL;
 import static io.cutwatch.probe.internal.Tail.stateAt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.Hash;
-import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.probe.internal.PeerTable;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Tail;

@@ -3,6 +3,7 @@ package io.cutwatch.probe.internal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;

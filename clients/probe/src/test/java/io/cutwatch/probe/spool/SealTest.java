@@ -4,7 +4,7 @@ import static io.cutwatch.probe.StampKind.VECTOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.internal.RecordingProbe;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
-import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.pattern.Assignment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -4,7 +4,7 @@ import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.explain.Inquiry;
-import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Arming;

@@ -5,7 +5,7 @@ import io.cutwatch.model.Pieces;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.store.GrowthListener;
+import io.cutwatch.store.bytes.GrowthListener;
 import io.cutwatch.wire.Page;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.cutwatch.node.checking;
 
-import io.cutwatch.checker.match.Assignment;
+import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.node.checking.WatchSizes.Size;

@@ -1,8 +1,8 @@
 package io.cutwatch.node.histories;
 
-import io.cutwatch.store.Copy;
-import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.StoreStatus;
+import io.cutwatch.store.bytes.Copy;
+import io.cutwatch.store.bytes.GrowthListener;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,8 +2,8 @@ package io.cutwatch.node.histories;
 
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
-import io.cutwatch.store.GrowthListener;
 import io.cutwatch.store.StoreStatus;
+import io.cutwatch.store.bytes.GrowthListener;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -8,7 +8,7 @@ import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.snapshots.Donor;
 import io.cutwatch.node.snapshots.Offer;
-import io.cutwatch.store.Copy;
+import io.cutwatch.store.bytes.Copy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

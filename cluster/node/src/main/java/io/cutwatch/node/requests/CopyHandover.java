@@ -12,7 +12,7 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Witnesses;
 import io.cutwatch.node.waiting.Threads;
-import io.cutwatch.store.Copy;
+import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Placement;
 import java.time.Duration;

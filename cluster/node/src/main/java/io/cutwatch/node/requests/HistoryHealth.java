@@ -1,7 +1,7 @@
 package io.cutwatch.node.requests;
 
-import static io.cutwatch.probe.internal.HistoryFormat.MARK;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.history.HistoryFormat.MARK;
+import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.base.Base;

@@ -10,7 +10,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;

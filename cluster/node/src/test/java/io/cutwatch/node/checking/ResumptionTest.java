@@ -25,7 +25,7 @@ import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -13,7 +13,7 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,5 +1,14 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.server.raft.admission.KnownPeers;
+import io.cutwatch.server.raft.log.Forwarder;
+import io.cutwatch.server.raft.log.PeerState;
+import io.cutwatch.server.raft.log.Request;
+import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.Submitter;
+import io.cutwatch.server.raft.voting.EarlyElection;
+import io.cutwatch.server.raft.voting.ReverseForwarder;
+import io.cutwatch.server.raft.voting.Voter;
 import io.cutwatch.server.transport.Acceptor;
 import io.cutwatch.server.transport.Frame;
 import java.io.IOException;

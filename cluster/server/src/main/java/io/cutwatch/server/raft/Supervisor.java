@@ -2,7 +2,25 @@ package io.cutwatch.server.raft;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.cutwatch.server.raft.Voter.Ticket;
+import io.cutwatch.server.raft.admission.Candidacy;
+import io.cutwatch.server.raft.admission.Divergence;
+import io.cutwatch.server.raft.admission.KnownPeers;
+import io.cutwatch.server.raft.admission.Observer;
+import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.server.raft.disk.VoterDisk;
+import io.cutwatch.server.raft.log.Identity;
+import io.cutwatch.server.raft.log.PeerState;
+import io.cutwatch.server.raft.log.Replica;
+import io.cutwatch.server.raft.log.Request;
+import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.Seat;
+import io.cutwatch.server.raft.log.StopSignal;
+import io.cutwatch.server.raft.log.Voters;
+import io.cutwatch.server.raft.voting.Leadership;
+import io.cutwatch.server.raft.voting.RatisStateMachine;
+import io.cutwatch.server.raft.voting.ReverseForwarder;
+import io.cutwatch.server.raft.voting.Voter;
+import io.cutwatch.server.raft.voting.Voter.Ticket;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.cutwatch.server.raft;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.log.Seat;
 import io.cutwatch.server.transport.Frame;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,15 @@ package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.server.raft.Request.Checked;
+import io.cutwatch.server.raft.log.Barriers;
+import io.cutwatch.server.raft.log.Position;
+import io.cutwatch.server.raft.log.Request;
+import io.cutwatch.server.raft.log.Request.Checked;
+import io.cutwatch.server.raft.log.Seat;
+import io.cutwatch.server.raft.log.Submitter;
+import io.cutwatch.server.raft.log.Voters;
+import io.cutwatch.server.raft.voting.EarlyElection;
+import io.cutwatch.server.raft.voting.PingTimes;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.List;

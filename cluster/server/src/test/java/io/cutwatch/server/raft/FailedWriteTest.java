@@ -3,6 +3,7 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.disk.CopyDetectorTest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

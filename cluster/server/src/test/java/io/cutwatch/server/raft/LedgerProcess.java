@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.wire.Address;
 import java.io.File;
 import java.io.IOException;

@@ -4,7 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.os.Directories;
-import io.cutwatch.server.raft.PeerState.Standing;
+import io.cutwatch.server.raft.disk.CopyDetector;
+import io.cutwatch.server.raft.disk.CopyDetectorTest;
+import io.cutwatch.server.raft.log.PeerState;
+import io.cutwatch.server.raft.log.PeerState.Standing;
+import io.cutwatch.server.raft.log.Request;
+import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.Seat;
+import io.cutwatch.server.raft.log.Sighting;
+import io.cutwatch.server.raft.log.Voters;
 import io.cutwatch.server.transport.Dialer;
 import io.cutwatch.server.transport.Frame;
 import io.cutwatch.wire.Address;

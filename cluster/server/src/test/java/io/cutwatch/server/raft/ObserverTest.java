@@ -5,6 +5,16 @@ import static io.cutwatch.server.raft.ObserverTest.Outcome.NO_LEADER;
 import static io.cutwatch.server.raft.ObserverTest.Outcome.SILENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.server.raft.admission.Divergence;
+import io.cutwatch.server.raft.admission.KnownPeers;
+import io.cutwatch.server.raft.admission.Observer;
+import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.server.raft.log.Replica;
+import io.cutwatch.server.raft.log.Request;
+import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.StopSignal;
+import io.cutwatch.server.raft.log.Submitter;
+import io.cutwatch.server.raft.log.Voters;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.net.SocketTimeoutException;

@@ -12,6 +12,7 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.TermCount;
+import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.io.IOException;

@@ -3,6 +3,10 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.disk.VoteAdmission;
+import io.cutwatch.server.raft.disk.VoterDisk;
+import io.cutwatch.server.raft.log.RaftSnapshots;
+import io.cutwatch.server.raft.log.Voters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.cutwatch.checker.base;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.probe.internal.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import java.util.Arrays;

@@ -2,16 +2,16 @@ package io.cutwatch.checker.base;
 
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP_AT_END;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
-import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
-import static io.cutwatch.probe.internal.HistoryFormat.PEER;
-import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.GAP;
+import static io.cutwatch.history.HistoryFormat.GAP_AT_END;
+import static io.cutwatch.history.HistoryFormat.MARK;
+import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.history.HistoryFormat.NOTE;
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+import static io.cutwatch.history.HistoryFormat.OPEN;
+import static io.cutwatch.history.HistoryFormat.PEER;
+import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.CorruptHistoryException;

@@ -1,6 +1,6 @@
 package io.cutwatch.checker.base;
 
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.history.HistoryFormat;
 
 /**
  * Where a base cuts one history, and a reader's three numbers there.

@@ -1,8 +1,8 @@
 package io.cutwatch.checker.base;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
-import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package io.cutwatch.checker.base;
 
-import static io.cutwatch.probe.internal.HistoryFormat.DAMAGE;
-import static io.cutwatch.probe.internal.HistoryFormat.GAP;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN_UNBORN;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.TAINT;
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
+import static io.cutwatch.history.HistoryFormat.GAP;
+import static io.cutwatch.history.HistoryFormat.LOWER;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.NOTE;
+import static io.cutwatch.history.HistoryFormat.OPEN_UNBORN;
+import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.RESTART;
+import static io.cutwatch.history.HistoryFormat.TAINT;
 
 import io.cutwatch.checker.base.FirstHolds.End;
 import io.cutwatch.checker.base.FirstHolds.Hold;

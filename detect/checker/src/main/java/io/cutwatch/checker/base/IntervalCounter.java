@@ -2,7 +2,7 @@ package io.cutwatch.checker.base;
 
 import io.cutwatch.checker.base.PartShape.Slot;
 import io.cutwatch.history.HistoryDecoder;
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.history.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

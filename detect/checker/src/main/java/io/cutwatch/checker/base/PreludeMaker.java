@@ -4,7 +4,7 @@ import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.HistoryDecoder;
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;

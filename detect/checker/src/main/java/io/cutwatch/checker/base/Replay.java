@@ -1,11 +1,11 @@
 package io.cutwatch.checker.base;
 
-import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.NOTE;
-import static io.cutwatch.probe.internal.HistoryFormat.PEER;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.FLAG;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.NOTE;
+import static io.cutwatch.history.HistoryFormat.PEER;
+import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.CorruptHistoryException;

@@ -4,7 +4,7 @@ import io.cutwatch.checker.explain.Receives.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.KeptInterval;
+import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.Excerpt.Event;
 import io.cutwatch.model.Excerpt.Message;

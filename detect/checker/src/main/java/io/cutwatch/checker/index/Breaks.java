@@ -3,7 +3,7 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.history.HistoryFormat;
 import java.util.List;
 
 /** The rare events of one history: restarts, gaps and damaged stamps, each by its time. */

@@ -1,6 +1,6 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 
 import io.cutwatch.history.CorruptHistoryException;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.history.HistoryFormat;
 import java.util.Objects;
 
 /** Walks forward over the events of an opened timeline. The getters describe the next event. */

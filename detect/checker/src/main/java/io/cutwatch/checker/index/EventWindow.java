@@ -1,10 +1,10 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.RESTART;
-import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+import static io.cutwatch.history.HistoryFormat.LOWER;
+import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.RESTART;
+import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.probe.internal.HistoryFormat.NO_WALL;
-import static io.cutwatch.probe.internal.HistoryFormat.SKIP;
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.scratch.Loader;

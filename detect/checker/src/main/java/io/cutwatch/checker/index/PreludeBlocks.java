@@ -1,8 +1,8 @@
 package io.cutwatch.checker.index;
 
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.OPEN;
+import static io.cutwatch.history.HistoryFormat.RAISE;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.ArrayList;

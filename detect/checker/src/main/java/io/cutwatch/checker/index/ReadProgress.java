@@ -2,7 +2,7 @@ package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.probe.internal.HistoryFormat;
+import io.cutwatch.history.HistoryFormat;
 import org.jspecify.annotations.Nullable;
 
 /** How many of a history's bytes there are, how many have been read, and whether more may come. */

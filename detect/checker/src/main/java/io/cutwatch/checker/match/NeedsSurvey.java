@@ -6,6 +6,8 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.retention.Pivots;
+import io.cutwatch.checker.match.retention.TrimBounds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -3,7 +3,7 @@ package io.cutwatch.checker.base;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

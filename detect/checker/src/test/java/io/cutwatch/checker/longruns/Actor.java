@@ -2,8 +2,8 @@ package io.cutwatch.checker.longruns;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,15 +1,15 @@
 package io.cutwatch.benchmarks.checker;
 
-import static io.cutwatch.probe.internal.HistoryFormat.FLAG;
-import static io.cutwatch.probe.internal.HistoryFormat.ID_BYTES;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER;
-import static io.cutwatch.probe.internal.HistoryFormat.LOWER_KEY;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK;
-import static io.cutwatch.probe.internal.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.probe.internal.HistoryFormat.OPEN;
-import static io.cutwatch.probe.internal.HistoryFormat.PEER;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE;
-import static io.cutwatch.probe.internal.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.FLAG;
+import static io.cutwatch.history.HistoryFormat.ID_BYTES;
+import static io.cutwatch.history.HistoryFormat.LOWER;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.MARK;
+import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.history.HistoryFormat.OPEN;
+import static io.cutwatch.history.HistoryFormat.PEER;
+import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.io.ByteArrayOutputStream;

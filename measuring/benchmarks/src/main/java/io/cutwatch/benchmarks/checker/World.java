@@ -2,7 +2,7 @@ package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.internal.ScriptedProbe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,0 +1,159 @@
+package io.cutwatch.server.raft.admission;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.CheckedFile;
+import io.cutwatch.server.raft.log.PeerState;
+import io.cutwatch.server.raft.log.PeerState.Standing;
+import io.cutwatch.server.raft.log.Request;
+import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.Sighting;
+import io.cutwatch.server.raft.log.Voters;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node knows of the others: where to find them, and how far each voter's disk has been seen
+ * to get. A disk cannot tell that it is an old copy, but those who saw it further on can.
+ */
+public final class KnownPeers {
+  private static final Logger LOG = LoggerFactory.getLogger(KnownPeers.class);
+  private static final Duration PATIENCE = Duration.ofMillis(700);
+  private static final int MAX_REMEMBERED_IDS = 64;
+  private static final int MAX_OTHER_CONTACTS = 5;
+
+  private final RaftLedgerConfig config;
+  private final Rpc rpc;
+  private final Path file;
+  private final Map<String, Sighting> seen = new LinkedHashMap<>();
+  private final Object saving = new Object();
+  private @Nullable UUID group;
+  private Voters voters = Voters.NONE;
+  private @Nullable Stored saved;
+
+  private record Stored(@Nullable UUID group, Voters voters, Map<String, Sighting> seen) {}
+
+  public KnownPeers(RaftLedgerConfig config, Rpc rpc) {
+    this.config = config;
+    this.rpc = rpc;
+    this.file = config.directory().resolve("peers");
+    if (Files.exists(file)) {
+      try {
+        saved = Codec.decode(CheckedFile.read(file), Stored.class);
+        group = saved.group();
+        voters = saved.voters();
+        seen.putAll(saved.seen());
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Carrying on without {}: {}", file, e.getMessage());
+      }
+    }
+  }
+
+  /** The cluster that this node belongs to. The first one that it learns of stays. */
+  public synchronized @Nullable UUID group() {
+    return group;
+  }
+
+  public synchronized Voters voters() {
+    return voters;
+  }
+
+  /** Takes note of a cluster's voters. Returns false if it is not this node's cluster. */
+  public synchronized boolean learn(UUID theirGroup, Voters theirVoters) {
+    if (group != null && !group.equals(theirGroup)) {
+      return false;
+    }
+    group = theirGroup;
+    if (!theirVoters.current().isEmpty()) {
+      voters = theirVoters;
+    }
+    return true;
+  }
+
+  public synchronized void witness(String id, Sighting durable) {
+    // Taking it out first keeps the ids in the order in which they were last heard of.
+    Sighting before = seen.remove(id);
+    seen.put(id, before == null ? durable : Collections.max(List.of(before, durable)));
+    if (seen.size() > MAX_REMEMBERED_IDS) {
+      seen.remove(seen.keySet().iterator().next());
+    }
+  }
+
+  public synchronized Map<String, Sighting> seen() {
+    return new LinkedHashMap<>(seen);
+  }
+
+  /**
+   * Whom to ask, in this order: the voters, and then a few of the peers that the user gave, who may
+   * be the whole cluster. Each group is shuffled, and this node is left out.
+   */
+  List<Address> contacts() {
+    List<Address> voting = shuffledOthers(voters().addresses());
+    Stream<Address> rest =
+        shuffledOthers(config.peers()).stream().filter(peer -> !voting.contains(peer));
+    return Stream.concat(voting.stream(), rest.limit(MAX_OTHER_CONTACTS)).toList();
+  }
+
+  private List<Address> shuffledOthers(Collection<Address> nodes) {
+    List<Address> others = new ArrayList<>(Set.copyOf(nodes));
+    others.remove(config.self());
+    Collections.shuffle(others);
+    return others;
+  }
+
+  /** Asks all of these nodes at once, and returns the answers of those that are not strangers. */
+  public List<PeerState> greet(Collection<Address> nodes) throws InterruptedException {
+    var greeting = new Request.Greet(group(), voters());
+    List<CompletableFuture<PeerState>> calls =
+        nodes.stream()
+            .filter(node -> !node.equals(config.self()))
+            .map(node -> rpc.call(node, greeting, PeerState.class, PATIENCE))
+            .toList();
+    List<PeerState> answers = new ArrayList<>();
+    for (CompletableFuture<PeerState> call : calls) {
+      try {
+        answers.add(call.get());
+      } catch (ExecutionException e) {
+        LOG.debug("No answer to a greeting", e);
+      }
+    }
+    UUID own = group();
+    answers.removeIf(peer -> own != null && peer.group() != null && !own.equals(peer.group()));
+    answers.stream()
+        .filter(peer -> peer.standing() == Standing.VOTING)
+        .forEach(peer -> witness(peer.id(), peer.durable()));
+    return answers;
+  }
+
+  /** Writes what has changed. A failure loses only evidence, so it stops nothing. */
+  public void save() {
+    synchronized (saving) {
+      var now = new Stored(group(), voters(), seen());
+      if (now.group() != null && !now.equals(saved)) {
+        try {
+          CheckedFile.write(file, Codec.encode(now));
+          saved = now;
+        } catch (IOException e) {
+          LOG.debug("Could not write {}", file, e);
+        }
+      }
+    }
+  }
+}

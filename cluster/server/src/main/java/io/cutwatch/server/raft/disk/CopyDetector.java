@@ -1,0 +1,110 @@
+package io.cutwatch.server.raft.disk;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import io.cutwatch.os.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a directory from a copy of it, by an empty file and a link to that file.
+ *
+ * <p>No copy has the file's change time, but a change of owner or mode resets that too. Birth times
+ * survive such a change. The link is there because a copy that is written over the original keeps
+ * the files, and so their birth times, but must make links anew.
+ */
+public final class CopyDetector {
+  private static final FileTime EPOCH = FileTime.fromMillis(0);
+
+  private final Path file;
+  private final Path link;
+
+  /**
+   * What tells a change of owner or mode from a copy.
+   *
+   * @param births what such a change leaves alone
+   * @param ownership what it alters, and writing to the file does not
+   */
+  public record Origin(String births, String ownership) {}
+
+  public CopyDetector(Path directory) {
+    file = directory.resolve("anchor");
+    link = directory.resolve("anchor-link");
+  }
+
+  /**
+   * Makes the link anew, so that no change of owner excuses a copy from before this call. The
+   * caller syncs the directory.
+   */
+  void create() throws IOException {
+    if (!Files.exists(file)) {
+      Directories.sync(Files.createFile(file));
+    }
+    Files.deleteIfExists(link);
+    Files.createSymbolicLink(link, file.getFileName());
+    // Java gives the modification time, which a copy keeps, for a birth time that it cannot read.
+    Files.getFileAttributeView(link, BasicFileAttributeView.class, NOFOLLOW_LINKS)
+        .setTimes(EPOCH, null, null);
+  }
+
+  /** Whether this is the very anchor that had this fingerprint and origin. */
+  boolean matches(String fingerprint, @Nullable Origin origin) throws IOException {
+    if (!Files.exists(file)) {
+      return false;
+    }
+    Origin now = origin();
+    boolean untouched = fingerprint.equals(fingerprint());
+    if (origin == null || now == null) {
+      return untouched;
+    }
+    // A tool that restores only what differs leaves the file alone, and the latest start's link.
+    return now.births().equals(origin.births())
+        && (untouched || !now.ownership().equals(origin.ownership()));
+  }
+
+  String fingerprint() throws IOException {
+    return attribute(file, "ino") + " " + attribute(file, "ctime");
+  }
+
+  /** Null without the link, or if Java or the file system has no birth times. */
+  public @Nullable Origin origin() throws IOException {
+    if (!Files.isSymbolicLink(link)) {
+      return null;
+    }
+    BasicFileAttributes times =
+        Files.readAttributes(link, BasicFileAttributes.class, NOFOLLOW_LINKS);
+    if (!times.lastModifiedTime().equals(EPOCH) || times.creationTime().equals(EPOCH)) {
+      return null;
+    }
+    return new Origin(
+        String.join(" ", birth(link), birth(file), attribute(file, "lastModifiedTime")),
+        attribute(link, "ctime") + " " + attribute(file, "mode"));
+  }
+
+  /** When the newest of the anchor's files and this one was made. Null if that cannot be told. */
+  @Nullable FileTime newestBirth(Path other) throws IOException {
+    if (!Files.isSymbolicLink(link) || !Files.exists(file) || birthTime(link).equals(EPOCH)) {
+      return null;
+    }
+    return Collections.max(List.of(birthTime(link), birthTime(file), birthTime(other)));
+  }
+
+  private static FileTime birthTime(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class, NOFOLLOW_LINKS).creationTime();
+  }
+
+  private static String birth(Path path) throws IOException {
+    return attribute(path, "ino") + " " + birthTime(path);
+  }
+
+  private static String attribute(Path path, String name) throws IOException {
+    return Files.getAttribute(path, "unix:" + name, NOFOLLOW_LINKS).toString();
+  }
+}

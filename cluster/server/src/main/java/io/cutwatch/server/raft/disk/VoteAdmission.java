@@ -1,0 +1,183 @@
+package io.cutwatch.server.raft.disk;
+
+import io.cutwatch.server.raft.log.PeerState;
+import io.cutwatch.server.raft.log.PeerState.Standing;
+import io.cutwatch.server.raft.log.Position;
+import io.cutwatch.server.raft.log.Sighting;
+import io.cutwatch.server.raft.log.Voters;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether a restarted voter may vote again while no quorum exists without it, as after a
+ * loss of power. Pure.
+ *
+ * <p>Returning voters come in one at a time, the most up-to-date log first, and only until they are
+ * a quorum. That quorum has the best log of all who answered, and cannot elect a worse one. So if
+ * all voters answer, no commit is lost as long as one of its copies is intact, even if nobody can
+ * tell which disk is an old one. If one does not answer, it may hold the only copy, so a voter must
+ * prove that it has forgotten nothing.
+ *
+ * <p>If all answer, but too few have their disks, no quorum will ever form. The best log then goes
+ * on alone at a user's word, and the others join it as new members.
+ */
+public final class VoteAdmission {
+  /** How long a quorum waits for the remaining voters. */
+  public static final Duration GRACE = Duration.ofSeconds(2);
+
+  /** How long it waits for voters that should come in first, or elect a leader, but do not. */
+  public static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private static final Comparator<PeerState> BEST_FIRST =
+      Comparator.comparing(PeerState::last).reversed().thenComparing(PeerState::id);
+
+  /** What is known of a disk's age, apart from what the other voters have seen. */
+  public enum Proof {
+    /** It has reached its {@link MemoryMark}, or a user has vouched for it. */
+    CURRENT,
+    /** Nothing shows that it was set back, and nothing that it was not. */
+    NONE,
+    /** The files are not all as the voter wrote them. */
+    COPY,
+    /** It is known to be old, and a user wants it to vote all the same, as in a restore. */
+    RESTORED
+  }
+
+  private final PeerState self;
+  private final List<PeerState> answers;
+  private final Voters voters;
+  private final PeerState bestDisk;
+  private final List<PeerState> usable;
+
+  public VoteAdmission(PeerState self, List<PeerState> answers) {
+    this.self = self;
+    this.answers = answers;
+    List<PeerState> withDisks = all().filter(PeerState::hasUsableDisk).sorted(BEST_FIRST).toList();
+    this.bestDisk = withDisks.get(0);
+    this.voters = bestDisk.voters();
+    this.usable = withDisks.stream().filter(peer -> voters.find(peer.id()).isPresent()).toList();
+  }
+
+  /** The furthest that anyone, this node included, has seen its disk get. */
+  public Sighting witnessed() {
+    return all()
+        .map(peer -> peer.seen().getOrDefault(self.id(), Sighting.NONE))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private Stream<PeerState> all() {
+    return Stream.concat(Stream.of(self), answers.stream());
+  }
+
+  /** Wherever any of those who answer last knew of a voter. */
+  public List<Address> named() {
+    return all().flatMap(peer -> peer.voters().addresses().stream()).distinct().toList();
+  }
+
+  public Voters voters() {
+    return voters;
+  }
+
+  /** The end of the most up-to-date log of all who answer. */
+  public Position best() {
+    return bestDisk.last();
+  }
+
+  public boolean quorumAnswers() {
+    return usable.contains(self) && voters.isQuorum(ids(usable.stream()));
+  }
+
+  /**
+   * Returns what the voter must wait for, or nothing if it may vote.
+   *
+   * @param waited since a quorum began to answer
+   */
+  public Optional<String> obstacle(Proof proof, Duration waited) {
+    if (!quorumAnswers()) {
+      return Optional.of("a majority of the voters " + voters.addresses());
+    }
+    if (proof == Proof.COPY && ids(usable.stream()).size() < voters.all().size()) {
+      return Optional.of("all of the voters " + voters.addresses() + ", as its files are a copy");
+    }
+    if (proof == Proof.RESTORED && oldDisk().isPresent()) {
+      return oldDisk();
+    }
+    List<Address> missing = silent(voters.addresses());
+    if (!missing.isEmpty() && proof != Proof.CURRENT) {
+      return Optional.of(
+          "the voters "
+              + missing
+              + ", as it cannot prove that its disk is current (if they are gone for good, see"
+              + " docs/ledger.md)");
+    }
+    if (!missing.isEmpty() && waited.compareTo(GRACE) < 0) {
+      return Optional.of("the remaining voters");
+    }
+    boolean harmless =
+        proof == Proof.CURRENT || (proof == Proof.NONE && self.last().equals(best()));
+    if (harmless && waited.compareTo(PATIENCE) >= 0) {
+      return Optional.empty();
+    }
+    if (voters.isQuorum(ids(usable.stream().filter(peer -> peer.standing() == Standing.VOTING)))) {
+      return Optional.of("the other voters to elect a leader");
+    }
+    // Those before it may be unable to start, as on a full disk. The best log is in already.
+    if (proof == Proof.NONE && waited.compareTo(PATIENCE) >= 0 && bestLogVotes()) {
+      return Optional.empty();
+    }
+    PeerState next =
+        usable.stream().filter(p -> p.standing() == Standing.RETURNING).findFirst().orElseThrow();
+    return next.equals(self)
+        ? Optional.empty()
+        : Optional.of(next.address() + " to vote first (if it cannot, see docs/ledger.md)");
+  }
+
+  /** The disks that answer can form no quorum, with this one or without. */
+  public boolean lacksDisks() {
+    return !voters.isQuorum(ids(usable.stream()));
+  }
+
+  /** What a disk that is vouched for must wait for, before it goes on as the only voter. */
+  public Optional<String> obstacleToGoingAlone() {
+    List<Address> missing = silent(named());
+    if (!missing.isEmpty()) {
+      return Optional.of("the nodes " + missing + " to answer, with or without their disks");
+    }
+    Set<String> voting = ids(all().filter(peer -> peer.standing() == Standing.VOTING));
+    if (all().anyMatch(peer -> peer.voters().isQuorum(voting))) {
+      return Optional.of("the other voters to elect a leader");
+    }
+    return bestDisk.equals(self)
+        ? oldDisk()
+        : Optional.of(bestDisk.address() + ", which has the best log, to be vouched for");
+  }
+
+  /** It may be the best of the backups, and the user may be about to vouch for it. */
+  private Optional<String> oldDisk() {
+    return answers.stream()
+        .filter(peer -> !peer.hasUsableDisk() && !peer.last().equals(Position.NONE))
+        .findFirst()
+        .map(peer -> "the old disk of " + peer.address() + " to be vouched for, or emptied");
+  }
+
+  private List<Address> silent(List<Address> nodes) {
+    Set<Address> heard = all().map(PeerState::address).collect(Collectors.toSet());
+    return nodes.stream().filter(node -> !heard.contains(node)).toList();
+  }
+
+  private boolean bestLogVotes() {
+    return usable.stream()
+        .anyMatch(peer -> peer.standing() == Standing.VOTING && peer.last().equals(best()));
+  }
+
+  private static Set<String> ids(Stream<PeerState> peers) {
+    return peers.map(PeerState::id).collect(Collectors.toSet());
+  }
+}

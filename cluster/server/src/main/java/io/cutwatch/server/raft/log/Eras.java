@@ -1,0 +1,67 @@
+package io.cutwatch.server.raft.log;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.CheckedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Where each era of a log begins. An era is a range of terms. Voters that may have been restored go
+ * on in a new one, so the entries that a restore has lost can be told from those that took their
+ * places, long after these have left the log.
+ *
+ * @param byFirstIndex it starts after a snapshot that an older release has taken
+ */
+public record Eras(NavigableMap<Long, Long> byFirstIndex) {
+  static final Eras NONE = new Eras(new TreeMap<>());
+  static final long UNKNOWN = -1;
+
+  private static final String FILE = "eras";
+  private static final long TERMS = 100_000;
+  private static final long ERAS_TO_SKIP = 10;
+
+  public static long of(long term) {
+    return term / TERMS;
+  }
+
+  /**
+   * A term far beyond this era. Only the clock keeps two restores of one backup from choosing the
+   * same.
+   */
+  public static long termBeyond(long era) {
+    return Math.max(era + ERAS_TO_SKIP, System.currentTimeMillis()) * TERMS;
+  }
+
+  /** Whether two logs that have these eras at one index have parted before it. */
+  public static boolean differ(long era, long other) {
+    return era != other && era != UNKNOWN && other != UNKNOWN;
+  }
+
+  long at(long index) {
+    Map.Entry<Long, Long> begun = byFirstIndex.floorEntry(index);
+    return begun == null ? UNKNOWN : begun.getValue();
+  }
+
+  /** The eras once the log has this entry too. */
+  Eras with(Position entry) {
+    if (at(entry.index()) == of(entry.term())) {
+      return this;
+    }
+    var more = new TreeMap<>(byFirstIndex);
+    more.put(entry.index(), of(entry.term()));
+    return new Eras(more);
+  }
+
+  static Eras read(Path snapshot) throws IOException {
+    Path file = snapshot.resolve(FILE);
+    return Files.notExists(file) ? NONE : Codec.decode(CheckedFile.read(file), Eras.class);
+  }
+
+  void write(Path snapshot) throws IOException {
+    CheckedFile.write(snapshot.resolve(FILE), Codec.encode(this));
+  }
+}

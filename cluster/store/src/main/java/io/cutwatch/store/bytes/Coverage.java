@@ -1,0 +1,156 @@
+package io.cutwatch.store.bytes;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Which confirmed bytes of each history can be had. Bytes may come in any order, and a history's
+ * length ends at its first hole. Trimmed bytes count as present. Thread-safe.
+ *
+ * <p>A mirror updates every history at every tick, with cold caches. So a history is a row of one
+ * array, and has an object only while it has a hole.
+ */
+public final class Coverage {
+  /**
+   * The state of one history at one moment. Its sighting is the latest that holds for its length.
+   */
+  public record Length(long history, long length, long aliveMicros) {}
+
+  private static final int HISTORY = 0;
+  private static final int LENGTH = 1;
+  private static final int ALIVE_MICROS = 2;
+  private static final int CHANGED_AT = 3;
+  private static final int COLUMNS = 4;
+
+  private final HistorySlots slots = new HistorySlots();
+  private final Map<Long, Ranges> afterHoles = new HashMap<>();
+  private long[] rows = new long[COLUMNS];
+  private int end;
+  private long version;
+
+  /** Finds or makes a history's row. It and the methods that take a row need the lock held. */
+  public int row(long history) {
+    int row = COLUMNS * slots.slotOf(history);
+    if (row == end) {
+      end += COLUMNS;
+      rows = end > rows.length ? Arrays.copyOf(rows, 2 * rows.length) : rows;
+      rows[row + HISTORY] = history;
+    }
+    return row;
+  }
+
+  public long lengthAt(int row) {
+    return rows[row + LENGTH];
+  }
+
+  public Length at(int row) {
+    return new Length(rows[row + HISTORY], rows[row + LENGTH], rows[row + ALIVE_MICROS]);
+  }
+
+  public long aliveMicrosAt(int row) {
+    return rows[row + ALIVE_MICROS];
+  }
+
+  public void addAt(int row, long from, long to, long aliveMicros) {
+    rows[row + CHANGED_AT] = ++version;
+    if (from > rows[row + LENGTH]) {
+      if (to > from) {
+        afterHoles.computeIfAbsent(rows[row + HISTORY], history -> new Ranges()).add(from, to);
+      }
+      return;
+    }
+    long length = Math.max(rows[row + LENGTH], to);
+    Ranges later = afterHoles.isEmpty() ? null : afterHoles.get(rows[row + HISTORY]);
+    if (later != null) {
+      length = later.firstMissing(length);
+      if (later.end() <= length) {
+        afterHoles.remove(rows[row + HISTORY]);
+      }
+    }
+    rows[row + LENGTH] = length;
+    rows[row + ALIVE_MICROS] = Math.max(rows[row + ALIVE_MICROS], aliveMicros);
+  }
+
+  public void clearAt(int row) {
+    afterHoles.remove(rows[row + HISTORY]);
+    rows[row + LENGTH] = 0;
+    rows[row + ALIVE_MICROS] = 0;
+    rows[row + CHANGED_AT] = ++version;
+  }
+
+  public synchronized void add(long history, long from, long to, long aliveMicros) {
+    addAt(row(history), from, to, aliveMicros);
+  }
+
+  public synchronized void clear() {
+    for (int row = 0; row < end; row += COLUMNS) {
+      clearAt(row);
+    }
+  }
+
+  /** The first offset from this one on that cannot be had. */
+  public synchronized long firstMissing(long history, long from) {
+    int row = COLUMNS * slots.follow(history);
+    long offset = Math.max(from, row < 0 ? 0 : rows[row + LENGTH]);
+    Ranges later = afterHoles.isEmpty() ? null : afterHoles.get(history);
+    return later == null ? offset : later.firstMissing(offset);
+  }
+
+  /** Where the hole with this offset ends, or {@link Long#MAX_VALUE}. */
+  public synchronized long nextStart(long history, long missing) {
+    Ranges later = afterHoles.get(history);
+    return later == null ? Long.MAX_VALUE : later.nextStart(missing);
+  }
+
+  public synchronized int size() {
+    return end / COLUMNS;
+  }
+
+  /** Rises with every change. */
+  public synchronized long version() {
+    return version;
+  }
+
+  /**
+   * The histories that have changed since it had this version, in the order of ids. With 0, all.
+   */
+  public synchronized List<Length> changedSince(long earlier) {
+    List<Length> changed = new ArrayList<>();
+    for (int row = 0; row < end && version > earlier; row += COLUMNS) {
+      if (rows[row + CHANGED_AT] > earlier) {
+        changed.add(at(row));
+      }
+    }
+    changed.sort(Comparator.comparingLong(Length::history));
+    return changed;
+  }
+
+  /** Those with bytes after a hole. */
+  public synchronized Set<Long> withHoles() {
+    return Set.copyOf(afterHoles.keySet());
+  }
+
+  public synchronized List<Copy> copies() {
+    List<Copy> copies = new ArrayList<>();
+    for (int row = 0; row < end; row += COLUMNS) {
+      Ranges later = afterHoles.get(rows[row + HISTORY]);
+      long length = rows[row + LENGTH];
+      copies.add(
+          new Copy(rows[row + HISTORY], length, later == null ? List.of() : later.after(length)));
+    }
+    return copies;
+  }
+
+  public void report(String run, GrowthListener into) {
+    for (Length each : changedSince(0)) {
+      if (each.length() > 0) {
+        into.historyGrew(run, each.history(), each.length(), each.aliveMicros());
+      }
+    }
+  }
+}

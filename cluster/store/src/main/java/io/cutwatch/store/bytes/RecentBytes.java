@@ -1,0 +1,93 @@
+package io.cutwatch.store.bytes;
+
+import io.cutwatch.wire.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirmed bytes that are only in memory. Pages queue up whole, and are transposed many at a time.
+ * Thread-safe, and {@link #add} never waits.
+ */
+public final class RecentBytes {
+  private final BlockPool pool;
+  private final @Nullable Coverage coverage;
+  private final Queue<Page> queued = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private Memtable active;
+  private @Nullable Memtable frozen;
+
+  /** The coverage, if any, hears of the bytes as they are transposed. */
+  public RecentBytes(BlockPool pool, @Nullable Coverage coverage) {
+    this.pool = pool;
+    this.coverage = coverage;
+    active = new Memtable(pool);
+  }
+
+  public void add(Page page) {
+    bytes.addAndGet(page.length());
+    queued.add(page);
+  }
+
+  public boolean hasQueue() {
+    return !queued.isEmpty();
+  }
+
+  public long bytes() {
+    return bytes.get();
+  }
+
+  public synchronized void transpose() {
+    List<Page> pages = new ArrayList<>();
+    long before = active.size();
+    for (Page page = queued.poll(); page != null; page = queued.poll()) {
+      pages.add(page);
+      before += page.length();
+    }
+    if (!pages.isEmpty()) {
+      active.add(pages, coverage);
+      bytes.addAndGet(active.size() - before);
+    }
+  }
+
+  /** Reads from what has been transposed. */
+  public synchronized void read(Read read) {
+    active.read(read);
+    if (frozen != null) {
+      frozen.read(read);
+    }
+  }
+
+  /** Sets aside all that it has, which stays readable until {@link #dropFrozen}. */
+  public synchronized Memtable freeze() {
+    if (frozen != null) {
+      throw new IllegalStateException("the last frozen bytes are still here");
+    }
+    transpose();
+    frozen = active;
+    active = new Memtable(pool);
+    return frozen;
+  }
+
+  public synchronized @Nullable Memtable frozen() {
+    return frozen;
+  }
+
+  public synchronized void dropFrozen() {
+    if (frozen != null) {
+      bytes.addAndGet(-frozen.size());
+      frozen.free();
+      frozen = null;
+    }
+  }
+
+  public synchronized void cover(Coverage into) {
+    active.cover(into);
+    if (frozen != null) {
+      frozen.cover(into);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.cutwatch.store.partitions;
+
+import io.cutwatch.store.bytes.BlockPool;
+import io.cutwatch.store.bytes.Coverage;
+import io.cutwatch.store.bytes.Read;
+import io.cutwatch.store.bytes.RecentBytes;
+import io.cutwatch.store.bytes.RecoveredBytes;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Placement;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The confirmed bytes that a store keeps of one group of a run, whichever streams brought them. Its
+ * methods are thread-safe, and its plain fields are for the store's thread.
+ */
+public final class Partition {
+  public final RunStorage run;
+  public final int group;
+  public final Coverage coverage = new Coverage();
+  public final RecoveredBytes recovered = new RecoveredBytes();
+  public final RecentBytes recent;
+  public final Segments segments;
+  public final SegmentFiles files;
+
+  /** How often it has lost bytes, after which it may lack what its peers offered before. */
+  public final AtomicInteger losses = new AtomicInteger();
+
+  public boolean belongsHere;
+
+  /** Whether a trim has come since its segments were last looked at. */
+  public boolean trimmed;
+
+  public long repairAgainAtMillis;
+
+  public Partition(
+      RunStorage run,
+      int group,
+      Disk disk,
+      StoreLimits limits,
+      BlockPool pool,
+      DirectoryCache directories,
+      SetAside setAside) {
+    this.run = run;
+    this.group = group;
+    recent = new RecentBytes(pool, coverage);
+    segments = new Segments(disk, directories);
+    files = new SegmentFiles(this, disk, limits, directories, setAside);
+  }
+
+  /** Fills in what it has. */
+  void read(Read read) throws IOException {
+    // Bytes move from memory to the segments, so in this order none is missed.
+    recent.read(read);
+    segments.read(read);
+    if (!read.isDone()) {
+      recent.transpose();
+      recent.read(read);
+      segments.read(read);
+    }
+  }
+
+  /** Works out its coverage afresh. Call after loading its segments, or losing some. */
+  public void recount() {
+    synchronized (recent) {
+      synchronized (segments) {
+        synchronized (coverage) {
+          coverage.clear();
+          segments.cover(coverage);
+          recent.cover(coverage);
+          run.starts.forEach(
+              (history, start) -> {
+                if (Placement.groupOf(history) == group) {
+                  coverage.add(history, 0, start, 0);
+                }
+              });
+        }
+      }
+    }
+    losses.incrementAndGet();
+  }
+
+  /** Whether its segments have all of a range that is not trimmed. */
+  boolean hasFiled(Message.Range range) {
+    long from = Math.max(range.offset(), run.start(range.history()));
+    return segments.firstMissing(range.history(), from) >= range.offset() + range.length();
+  }
+
+  public Message.Holding holding(Coverage.Length of, boolean filedToo) {
+    long start = run.start(of.history());
+    long filed = !filedToo ? 0 : segments.firstMissing(of.history(), start);
+    return new Message.Holding(of.history(), start, of.length(), filed, of.aliveMicros());
+  }
+
+  public long diskBytes() {
+    return segments.all().stream().mapToLong(Segment::bytes).sum();
+  }
+}

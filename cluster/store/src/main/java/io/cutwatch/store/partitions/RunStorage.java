@@ -1,0 +1,132 @@
+package io.cutwatch.store.partitions;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.store.bytes.Read;
+import io.cutwatch.store.disk.Disk;
+import io.cutwatch.store.disk.Records;
+import io.cutwatch.store.mirror.Mirror;
+import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.Encoder;
+import io.cutwatch.wire.Placement;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a store has of one run. Any thread may read it. */
+public final class RunStorage {
+  public static final String DIRECTORY_PREFIX = "run-";
+  public static final String STARTS_FILE = "/starts";
+
+  public final String name;
+  public final String directory;
+  public final Map<Integer, Partition> partitions = new ConcurrentHashMap<>();
+
+  /** For each history that has been trimmed, the first byte that is kept. Replaced whole. */
+  public volatile Map<Long, Long> starts = Map.of();
+
+  /** As its file has them. For the store's thread. */
+  public Map<Long, Long> filedStarts = Map.of();
+
+  /** Present while this node reads the run as it comes. */
+  public volatile @Nullable Mirror mirror;
+
+  public volatile boolean deleted;
+
+  private boolean directoryIsDurable;
+
+  public RunStorage(String name) {
+    this.name = name;
+    this.directory = directoryOf(name);
+  }
+
+  /** A hash, because a name must never become a path. */
+  public static String directoryOf(String name) {
+    byte[] hash = sha256().digest(name.getBytes(UTF_8));
+    return DIRECTORY_PREFIX + HexFormat.of().formatHex(hash, 0, 16);
+  }
+
+  public static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  public long start(long history) {
+    Map<Long, Long> all = starts;
+    return all.isEmpty() ? 0 : all.getOrDefault(history, 0L);
+  }
+
+  /** The run's starts, with those that these offsets raise. */
+  public Map<Long, Long> startsAfter(Map<Long, Long> offsets) {
+    Map<Long, Long> next = new HashMap<>(starts);
+    offsets.forEach(
+        (history, offset) -> {
+          if (offset > start(history)) {
+            next.put(history, offset);
+          }
+        });
+    return next;
+  }
+
+  /** Replaces the file of starts, atomically and durably. For the thread that writes its files. */
+  public void writeStarts(Disk disk, Map<Long, Long> next) throws IOException {
+    Encoder record = Records.begin(new Encoder()).text(name);
+    next.forEach((history, start) -> record.number(history).number(start));
+    Records.end(record, 0);
+    String draft = directory + STARTS_FILE + Segment.DRAFT_SUFFIX;
+    disk.delete(draft);
+    disk.forFreeing().writeAndSync(draft, 0, record.array(), record.size());
+    disk.rename(draft, directory + STARTS_FILE);
+    syncDirectory(disk);
+  }
+
+  /** Reads what follows the run's name in a record of starts. */
+  public static Map<Long, Long> readStarts(Decoder record) {
+    Map<Long, Long> starts = new HashMap<>();
+    while (record.hasMore()) {
+      starts.put(record.number(), record.length());
+    }
+    return starts;
+  }
+
+  /** Makes the names of its files durable. For the thread that writes them. */
+  void syncDirectory(Disk disk) throws IOException {
+    disk.syncDirectory(directory);
+    if (!directoryIsDurable) {
+      disk.syncDirectory("");
+      directoryIsDurable = true;
+    }
+  }
+
+  /** Reads from what is on this node, and throws unless all of it is. */
+  public void read(Read read) throws IOException {
+    if (read.from < start(read.history)) {
+      throw new IOException("history " + HistoryIds.format(read.history) + " has been trimmed");
+    }
+    Mirror reading = mirror;
+    Partition partition = partitions.get(Placement.groupOf(read.history));
+    if (reading != null) {
+      reading.read(read, false);
+    }
+    if (partition != null && !read.isDone()) {
+      partition.read(read);
+    }
+    if (reading != null && !read.isDone()) {
+      reading.read(read, true);
+      reading.readFetched(read);
+    }
+    if (!read.isDone()) {
+      throw new IOException(
+          "history " + HistoryIds.format(read.history) + " is not here to byte " + read.to);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.cutwatch.checker.match.changes;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.ChangeLog;
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Window;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryFormat;
+
+/**
+ * An event that changes a flag, or all of a process's flags.
+ *
+ * @param timeline the process's number, so that reading it is no cache miss
+ * @param flag {@link FlagNames#NONE} if it lowers them all
+ * @param lastReceive the process's last receive before it, or {@link Window#NO_GUESS}
+ */
+public record Change(
+    Timeline process,
+    int timeline,
+    long position,
+    long time,
+    long wall,
+    int flag,
+    Key key,
+    boolean raises,
+    long lastReceive) {
+
+  static Change at(Timeline process, EventCursor event) {
+    return new Change(
+        process,
+        process.number(),
+        event.position(),
+        event.time(),
+        event.wall(),
+        event.flag(),
+        event.key(),
+        event.raises(),
+        Window.NO_GUESS);
+  }
+
+  static Change logged(Timeline process, ChangeLog.Reader log) {
+    return new Change(
+        process,
+        log.timeline(),
+        log.position(),
+        log.time(),
+        log.wall(),
+        log.flag(),
+        log.key(),
+        log.type() == HistoryFormat.RAISE,
+        log.lastReceive());
+  }
+
+  public boolean clearsFlags() {
+    return flag == FlagNames.NONE;
+  }
+
+  boolean isIn(Base base) {
+    return position() <= base.cutoff(process().history()).position();
+  }
+
+  void save(Saver out) {
+    out.put(timeline).put(position).put(time).put(wall).put(flag).put(key.text()).put(raises);
+  }
+
+  static Change load(Loader in, RunIndex run) {
+    int timeline = in.nextInt();
+    return new Change(
+        run.numbered(timeline),
+        timeline,
+        in.nextLong(),
+        in.nextLong(),
+        in.nextLong(),
+        in.nextInt(),
+        Key.of(in.nextText()),
+        in.nextBoolean(),
+        Window.NO_GUESS);
+  }
+}

@@ -1,0 +1,202 @@
+package io.cutwatch.checker.match.changes;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.RunIndex.FirstRaise;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.Share;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor in the history of each process that has raised one of a share's flags. While the share
+ * is behind on a process it <em>scans</em> that history, so the changes wait on disk. Once the scan
+ * is level, the process's changes are <em>logged</em>: they come from the index's logs.
+ */
+final class HistoryScans {
+  /** A scan rests on an event of no interest after skipping this many, to let others work. */
+  private static final int MAX_SKIPS = 1024;
+
+  // In place of a logged position.
+  private static final long NO_CURSOR = -2;
+  private static final long SCANNING = -1;
+
+  private final Shard shard;
+  private final Effort effort;
+  private final BitSet flags;
+  private final Share share;
+  private final EventOrder order;
+  private final List<Timeline> processes = new ArrayList<>();
+
+  // By timeline.
+  private EventCursor[] cursors = {};
+  private long[] loggedThrough = {};
+
+  // The timelines that are being scanned, by the rank of their next event.
+  private final RankHeap ready = new RankHeap();
+  private final RankHeap early = new RankHeap();
+
+  private int firstRaisesSeen;
+
+  HistoryScans(Shard shard, BitSet flags, Share share, EventOrder order) {
+    this.shard = shard;
+    this.flags = flags;
+    this.share = share;
+    this.order = order;
+    effort = shard.effort();
+  }
+
+  /** Starts to scan each process that has newly raised one of the flags. */
+  void addNewProcesses() {
+    int known = processes.size();
+    addCursors(shard.run().firstRaises().size());
+    processes.subList(known, processes.size()).forEach(process -> scanFrom(process.number(), 0));
+  }
+
+  private void addCursors(int firstRaises) {
+    while (firstRaisesSeen < firstRaises) {
+      FirstRaise first = shard.run().firstRaises().get(firstRaisesSeen++);
+      int timeline = first.timeline().number();
+      if (flags.get(first.flag()) && stateOf(timeline) == NO_CURSOR) {
+        if (timeline >= cursors.length) {
+          int length = cursors.length;
+          cursors = Arrays.copyOf(cursors, timeline + timeline / 2 + 1);
+          loggedThrough = Arrays.copyOf(loggedThrough, cursors.length);
+          Arrays.fill(loggedThrough, length, cursors.length, NO_CURSOR);
+        }
+        processes.add(first.timeline());
+        cursors[timeline] = EventCursor.after(first.timeline(), first.time() - 1);
+        loggedThrough[timeline] = 0;
+      }
+    }
+  }
+
+  private long stateOf(int timeline) {
+    return timeline < loggedThrough.length ? loggedThrough[timeline] : NO_CURSOR;
+  }
+
+  /** Whether the timeline's changes come from the logs. If so, it notes that this one has. */
+  boolean acceptLogged(int timeline, long position) {
+    long before = stateOf(timeline);
+    if (before >= 0) {
+      loggedThrough[timeline] = Math.max(before, position);
+    }
+    return before >= 0;
+  }
+
+  /** Scans a timeline from this position on, if its changes have been coming from the logs. */
+  void scanFrom(int timeline, long position) {
+    if (stateOf(timeline) >= 0) {
+      cursors[timeline].skipThrough(position - 1);
+      queue(timeline);
+    }
+  }
+
+  /** Scans every timeline from after its last logged change. */
+  void scanAll() {
+    processes.forEach(process -> scanFrom(process.number(), stateOf(process.number()) + 1));
+  }
+
+  /** Looks again at which scans have a ready event. */
+  void review() {
+    if (!early.isEmpty()) {
+      for (int timeline : early.removeAll()) {
+        queue(timeline);
+      }
+    }
+  }
+
+  /** Moves a cursor on to an event of interest, and queues it unless it has run out. */
+  private void queue(int timeline) {
+    EventCursor cursor = cursors[timeline];
+    int skips = 0;
+    for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor); skips++) {
+      cursor.skip();
+    }
+    effort.spend(skips);
+    loggedThrough[timeline] = cursor.hasNext() ? SCANNING : 0;
+    if (cursor.hasNext()) {
+      RankHeap heap = order.isReady(timeline, cursor.time()) ? ready : early;
+      heap.add(timeline, order.rank(cursor.time(), cursor.wall()));
+    }
+  }
+
+  private boolean isOfInterest(EventCursor event) {
+    int flag = event.flag();
+    return flag == FlagNames.NONE
+        ? event.clearsFlags()
+        : flags.get(flag) && share.needs(flag, event.keyRoute());
+  }
+
+  boolean hasReady() {
+    return !ready.isEmpty();
+  }
+
+  boolean hasEarly() {
+    return !early.isEmpty();
+  }
+
+  /** Of the event that {@link #take} would pass. */
+  long firstRank() {
+    return (ready.isEmpty() ? early : ready).topRank();
+  }
+
+  /** Passes the oldest event, a ready one if there is any. Null if it is of no interest. */
+  @Nullable Change take() {
+    int timeline = (ready.isEmpty() ? early : ready).removeTop();
+    EventCursor cursor = cursors[timeline];
+    Change change = isOfInterest(cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;
+    cursor.skip();
+    queue(timeline);
+    return change;
+  }
+
+  /** No scan has anything left of this process up to this time. */
+  long through(Timeline process) {
+    int timeline = process.number();
+    return stateOf(timeline) == SCANNING ? cursors[timeline].through() : process.known();
+  }
+
+  /** Whether no scan has anything left in the base's cut. */
+  boolean hasPassed(Base base, boolean logsFollowed) {
+    return shard.run().flagsFirstRaisedIn(base, firstRaisesSeen).noneMatch(flags::get)
+        && processes.stream()
+            .map(Timeline::number)
+            .allMatch(
+                number ->
+                    (logsFollowed && stateOf(number) >= 0) || cursors[number].hasPassed(base));
+  }
+
+  List<Timeline> processes() {
+    return processes;
+  }
+
+  /** Saves the cursors from which scans would give all that is left, pending changes included. */
+  void save(Saver out, PendingChanges pending) {
+    out.put(firstRaisesSeen);
+    for (Timeline process : processes) {
+      Change first = pending.firstOf(process.number());
+      EventCursor cursor = cursors[process.number()];
+      if (first != null) {
+        cursor.skipThrough(first.position() - 1);
+      } else if (stateOf(process.number()) != SCANNING) {
+        cursor.skipAll();
+      }
+      cursor.save(out);
+    }
+  }
+
+  /** Call {@link #scanAll} next. */
+  void load(Loader in) {
+    addCursors(in.nextInt());
+    processes.forEach(process -> cursors[process.number()].load(in));
+  }
+}

@@ -1,0 +1,185 @@
+package io.cutwatch.checker.match.changes;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.ChangeLog;
+import io.cutwatch.checker.index.ChangeLogs;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.Share;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryFormat;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of all processes that can change some flags, merged in an {@link EventOrder}. Each
+ * process's events come either from the index's logs, by way of the {@link PendingChanges}, or from
+ * one of the {@link HistoryScans}.
+ */
+public final class MergedEvents {
+  /** Beyond so many changes for each stride of the run, they wait in their histories. */
+  private static final int MAX_PENDING = 8_192;
+
+  private final RunIndex run;
+  private final Share share;
+  private final PendingChanges pending;
+  private final HistoryScans scans;
+  private final List<ChangeLog.Reader> logs = new ArrayList<>();
+  private long followedVersion = -1;
+
+  public MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
+    this.share = share;
+    run = shard.run();
+    var order = new EventOrder(run, byWall);
+    pending = new PendingChanges(order, run.forPending().newLease());
+    scans = new HistoryScans(shard, flags, share, order);
+    subscribe(FlagNames.NONE);
+    flags.stream().forEach(this::subscribe);
+  }
+
+  private void subscribe(int flag) {
+    for (int bucket = 0; bucket < ChangeLogs.BUCKETS; bucket++) {
+      if (share.needsBucket(flag, bucket)) {
+        logs.add(run.changes().follow(flag, bucket));
+      }
+    }
+  }
+
+  void close() {
+    pending.clear();
+    logs.forEach(run.changes()::unfollow);
+    logs.clear();
+  }
+
+  /** Notices what has been read since the last call. */
+  void poll() {
+    // First, since a scan that ends would have the changes that it passed come from the logs too.
+    if (!followLogs() && pending.hasEarly()) {
+      pending.arrange(List.of());
+    }
+    scans.review();
+  }
+
+  /** Returns whether the index had read more. Afterwards, all that it has read is queued. */
+  private boolean followLogs() {
+    if (followedVersion == run.changes().version()) {
+      return false;
+    }
+    boolean missed = followedVersion < 0;
+    followedVersion = run.changes().version();
+    long coming = 0;
+    long comingBytes = 0;
+    for (ChangeLog.Reader log : logs) {
+      missed |= log.hasMissed();
+      coming += log.unread();
+      comingBytes += log.unreadBytes();
+    }
+    if (missed
+        || pending.size() + coming > (long) MAX_PENDING * run.stride()
+        || !pending.reserve(coming, comingBytes)) {
+      scanInstead(missed);
+    } else if (coming > 0 || pending.hasEarly()) {
+      List<Change> added = new ArrayList<>((int) coming);
+      for (ChangeLog.Reader log : logs) {
+        readLog(log, added);
+      }
+      pending.arrange(added);
+    }
+    scans.addNewProcesses();
+    return true;
+  }
+
+  private void readLog(ChangeLog.Reader log, List<Change> added) {
+    while (log.next()) {
+      if (log.type() != HistoryFormat.DAMAGE
+          && log.type() != HistoryFormat.RESUME
+          && share.needs(log.flag(), log.route())
+          && scans.acceptLogged(log.timeline(), log.position())) {
+        added.add(Change.logged(run.numbered(log.timeline()), log));
+      }
+    }
+  }
+
+  /** Leaves the pending changes, and those in the logs, to scans of their histories. */
+  private void scanInstead(boolean missed) {
+    Long2LongHashMap firsts = new Long2LongHashMap(Long.MAX_VALUE);
+    while (pending.size() > 0) {
+      Change change = pending.take();
+      firsts.put(change.timeline(), Math.min(firsts.get(change.timeline()), change.position()));
+    }
+    for (ChangeLog.Reader log : logs) {
+      while (!missed && log.next()) {
+        firsts.put(log.timeline(), Math.min(firsts.get(log.timeline()), log.position()));
+      }
+      log.skipAll();
+    }
+    firsts.forEachLong((timeline, position) -> scans.scanFrom((int) timeline, position));
+    if (missed) {
+      scans.scanAll();
+    }
+  }
+
+  boolean hasReady() {
+    return pending.hasReady() || scans.hasReady();
+  }
+
+  boolean hasEarly() {
+    return pending.hasEarly() || scans.hasEarly();
+  }
+
+  /** Passes the oldest event, a ready one if there is any. Null if it is of no interest. */
+  @Nullable Change take() {
+    boolean ready = hasReady();
+    boolean isPending = ready ? pending.hasReady() : pending.hasEarly();
+    boolean isScanned = ready ? scans.hasReady() : scans.hasEarly();
+    return isPending && (!isScanned || pending.firstRank() <= scans.firstRank())
+        ? pending.take()
+        : scans.take();
+  }
+
+  /** Every change of the process up to this time has been taken. */
+  long through(Timeline process) {
+    followLogs();
+    Change first = pending.firstOf(process.number());
+    return first == null ? scans.through(process) : first.time() - 1;
+  }
+
+  /** Whether the merge has given all that it has to give of the base's cut. It reads no history. */
+  boolean hasPassed(Base base) {
+    return scans.hasPassed(base, followedVersion >= 0)
+        && pending.hasPassed(base)
+        && (followedVersion < 0 || logs.stream().allMatch(log -> hasPassed(log.copy(), base)));
+  }
+
+  private boolean hasPassed(ChangeLog.Reader log, Base base) {
+    boolean passed = !log.hasMissed();
+    while (passed && log.next()) {
+      passed = log.position() > base.cutoff(run.numbered(log.timeline()).history()).position();
+    }
+    return passed;
+  }
+
+  boolean isDrained() {
+    return !hasReady() && !hasEarly() && followedVersion == run.changes().version();
+  }
+
+  long eventsBehind() {
+    followLogs();
+    return scans.processes().stream().mapToLong(each -> each.eventsAfter(through(each))).sum();
+  }
+
+  void save(Saver out) {
+    followLogs();
+    scans.save(out, pending);
+  }
+
+  void load(Loader in) {
+    scans.load(in);
+  }
+}

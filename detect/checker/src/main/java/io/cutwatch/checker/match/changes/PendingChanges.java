@@ -1,0 +1,155 @@
+package io.cutwatch.checker.match.changes;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.HeapAllowance;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that a share has taken from the index's logs, and has yet to match: first the ready
+ * ones, then the others, each in the {@link EventOrder}. The buffer keeps nothing for each process,
+ * since thousands of such places would each be a cache miss.
+ */
+final class PendingChanges {
+  private static final int NONE = -1;
+
+  /** A change with its key, but for the key's text, and its places in the arrays here. */
+  private static final int CHANGE_BYTES = 128;
+
+  private final EventOrder order;
+  private final HeapAllowance.Lease heap;
+  private long keyBytes;
+
+  /** A new array each time: a store into an old one would give the collector a card to scan. */
+  private Change[] changes = {};
+
+  private int next;
+  private int readyEnd;
+
+  // The changes of each timeline as a linked list, made only when somebody asks.
+  private @Nullable Int2IntHashMap firstByTimeline;
+  private int[] nextOfTimeline = {};
+
+  PendingChanges(EventOrder order, HeapAllowance.Lease heap) {
+    this.order = order;
+    this.heap = heap;
+  }
+
+  /** Whether there is heap for so many more changes, which take so many bytes in their logs. */
+  boolean reserve(long count, long loggedBytes) {
+    return heap.hold(CHANGE_BYTES * (changes.length + count) + keyBytes + loggedBytes);
+  }
+
+  /** Adds these changes, and looks again at which are ready. */
+  void arrange(List<Change> added) {
+    int held = size();
+    int count = held + added.size();
+    Change[] all = Arrays.copyOfRange(changes, next, next + count);
+    for (int i = held; i < count; i++) {
+      all[i] = added.get(i - held);
+    }
+    RadixSort sort = sort(all);
+    keyBytes = 0;
+    changes = new Change[count];
+    Change[] early = new Change[count];
+    int ready = 0;
+    for (int i = 0; i < count; i++) {
+      Change change = all[sort.indexAt(i)];
+      keyBytes += (long) Long.BYTES * change.key().wordCount();
+      if (order.isReady(change.timeline(), change.time())) {
+        changes[ready++] = change;
+      } else {
+        early[i - ready] = change;
+      }
+    }
+    System.arraycopy(early, 0, changes, ready, count - ready);
+    next = 0;
+    readyEnd = ready;
+    firstByTimeline = null;
+    reserve(0, 0);
+  }
+
+  private RadixSort sort(Change[] all) {
+    long[] keys = new long[all.length];
+    var sort = new RadixSort();
+    sort.reset(all.length);
+    for (int i = 0; i < all.length; i++) {
+      keys[i] = all[i].time();
+    }
+    sort.sortBy(keys);
+    // Second, so that the changes of one process in one microsecond keep their order.
+    if (order.byWall()) {
+      for (int i = 0; i < all.length; i++) {
+        keys[i] = all[i].wall();
+      }
+      sort.sortBy(keys);
+    }
+    return sort;
+  }
+
+  int size() {
+    return changes.length - next;
+  }
+
+  boolean hasReady() {
+    return next < readyEnd;
+  }
+
+  boolean hasEarly() {
+    return Math.max(next, readyEnd) < changes.length;
+  }
+
+  boolean hasPassed(Base base) {
+    return Arrays.stream(changes, next, changes.length).noneMatch(change -> change.isIn(base));
+  }
+
+  long firstRank() {
+    return order.rank(changes[next].time(), changes[next].wall());
+  }
+
+  Change take() {
+    Change taken = changes[next++];
+    if (size() == 0) {
+      clear();
+    }
+    return taken;
+  }
+
+  void clear() {
+    changes = new Change[0];
+    next = 0;
+    readyEnd = 0;
+    keyBytes = 0;
+    firstByTimeline = null;
+    nextOfTimeline = new int[0];
+    heap.release();
+  }
+
+  /** The timeline's first change, or null if it has none here. */
+  @Nullable Change firstOf(int timeline) {
+    if (size() == 0) {
+      return null;
+    }
+    Int2IntHashMap firsts = firstByTimeline == null ? linkByTimeline() : firstByTimeline;
+    int first = firsts.get(timeline);
+    while (first != NONE && first < next) {
+      first = nextOfTimeline[first];
+      if (first != NONE) {
+        firsts.put(timeline, first);
+      }
+    }
+    return first == NONE ? null : changes[first];
+  }
+
+  private Int2IntHashMap linkByTimeline() {
+    var firsts = new Int2IntHashMap(2 * size(), 0.65f, NONE);
+    nextOfTimeline = new int[changes.length];
+    for (int i = changes.length - 1; i >= next; i--) {
+      nextOfTimeline[i] = firsts.put(changes[i].timeline(), i);
+    }
+    firstByTimeline = firsts;
+    return firsts;
+  }
+}

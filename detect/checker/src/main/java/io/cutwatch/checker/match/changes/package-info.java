@@ -1,0 +1,2 @@
+/** The changes of some flags on all processes, which {@code MergedEvents} puts in one order. */
+package io.cutwatch.checker.match.changes;

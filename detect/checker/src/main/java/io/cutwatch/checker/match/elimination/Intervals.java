@@ -1,0 +1,57 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.history.Death;
+import org.jspecify.annotations.Nullable;
+
+/** The intervals of one local part, oldest first. The first not yet dropped is the head. */
+public interface Intervals {
+  Timeline timeline();
+
+  /** Finds the head, and its end if that is known. False if the part has not held again. */
+  boolean findHead();
+
+  /** The time of the head's starting event, or 0 if it held from the start. */
+  long start();
+
+  /** The time of the head's ending event; if it is open, the least that this can be. */
+  long end();
+
+  boolean isOpen();
+
+  /** The head's number, from 1; or {@code Numbering.UNFINISHED}, and then ask again. */
+  long number();
+
+  /** Drops a head that is not open. */
+  void drop();
+
+  /** As {@link #drop}, and it may drop the intervals that end by this time too. */
+  default void dropThrough(long time) {
+    drop();
+  }
+
+  /** The timeline has been searched for intervals up to this time. */
+  long through();
+
+  /** Whether {@link #findHead} stopped short because the allowed effort was spent. */
+  default boolean isPaused() {
+    return false;
+  }
+
+  /** Whether the search has seen every event that has been read. */
+  default boolean isSearchedWhole() {
+    return through() == timeline().known();
+  }
+
+  /** The last wall time at which the head was seen to hold. */
+  default long aliveWall() {
+    return isOpen() && isSearchedWhole()
+        ? timeline().lastAliveWall()
+        : timeline().lastAliveBefore(end());
+  }
+
+  /** The death until which the head lasted, if there is one and its moment is not known exactly. */
+  default @Nullable Death death() {
+    return isOpen() && !isSearchedWhole() ? null : timeline().deathBefore(end());
+  }
+}

@@ -1,0 +1,65 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.history.Death;
+import java.util.List;
+
+/**
+ * How long a process is known to have lived. The process was alive when it was last seen, and at
+ * each event that it heard of, though not after it was found dead. Only the events of an instance's
+ * own processes count, since the watch compares no other clocks.
+ *
+ * @param mayBeLater NO, unless history that is LATE or LOST could show that it lived longer
+ */
+public record KnownLifetime(long aliveMicros, Answer mayBeLater) {
+
+  /**
+   * For a process of an instance that died before the restart at this time, or at its history's
+   * end.
+   */
+  public static KnownLifetime of(
+      Timeline dead, long end, Death death, List<? extends Intervals> parts, Cones cones) {
+    Cone past = cones.of(dead, Math.min(end, dead.known()));
+    long aliveMicros = death.lastSeenMicros();
+    Answer mayBeLater = Answer.NO;
+    for (Intervals part : parts) {
+      Timeline other = part.timeline();
+      if (other == dead) {
+        continue;
+      }
+      long heard = end > dead.known() ? heardAfterLastEvent(dead, other) : 0;
+      Answer further = past.contains(other, heard + 1);
+      for (; further == Answer.YES; further = past.contains(other, heard + 1)) {
+        heard = past.reached(other);
+      }
+      if (heard > other.known()) {
+        further = other.isSpent() ? Answer.LOST : Answer.LATE;
+      }
+      if (heard > 0 && other.isOpened()) {
+        aliveMicros = Math.max(aliveMicros, other.wallAt(Math.min(heard, other.known())));
+      }
+      mayBeLater = further == Answer.NO || mayBeLater == Answer.LATE ? mayBeLater : further;
+    }
+    return new KnownLifetime(Math.min(aliveMicros, death.deadByMicros()), mayBeLater);
+  }
+
+  /** With vector stamps, the entries that a seal records are in the past of no event. */
+  private static long heardAfterLastEvent(Timeline dead, Timeline sender) {
+    long[] latest = {0};
+    if (!dead.isDirect()) {
+      dead.forEachReceive(
+          Math.max(0, dead.known() - 1),
+          dead.known() + 1,
+          heard -> {
+            if (PackedPoint.timeline(heard) == sender.number()) {
+              latest[0] = Math.max(latest[0], PackedPoint.time(heard));
+            }
+          });
+    }
+    return latest[0];
+  }
+}

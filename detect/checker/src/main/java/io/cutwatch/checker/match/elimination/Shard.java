@@ -1,0 +1,12 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.scratch.Scratch;
+
+/**
+ * All that one share of a watch may write to. The scratch is its own, and the rest is its task's.
+ * Tasks share only the index, which none of them changes, so each can run on a thread of its own.
+ */
+public record Shard(RunIndex run, Scratch scratch, Effort effort, Handoffs handoffs) {}

@@ -1,0 +1,271 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.results.Gaps;
+import io.cutwatch.checker.match.results.Notes;
+import io.cutwatch.checker.match.results.Proof;
+import io.cutwatch.checker.match.retention.Origin;
+import io.cutwatch.checker.scratch.HashIndex;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What the matchers of one watch share: its limits, and the instances that it has reported. */
+public final class WatchContext {
+  public static final int MAX_GAPS_NAMED = 16;
+
+  /** Proving and handing over one takes about 20 us, and a turn must stay short in a flood. */
+  private static final int DETECTION_EFFORT = 4_000;
+
+  private static final Gap OVERSIZED =
+      new Gap(Gap.WHOLE_RUN, "a match was too large to store", true, null, null, null);
+
+  public static final Gap UNREPORTED_NAMESAKES =
+      new Gap(
+          Gap.WHOLE_RUN,
+          "too many separate processes share names to report each combination",
+          true,
+          null,
+          null,
+          null);
+
+  private final Shard shard;
+  private final RunIndex run;
+  private final Assignment assignment;
+  private final WallLimits limits;
+  private final Findings findings;
+  private final Handoffs handoffs;
+  private final Deaths deaths;
+  private HashIndex detected;
+  private boolean room;
+  private boolean skipped;
+  private boolean hadOversized;
+  private boolean mergedNamesakes;
+  private List<Gap> lost = List.of();
+  private long lostVersion = -1;
+
+  public WatchContext(Shard shard, Assignment assignment, WallLimits limits, Findings findings) {
+    this.shard = shard;
+    run = shard.run();
+    this.assignment = assignment;
+    this.limits = limits;
+    this.findings = findings;
+    handoffs = shard.handoffs();
+    detected = new HashIndex(shard.scratch());
+    deaths = new Deaths(run, handoffs.cones(), limits);
+    skipped = origin().hadSkipped();
+  }
+
+  public Shard shard() {
+    return shard;
+  }
+
+  public RunIndex run() {
+    return run;
+  }
+
+  public Handoffs handoffs() {
+    return handoffs;
+  }
+
+  public WallLimits limits() {
+    return limits;
+  }
+
+  public Deaths deaths() {
+    return deaths;
+  }
+
+  /** The gaps that only this watch has, and that no later check of the kept history would find. */
+  public List<Gap> gaps() {
+    List<Gap> gaps = new ArrayList<>(deaths.gaps());
+    if (hadOversized) {
+      gaps.add(OVERSIZED);
+    }
+    if (mergedNamesakes) {
+      gaps.add(UNREPORTED_NAMESAKES);
+    }
+    return gaps;
+  }
+
+  public Origin origin() {
+    return limits.origin();
+  }
+
+  /** Whether some checker has reported the instance, perhaps in the cut of the watch's base. */
+  public boolean wasDetected(Instance instance) {
+    return !origin().base().isEmpty() && findings.isCommitted(assignment.key(), instance.id());
+  }
+
+  /** Whether the watch has been re-armed, so that this arming has ended. */
+  public boolean hasEnded() {
+    return assignment.arming().untilMicros() != null;
+  }
+
+  /** Whether whatever starts on the process at this time, or later, is too late for the arming. */
+  public boolean endedBefore(Timeline process, long time) {
+    return hasEnded() && assignment.arming().endedBefore(process.wallAt(time));
+  }
+
+  /** Whether any match that these parts have left is too late for the arming. */
+  public boolean endedBefore(List<? extends Intervals> parts) {
+    return hasEnded()
+        && parts.stream()
+            .anyMatch(
+                part ->
+                    endedBefore(part.timeline(), part.findHead() ? part.start() : part.through()));
+  }
+
+  public Assignment assignment() {
+    return assignment;
+  }
+
+  /** Whether this shard has the instances with this hash. */
+  public boolean owns(long hash) {
+    return assignment.owns(hash);
+  }
+
+  /** Frees the watch's scratch, if it can. An instance may then be reported a second time. */
+  public boolean clearScratch() {
+    boolean cleared = shard.scratch().clear();
+    detected = cleared ? new HashIndex(shard.scratch()) : detected;
+    return cleared;
+  }
+
+  public boolean isDetected(Instance instance) {
+    return detected.find(instance.idHigh(), low -> low == instance.idLow()) != Scratch.NULL;
+  }
+
+  public void markDetected(Instance instance) {
+    shard.effort().countMatch();
+    mergedNamesakes |= instance.mergesNamesakes();
+    detected.add(instance.idHigh(), instance.idLow());
+  }
+
+  /** Asks the receiver of findings again. That takes a lock, so a turn does it once. */
+  public void beginTurn() {
+    room = findings.hasRoom(assignment.key());
+  }
+
+  public boolean hasRoom() {
+    return room;
+  }
+
+  /** An interval was passed over because lost history hides whether it matches. */
+  public void skippedCandidate() {
+    skipped = true;
+  }
+
+  public boolean hasSkipped() {
+    return skipped;
+  }
+
+  /** In a finished run nobody is in a hurry, and a head should be shown with its real end. */
+  public boolean shouldAwaitEnds(List<? extends Intervals> heads) {
+    return run.facts().finished() && heads.stream().anyMatch(WatchContext::mayHaveUnseenEnd);
+  }
+
+  private static boolean mayHaveUnseenEnd(Intervals head) {
+    Timeline process = head.timeline();
+    return head.isOpen()
+        && (!head.isSearchedWhole()
+            || process.readProgress().unreadBytes() > 0
+            || process.isAwaited());
+  }
+
+  /** If another checker has committed this match, notes it as detected: it then needs no proof. */
+  public boolean yieldsToRival(Instance instance) {
+    boolean committed = findings.isCommitted(assignment.key(), instance.id());
+    if (committed) {
+      markDetected(instance);
+    }
+    return committed;
+  }
+
+  /** The heads must stay as they are until it is reported. */
+  public Proof startProof(List<? extends Intervals> heads) {
+    return new Proof(shard, heads);
+  }
+
+  public void report(Instance instance, Map<String, String> bindings, Proof proof) {
+    report(instance, bindings, proof, List.of());
+  }
+
+  /** {@code elsewhere}: gaps of processes outside the cut, in which an earlier match may hide. */
+  public void report(
+      Instance instance, Map<String, String> bindings, Proof proof, List<Gap> elsewhere) {
+    Map<String, Long> join = proof.join();
+    List<CutEntry> cut = proof.cut();
+    boolean fromFloor = proof.heads().get(0) instanceof TrackedIntervals;
+    var found =
+        new Detection(
+            assignment.spec().name(),
+            instance.id(),
+            bindings,
+            cut,
+            join,
+            Proof.overlapOnWallClock(run, cut),
+            limits.whileAlive() ? true : null,
+            gapsBefore(proof.heads(), elsewhere));
+    report(instance, origin().amend(found, instance, fromFloor));
+  }
+
+  public void report(Instance instance, Detection found) {
+    shard.effort().spend(DETECTION_EFFORT);
+    markDetected(instance);
+    Detection stored = Notes.cutUntil(findings::fits, found);
+    if (stored == null) {
+      hadOversized = true;
+    } else {
+      findings.detected(assignment.key(), stored);
+    }
+    beginTurn();
+  }
+
+  private List<Gap> gapsBefore(List<? extends Intervals> heads, List<Gap> elsewhere) {
+    Set<Gap> gaps = new LinkedHashSet<>();
+    for (Intervals head : heads) {
+      gaps.addAll(Gaps.before(head.timeline(), head.start()));
+    }
+    for (Intervals head : heads) {
+      deaths.addGapsBefore(head, gaps);
+    }
+    gaps.addAll(elsewhere);
+    if (skipped) {
+      if (lostVersion != run.version()) {
+        lostVersion = run.version();
+        List<Gap> all = Gaps.of(run);
+        lost = all.stream().anyMatch(Gap::lost) ? all.stream().filter(Gap::lost).toList() : all;
+      }
+      gaps.addAll(lost);
+    }
+    return gaps.isEmpty() ? List.of() : gaps.stream().limit(MAX_GAPS_NAMED).toList();
+  }
+
+  public void save(Saver out) {
+    detected.save(out.put(skipped).put(hadOversized).put(mergedNamesakes));
+    deaths.save(out);
+  }
+
+  public void load(Loader in) {
+    skipped = in.nextBoolean();
+    hadOversized = in.nextBoolean();
+    mergedNamesakes = in.nextBoolean();
+    detected.load(in);
+    deaths.load(in);
+  }
+}

@@ -1,0 +1,238 @@
+package io.cutwatch.checker.match.fixed;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Watermark;
+import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Elimination.Outcome;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.elimination.Matcher;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.pattern.Binding;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.results.Proof;
+import io.cutwatch.checker.match.retention.TrimBounds;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Insight;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a pattern without variables: one instance, with a cursor in each of its histories. */
+public final class FixedMatcher implements Matcher {
+  /** A search that ends undecided is not hurried again for a hundred times as long as it took. */
+  private static final long REST_NANOS_PER_EFFORT = 500;
+
+  private static final long MAX_REST_NANOS = 200_000_000;
+
+  private final WatchContext watch;
+  private final RunIndex run;
+  private final Instance instance;
+  private final List<StreamedIntervals> parts = new ArrayList<>();
+  private final DroppedIntervals drops;
+  private final Elimination elimination;
+  private final @Nullable SkipAhead skipAhead;
+  private final KeepUp keepUp;
+  private @Nullable Intervals starved;
+  private @Nullable Proof proof;
+  private boolean done;
+  private Outcome outcome = Outcome.INTERRUPTED;
+  private long checkedVersion = -1;
+  private long undecidedNanos;
+  private long restNanos = Long.MIN_VALUE;
+
+  public FixedMatcher(WatchContext watch, Pattern pattern) {
+    this.watch = watch;
+    run = watch.run();
+    instance = new Instance(pattern, new Binding(pattern));
+    List<List<Literal>> literals = instance.parts();
+    drops = new DroppedIntervals(literals.size());
+    for (List<Literal> part : literals) {
+      parts.add(new StreamedIntervals(part, watch, drops, parts.size()));
+    }
+    elimination = new Elimination(watch);
+    skipAhead = SkipAhead.suits(parts) ? new SkipAhead(watch.shard(), parts, elimination) : null;
+    keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
+    done =
+        !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
+  }
+
+  @Override
+  public boolean step(long nowNanos, Watermark watermark) {
+    boolean busy = search(nowNanos);
+    if (done) {
+      // It stays for as long as its watch does, beside those of all other armings.
+      elimination.starts().release();
+    }
+    return busy;
+  }
+
+  private boolean search(long nowNanos) {
+    done = done || (watch.origin().latecomers().areMatched() && watch.isDetected(instance));
+    if (isSettled() || !watch.hasRoom()) {
+      return false;
+    }
+    if (proof != null && !watch.shouldAwaitEnds(parts)) {
+      return prove(proof);
+    }
+    proof = null;
+    checkedVersion = run.version();
+    Intervals lacking = starvedAtOnce();
+    keepUp.advance(nowNanos, lacking);
+    outcome = lacking != null && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos);
+    if (watch.endedBefore(parts)) {
+      done = true;
+      return false;
+    }
+    if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
+      return prove(watch.startProof(parts));
+    }
+    return outcome == Outcome.INTERRUPTED;
+  }
+
+  /** Hundreds of clocks take long enough to hold up the other watches. */
+  private boolean prove(Proof begun) {
+    done = watch.yieldsToRival(instance);
+    if (!done && begun.number() && begun.isPremature()) {
+      outcome = Outcome.POSTPONED;
+      proof = null;
+      return false;
+    }
+    proof = !done && begun.prepare() ? begun : null;
+    if (!done && proof == null) {
+      watch.report(instance, Map.of(), begun);
+      done = true;
+    }
+    return !done;
+  }
+
+  /** Looks for a part with no interval, without going through them all. */
+  private @Nullable Intervals starvedAtOnce() {
+    if (starved != null && (starved.findHead() || starved.isPaused())) {
+      elimination.findHead(starved);
+      starved = null;
+    }
+    if (starved == null && skipAhead != null) {
+      starved = skipAhead.run();
+    }
+    return starved;
+  }
+
+  private Outcome eliminate(long nowNanos) {
+    if (watch.shard().effort().exhausted()) {
+      return Outcome.INTERRUPTED;
+    }
+    long effortBefore = watch.shard().effort().total();
+    boolean rested = nowNanos - undecidedNanos >= restNanos;
+    boolean hurry = run.facts().finished() || (run.watermark().isOverdue() && rested);
+    Outcome reached = elimination.resume(parts, keepUp.through(), hurry);
+    if (reached == Outcome.UNDECIDED) {
+      undecidedNanos = nowNanos;
+      long spent = watch.shard().effort().total() - effortBefore;
+      restNanos = Math.min(MAX_REST_NANOS, REST_NANOS_PER_EFFORT * spent);
+    }
+    starved = elimination.starved();
+    if (skipAhead != null) {
+      skipAhead.lostTrack();
+    }
+    if (reached != Outcome.INTERRUPTED || starved == null) {
+      keepUp.done();
+    }
+    return reached;
+  }
+
+  @Override
+  public boolean isSettled() {
+    return done
+        || (proof == null
+            && checkedVersion == run.version()
+            && outcome != Outcome.INTERRUPTED
+            && outcome != Outcome.POSTPONED);
+  }
+
+  @Override
+  public boolean need(TrimBounds bounds) {
+    if (!done) {
+      // Dropping is put off while a part has no interval. The next step looks at the outcome.
+      elimination.resume(parts, Long.MAX_VALUE, true);
+      starved = elimination.starved();
+      if (skipAhead != null) {
+        skipAhead.lostTrack();
+      }
+      checkedVersion = -1;
+      proof = null;
+      Timeline other = starved != null ? starved.timeline() : elimination.awaited();
+      if (!elimination.isUnprovable(parts)) {
+        bounds.keepHeads(parts, StreamedIntervals::hasHead, watch, other);
+        bounds.keepSignsOfLife(parts.stream().map(Intervals::timeline).toList(), watch.limits());
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void rebased() {
+    done |= watch.wasDetected(instance);
+    proof = null;
+  }
+
+  @Override
+  public boolean hasPassed(Base base) {
+    return done || parts.stream().allMatch(part -> part.hasPassed(base));
+  }
+
+  @Override
+  public long eventsBehind() {
+    if (done || outcome != Outcome.INTERRUPTED) {
+      return 0;
+    }
+    return parts.stream().mapToLong(part -> part.timeline().eventsAfter(part.through())).sum();
+  }
+
+  @Override
+  public String waitingFor() {
+    Timeline awaited = elimination.awaited();
+    if (!done && outcome == Outcome.STARVED && starved != null) {
+      return "its part on " + starved.timeline().process() + " to hold";
+    }
+    if (!done && outcome == Outcome.POSTPONED) {
+      return "more history";
+    }
+    return !done && outcome == Outcome.UNDECIDED && awaited != null
+        ? "more history from " + awaited.describe()
+        : "";
+  }
+
+  @Override
+  public List<KeptInterval> recentIntervals() {
+    List<KeptInterval> recent = new ArrayList<>();
+    for (int i = 0; i < parts.size(); i++) {
+      recent.addAll(drops.of(i, parts.get(i)));
+    }
+    return recent;
+  }
+
+  @Override
+  public List<Insight.PartCount> partCounts() {
+    return parts.stream().map(StreamedIntervals::count).toList();
+  }
+
+  @Override
+  public void save(Saver out) {
+    drops.save(out.put(done));
+    parts.forEach(part -> part.save(out));
+  }
+
+  @Override
+  public void load(Loader in) {
+    done = in.nextBoolean();
+    drops.load(in);
+    parts.forEach(part -> part.load(in));
+  }
+}

@@ -1,0 +1,106 @@
+package io.cutwatch.checker.match.fixed;
+
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.Shard;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * While some part of a watch has no interval, no match is possible. This class has the other parts
+ * move up now and then all the same, so that no backlog builds up behind a part that rarely holds.
+ *
+ * <p>The older a head is, the more it is worth. A <em>round</em> first drops the heads that are
+ * known with no search to have ended too soon. One that has outlived a round gets a short search.
+ * Only one that has outlived several goes to the elimination, which may search every process.
+ */
+final class KeepUp {
+  /** Watches differ in their rest between rounds, so that their rounds do not come together. */
+  private static final long LEAST_REST_NANOS = 500_000_000;
+
+  private static final int ROUNDS_TO_SEARCH = 1;
+  private static final int ROUNDS_TO_ELIMINATION = 5;
+
+  /** Bounds the short searches that a round makes in vain, as between groups that seldom talk. */
+  private static final int PARTS_PER_FAILURE = 16;
+
+  private static final int DROP_EFFORT = 4;
+
+  private final List<StreamedIntervals> parts;
+  private final Elimination elimination;
+  private final Effort effort;
+  private final Handoffs handoffs;
+  private final long restNanos;
+  private long lastRoundNanos;
+
+  /** The latest start as of this round, and of those before. */
+  private final long[] latestStarts = new long[ROUNDS_TO_ELIMINATION + 1];
+
+  private int failuresLeft;
+  private boolean due;
+  private int nextPart;
+
+  KeepUp(Shard shard, List<StreamedIntervals> parts, Elimination elimination, long hash) {
+    effort = shard.effort();
+    handoffs = shard.handoffs();
+    this.parts = parts;
+    this.elimination = elimination;
+    restNanos = LEAST_REST_NANOS + Math.floorMod(hash, LEAST_REST_NANOS / 2);
+  }
+
+  /** Begins a round if it is time, and goes on with it until the allowed effort is spent. */
+  void advance(long nowNanos, @Nullable Intervals starved) {
+    if (!due && Math.abs(nowNanos - lastRoundNanos) >= restNanos) {
+      if (starved != null) {
+        // The starved part's next start will follow all that has been read of it, which makes a
+        // late start.
+        elimination.findHead(starved);
+      }
+      lastRoundNanos = nowNanos;
+      System.arraycopy(latestStarts, 0, latestStarts, 1, ROUNDS_TO_ELIMINATION);
+      latestStarts[0] = elimination.latestStart();
+      failuresLeft = 1 + parts.size() / PARTS_PER_FAILURE;
+      due = true;
+      nextPart = 0;
+    }
+    while (due && nextPart < parts.size() && !effort.exhausted()) {
+      StreamedIntervals part = parts.get(nextPart);
+      while (part.findHead() && !part.isOpen() && endsTooSoon(part)) {
+        effort.spend(DROP_EFFORT);
+        part.drop();
+      }
+      nextPart += part.isPaused() ? 0 : 1;
+    }
+  }
+
+  private boolean endsTooSoon(Intervals head) {
+    Timeline latest = elimination.latestStarter();
+    long start = elimination.latestStart();
+    if (latest == null) {
+      return false;
+    }
+    if (head.end() > latestStarts[ROUNDS_TO_SEARCH] || failuresLeft == 0) {
+      return handoffs.isKnown(latest.number(), start, head.timeline().number(), head.end());
+    }
+    boolean follows = handoffs.plainlyFollows(latest, start, head.timeline(), head.end());
+    failuresLeft -= follows ? 0 : 1;
+    return follows;
+  }
+
+  /** Whether a round is under way. The elimination has the last part in it. */
+  boolean isDue() {
+    return due;
+  }
+
+  /** The Lamport time by which a head must have ended to go to the elimination. */
+  long through() {
+    return latestStarts[ROUNDS_TO_ELIMINATION];
+  }
+
+  void done() {
+    due = false;
+  }
+}

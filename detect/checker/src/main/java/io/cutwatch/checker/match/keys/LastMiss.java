@@ -1,0 +1,156 @@
+package io.cutwatch.checker.match.keys;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Remembers the last near miss of a watch with variables: only where it was, since the tracks keep
+ * its intervals.
+ */
+public final class LastMiss {
+  private static final int CHANGES_BACK = 6;
+  private static final int INTERVALS_PER_PART = 5;
+
+  private final RunIndex run;
+  private final Groups groups;
+
+  /** The newcomer's timeline and time. */
+  private int riser;
+
+  private long riseTime;
+
+  /**
+   * What the newcomer missed: one holder of a group's key, or else the other parts of an instance.
+   */
+  private long group = NULL;
+
+  private int holder;
+  private long holderEnd;
+  private List<Literal> literals = List.of();
+
+  LastMiss(RunIndex run, Groups groups) {
+    this.run = run;
+    this.groups = groups;
+  }
+
+  /** A rise came too late for a holder. Of several holders, the last to let go came closest. */
+  void missed(int process, long time, long missedGroup, int missedHolder, long end) {
+    if (missedHolder != process && (end > holderEnd || time != riseTime || process != riser)) {
+      riser = process;
+      riseTime = time;
+      group = missedGroup;
+      holder = missedHolder;
+      holderEnd = end;
+    }
+  }
+
+  /** A group has moved, or with NULL has been freed. */
+  void moved(long from, long to) {
+    if (group == from) {
+      group = to;
+      literals = List.of();
+    }
+  }
+
+  /** An instance that a rise proposed ran out of intervals. */
+  public void starved(Instance instance, long time) {
+    riseTime = time;
+    group = NULL;
+    literals = instance.literals();
+  }
+
+  /** A few intervals of each part around the miss. */
+  public List<KeptInterval> intervals(
+      Pattern pattern, KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
+    List<KeptInterval> found = new ArrayList<>();
+    if (group != NULL && riseTime <= index.floor(run.numbered(riser))) {
+      return found;
+    }
+    for (List<Literal> part :
+        Instance.partsOf(group == NULL ? literals : holderAndNewcomer(pattern))) {
+      Timeline process = part.get(0).process();
+      var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));
+      intervals.moveTo(
+          part.stream().mapToLong(literal -> shortlyBefore(index, literal)).max().orElseThrow());
+      for (int left = INTERVALS_PER_PART; left > 0 && intervals.findHead(); left--) {
+        found.add(KeptInterval.ofHead(intervals, Literal.spell(part)));
+        if (intervals.isOpen()) {
+          break;
+        }
+        intervals.drop();
+      }
+    }
+    return found;
+  }
+
+  private List<Literal> holderAndNewcomer(Pattern pattern) {
+    Literal held = literal(run.numbered(holder), false, groups.flag(group), groups.key(group));
+    Timeline process = run.numbered(riser);
+    var event = new EventCursor(process, process.positionAt(riseTime) - 1);
+    if (event.flag() != FlagNames.NONE) {
+      return List.of(held, literal(process, !event.raises(), event.flag(), event.key().text()));
+    }
+    // A restart, or the end of a gap, starts the intervals of terms with NOT.
+    return pattern
+        .allAtoms()
+        .filter(atom -> atom.negated() && pattern.termOf(atom).appliesTo(process.process()))
+        .findFirst()
+        .map(
+            atom -> List.of(held, literal(process, true, atom.flag(), keyOf(pattern.termOf(atom)))))
+        .orElse(List.of());
+  }
+
+  private String keyOf(Term term) {
+    if (term.key() instanceof Name key) {
+      return key.text();
+    }
+    return term.key() == null ? "" : groups.key(group);
+  }
+
+  private Literal literal(Timeline process, boolean negated, int flag, String key) {
+    return new Literal(process, negated, flag, run.flagNames().name(flag), key);
+  }
+
+  private long shortlyBefore(KeyIndex index, Literal literal) {
+    Tracks tracks = index.tracks();
+    long own = index.track(literal.process(), literal.flag(), literal.key());
+    long changes = tracks.countWhile(own, time -> time <= riseTime);
+    return changes < CHANGES_BACK ? 0 : tracks.time(own, changes - CHANGES_BACK);
+  }
+
+  void save(Saver out) {
+    out.put(riser).put(riseTime).put(group).put(holder).put(holderEnd).put(literals.size());
+    for (Literal literal : literals) {
+      out.put(literal.process().number()).put(literal.negated());
+      out.put(literal.flag()).put(literal.key());
+    }
+  }
+
+  void load(Loader in) {
+    riser = in.nextInt();
+    riseTime = in.nextLong();
+    group = in.nextLong();
+    holder = in.nextInt();
+    holderEnd = in.nextLong();
+    literals = new ArrayList<>();
+    for (int left = in.nextInt(); left > 0; left--) {
+      literals.add(
+          literal(run.numbered(in.nextInt()), in.nextBoolean(), in.nextInt(), in.nextText()));
+    }
+  }
+}

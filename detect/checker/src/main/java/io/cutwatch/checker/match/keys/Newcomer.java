@@ -1,0 +1,111 @@
+package io.cutwatch.checker.match.keys;
+
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Window;
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.elimination.WallLimits;
+import io.cutwatch.checker.match.elimination.WatchContext;
+
+/** The rise of a flag that a matcher is looking at, and what it rules out. */
+public final class Newcomer {
+  private final RunIndex run;
+  private final WallLimits limits;
+  private final Tracks tracks;
+  private final LastMiss lastMiss;
+  private final Handoffs handoffs;
+  private int process;
+  private long lastReceive;
+  private long start;
+  private long wall;
+
+  public Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss) {
+    this.lastMiss = lastMiss;
+    this.tracks = tracks;
+    run = watch.run();
+    limits = watch.limits();
+    handoffs = watch.handoffs();
+  }
+
+  public void arrive(Timeline timeline, long time) {
+    process = timeline.number();
+    start = time;
+    wall = limits.wallAt(timeline, time);
+    lastReceive = Window.NO_GUESS;
+  }
+
+  public void arrive(Change change) {
+    process = change.timeline();
+    start = change.time();
+    wall = limits.wallAt(change.process(), start);
+    lastReceive = change.lastReceive();
+  }
+
+  boolean follows(Timeline timeline, long time) {
+    return follows(timeline.number(), time);
+  }
+
+  boolean follows(int timeline, long time) {
+    return handoffs.follows(process, start, lastReceive, timeline, time);
+  }
+
+  /** The point is a {@link PackedPoint} word, here and in the next. */
+  boolean follows(long point) {
+    return follows(PackedPoint.timeline(point), PackedPoint.time(point));
+  }
+
+  /** As {@link Handoffs#plainlyFollows}. */
+  boolean plainlyFollows(long point) {
+    Timeline other = run.numbered(PackedPoint.timeline(point));
+    return handoffs.plainlyFollows(process(), start, other, PackedPoint.time(point));
+  }
+
+  /** Whether no interval that ends with this event, or before, can be in a match with it. */
+  public boolean excludes(Timeline timeline, long time) {
+    return limits.excludesEnd(timeline, time, wall) || follows(timeline, time);
+  }
+
+  /** False only if none of the track's intervals so far can be in a match with it. */
+  public boolean mayOverlap(long track) {
+    if (tracks.count(track) == 0 || tracks.isUp(track)) {
+      return tracks.isUp(track);
+    }
+    Timeline holder = tracks.timeline(track);
+    long end = tracks.lastTime(track);
+    boolean excluded = isLongAfter(track) || excludes(holder, end);
+    if (excluded) {
+      missed(tracks.group(track), holder.number(), end);
+    }
+    return !excluded;
+  }
+
+  /** The newcomer came too late for this holder of a group's key, which let go at that time. */
+  void missed(long group, int holder, long end) {
+    if (start > 0) {
+      lastMiss.missed(process, start, group, holder, end);
+    }
+  }
+
+  /** Whether the wall clocks alone keep a track that is down from overlapping it. */
+  boolean isLongAfter(long track) {
+    return !tracks.isUp(track) && limits.isTooEarly(tracks.lastWall(track), wall);
+  }
+
+  public Timeline process() {
+    return run.numbered(process);
+  }
+
+  int timeline() {
+    return process;
+  }
+
+  public long wall() {
+    return wall;
+  }
+
+  public long start() {
+    return start;
+  }
+}

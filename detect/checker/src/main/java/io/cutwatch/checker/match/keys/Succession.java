@@ -1,0 +1,261 @@
+package io.cutwatch.checker.match.keys;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Scratch;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
+
+/**
+ * Spares a newcomer from comparing itself with every earlier holder of a key.
+ *
+ * <p>Each group has a <em>barrier</em>, the start or end of one of its intervals, and a list of
+ * <em>active</em> tracks. Every other track went down before the barrier. So a newcomer that
+ * follows the barrier can overlap only the active ones: just one, while holders take turns. Under
+ * WITHIN a track may instead have gone down long enough before by the wall clock, since such
+ * holders often never talk. A newcomer must then follow the barrier on that clock.
+ */
+public final class Succession {
+  private static final int BARRIER_TRACK = 0;
+  private static final int BARRIER_TIME = 1;
+  private static final int FIRST_ACTIVE = 2;
+
+  /** How many new barriers are worth making: one, once a newcomer has visited a track in vain. */
+  private static final int STALE = 3;
+
+  private static final int BARRIER_WALL = 4;
+
+  /** In which of these two senses the inactive tracks went down before the barrier. */
+  private static final int SENSES = 5;
+
+  private static final int BY_CAUSE = 1;
+  private static final int BY_WALL = 2;
+  private static final int FEW = 3;
+  private static final int MAX_ASKED = 4;
+
+  /** Ends the active list. A track's link is NULL when it is not on the list. */
+  private static final long END = -1;
+
+  private final Scratch scratch;
+  private final Groups groups;
+  private final Tracks tracks;
+  private final Newcomer newcomer;
+
+  Succession(Scratch scratch, Groups groups, Tracks tracks, Newcomer newcomer) {
+    this.scratch = scratch;
+    this.groups = groups;
+    this.tracks = tracks;
+    this.newcomer = newcomer;
+  }
+
+  /** Call when the track gets another interval. */
+  void admit(long track) {
+    activate(tracks.group(track), track);
+  }
+
+  public void visitedInVain(long track) {
+    scratch.set(word(tracks.group(track), STALE), 1);
+  }
+
+  /** No rise of its own flag visits the group, so this has the next few try to restore order. */
+  void turnsInterrupted(long group) {
+    scratch.set(word(group, STALE), FEW);
+  }
+
+  /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
+  public void advance(long track) {
+    long group = tracks.group(track);
+    if (scratch.get(word(group, STALE)) == 0 || groups.holdLog(group) != NULL) {
+      return;
+    }
+    dropBarrierUnlessFollowed(group);
+    deactivate(group, this::senseInWhichItIsOver);
+    scratch.set(word(group, BARRIER_TRACK), track);
+    scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
+    scratch.set(word(group, BARRIER_WALL), newcomer.wall());
+    scratch.set(word(group, STALE), scratch.get(word(group, STALE)) - 1);
+  }
+
+  /**
+   * As {@link #advance}, for a key that several hold at once, with no limit on the wall clock. The
+   * next holder need not follow the newcomer, so the barrier is the latest end that this follows.
+   */
+  public void advanceToLastEnd(long track, Handoffs handoffs) {
+    long group = tracks.group(track);
+    if (scratch.get(word(group, STALE)) == 0) {
+      return;
+    }
+    dropBarrierUnlessFollowed(group);
+    long last = lastEnded(group);
+    if (last == NULL) {
+      return;
+    }
+    Timeline holder = tracks.timeline(last);
+    long end = tracks.lastTime(last);
+    long former = scratch.get(word(group, BARRIER_TRACK));
+    long formerTime = scratch.get(word(group, BARRIER_TIME));
+    if (scratch.get(word(group, SENSES)) == 0
+        || handoffs.follows(holder, end, tracks.timeline(former), formerTime)) {
+      LongPredicate isBefore =
+          other -> handoffs.follows(holder, end, tracks.timeline(other), tracks.lastTime(other));
+      deactivate(group, t -> t != last && !tracks.isUp(t) && isBefore.test(t) ? BY_CAUSE : 0);
+      scratch.set(word(group, BARRIER_TRACK), last);
+      scratch.set(word(group, BARRIER_TIME), end);
+      scratch.set(word(group, STALE), 0);
+    }
+  }
+
+  /** Of the active tracks that went down before the newcomer, the last to do so; or NULL. */
+  private long lastEnded(long group) {
+    long last = NULL;
+    long active = scratch.get(word(group, FIRST_ACTIVE));
+    for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      boolean later = last == NULL || tracks.lastTime(active) > tracks.lastTime(last);
+      last = later && senseInWhichItIsOver(active) != 0 ? active : last;
+    }
+    return last;
+  }
+
+  private void dropBarrierUnlessFollowed(long group) {
+    if (!followsBarrier(group)) {
+      groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
+      scratch.set(word(group, SENSES), 0);
+    }
+  }
+
+  /** Takes each track off the active list for which the function gives a sense. */
+  private void deactivate(long group, LongToIntFunction senseOf) {
+    long link = word(group, FIRST_ACTIVE);
+    for (long active = scratch.get(link); active != END; active = scratch.get(link)) {
+      int sense = senseOf.applyAsInt(active);
+      if (sense != 0) {
+        scratch.set(word(group, SENSES), scratch.get(word(group, SENSES)) | sense);
+        scratch.set(link, scratch.get(active + Tracks.SUCCESSION));
+        scratch.set(active + Tracks.SUCCESSION, NULL);
+      } else {
+        link = active + Tracks.SUCCESSION;
+      }
+    }
+  }
+
+  /** Whether a few questions show that the newcomer follows the end of every holder. */
+  boolean followsAll(long group) {
+    if (groups.holders(group) == 0) {
+      return true;
+    }
+    long first = scratch.get(word(group, FIRST_ACTIVE));
+    int count = 0;
+    for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      if (++count > MAX_ASKED || tracks.isUp(active)) {
+        return false;
+      }
+    }
+    for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      if (senseInWhichItIsOver(active) != BY_CAUSE) {
+        return false;
+      }
+    }
+    return followsBarrier(group);
+  }
+
+  /**
+   * Makes the end of a turn the barrier: every other holder of its key went down before it. A rise
+   * that overlaps the next turn still follows that end, so it need not visit every holder.
+   */
+  void leaveOnly(long track, long end) {
+    long group = tracks.group(track);
+    if (scratch.get(word(group, FIRST_ACTIVE)) != NULL) {
+      deactivate(group, any -> BY_CAUSE);
+    }
+    activate(group, track);
+    scratch.set(word(group, BARRIER_TRACK), track);
+    scratch.set(word(group, BARRIER_TIME), end);
+    scratch.set(word(group, SENSES), BY_CAUSE);
+    scratch.set(word(group, STALE), 0);
+  }
+
+  /** Some of the group's tracks have moved to a new group, which keeps the barrier if it can. */
+  void moved(long group, long to) {
+    groups.forEachTrack(
+        to,
+        any -> true,
+        track -> {
+          if (scratch.get(sameHolder(track, group) + Tracks.SUCCESSION) != NULL) {
+            activate(to, track);
+          }
+        });
+    long barrier = scratch.get(word(group, BARRIER_TRACK));
+    barrier = barrier == NULL ? NULL : sameHolder(barrier, to);
+    if (barrier == NULL || scratch.get(word(to, FIRST_ACTIVE)) == NULL) {
+      groups.forEachTrack(to, any -> true, track -> activate(to, track));
+      scratch.set(word(to, STALE), 1);
+      return;
+    }
+    scratch.set(word(to, BARRIER_TRACK), barrier);
+    for (int offset : new int[] {BARRIER_TIME, STALE, BARRIER_WALL, SENSES}) {
+      scratch.set(word(to, offset), scratch.get(word(group, offset)));
+    }
+  }
+
+  private long sameHolder(long track, long otherGroup) {
+    return groups.track(otherGroup, tracks.timeline(track).number());
+  }
+
+  /** Visits at least the group's tracks that may overlap the newcomer, on the wanted timelines. */
+  void forEachRival(long group, IntPredicate wanted, LongConsumer action) {
+    // If the barrier's holder needs no visit, it overlaps all the time, and asking would be slow.
+    long barrier = scratch.get(word(group, BARRIER_TRACK));
+    boolean useless = barrier != NULL && !wanted.test(tracks.timeline(barrier).number());
+    if (useless || !followsBarrier(group)) {
+      groups.forEachTrack(group, wanted, action);
+      return;
+    }
+    long active = scratch.get(word(group, FIRST_ACTIVE));
+    for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
+      if (wanted.test(tracks.timeline(active).number())) {
+        action.accept(active);
+      }
+    }
+  }
+
+  private int senseInWhichItIsOver(long track) {
+    if (tracks.isUp(track)) {
+      return 0;
+    }
+    if (newcomer.isLongAfter(track)) {
+      return BY_WALL;
+    }
+    return newcomer.follows(tracks.timeline(track), tracks.lastTime(track)) ? BY_CAUSE : 0;
+  }
+
+  private boolean followsBarrier(long group) {
+    long senses = scratch.get(word(group, SENSES));
+    if ((senses & BY_WALL) != 0 && newcomer.wall() < scratch.get(word(group, BARRIER_WALL))) {
+      return false;
+    }
+    if ((senses & BY_CAUSE) == 0) {
+      return true;
+    }
+    long track = scratch.get(word(group, BARRIER_TRACK));
+    // The track's end comes first: that question is needed anyway, and a yes settles both.
+    Timeline holder = tracks.timeline(track);
+    return newcomer.follows(holder, tracks.lastTime(track))
+        || newcomer.follows(holder, scratch.get(word(group, BARRIER_TIME)));
+  }
+
+  private long word(long group, int offset) {
+    return groups.succession(group) + offset;
+  }
+
+  private void activate(long group, long track) {
+    if (scratch.get(track + Tracks.SUCCESSION) == NULL) {
+      long first = scratch.get(word(group, FIRST_ACTIVE));
+      scratch.set(track + Tracks.SUCCESSION, first == NULL ? END : first);
+      scratch.set(word(group, FIRST_ACTIVE), track);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.cutwatch.checker.match.pattern;
+
+import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Of the bindings that give one instance, picks the first by name, so that all checkers agree. */
+public final class LeastBinding {
+  public static final Comparator<Timeline> BY_NAME =
+      Comparator.comparing(Timeline::process).thenComparingLong(Timeline::history);
+
+  /** Many interchangeable variables could make the search long; any binding is still right. */
+  private static final int MAX_TRIES = 20_000;
+
+  /** The terms that a {@link Literal} or a {@link Quota} counts as. */
+  @FunctionalInterface
+  interface Spelling {
+    Collection<?> of(Object term);
+  }
+
+  private final Pattern pattern;
+  private final Spelling spelling;
+  private final Set<Object> terms = new HashSet<>();
+  private final List<Timeline> processes;
+  private final List<String> keys;
+  private final Binding binding;
+  private int tries;
+
+  private LeastBinding(
+      Pattern pattern, Instance instance, Spelling spelling, List<Timeline> others) {
+    this.pattern = pattern;
+    this.spelling = spelling;
+    Set<Timeline> sortedProcesses = new TreeSet<>(BY_NAME);
+    sortedProcesses.addAll(others);
+    Set<String> sortedKeys = new TreeSet<>();
+    for (Literal literal : instance.literals()) {
+      terms.addAll(spelling.of(literal));
+      sortedProcesses.add(literal.process());
+      sortedKeys.add(literal.key());
+    }
+    for (Quota quota : instance.quotas()) {
+      terms.addAll(spelling.of(quota));
+      sortedKeys.add(quota.value().key());
+    }
+    processes = new ArrayList<>(sortedProcesses);
+    keys = new ArrayList<>(sortedKeys);
+    binding = new Binding(pattern);
+  }
+
+  public static Map<String, String> of(Pattern pattern, Instance instance, Binding known) {
+    return of(pattern, instance, List.of(), known);
+  }
+
+  /** {@code implied}: terms that a binding may give as well, since the instance's quotas do. */
+  public static Map<String, String> of(
+      Pattern pattern, Instance instance, List<Literal> implied, Binding known) {
+    Set<Object> dropped = new HashSet<>(implied);
+    Spelling spelling = term -> dropped.contains(term) ? List.of() : List.of(term);
+    List<Timeline> others = implied.stream().map(Literal::process).toList();
+    Binding least = Objects.requireNonNullElse(find(pattern, instance, spelling, others), known);
+    Map<String, String> values = new LinkedHashMap<>();
+    for (String variable : pattern.variables()) {
+      values.put(variable, Objects.requireNonNull(least.text(values.size())));
+    }
+    return values;
+  }
+
+  /**
+   * Null if it gave up.
+   *
+   * @param others the processes that a variable may bind, beside those of the instance's literals
+   */
+  static @Nullable Binding find(
+      Pattern pattern, Instance instance, Spelling spelling, List<Timeline> others) {
+    var search = new LeastBinding(pattern, instance, spelling, others);
+    return search.extend(0) ? search.binding : null;
+  }
+
+  private boolean extend(int variable) {
+    if (tries++ > MAX_TRIES) {
+      return false;
+    }
+    Set<Object> given = new HashSet<>();
+    for (Atom atom : pattern.atoms()) {
+      if (binding.covers(atom)) {
+        given.addAll(spelling.of(binding.ground(atom)));
+      }
+    }
+    for (Atom atom : pattern.looseAtoms()) {
+      if (binding.keyOf(atom) != null) {
+        given.addAll(spelling.of(binding.quota(atom)));
+      }
+    }
+    if (!terms.containsAll(given)) {
+      return false;
+    }
+    if (variable == pattern.variables().size()) {
+      return given.size() == terms.size();
+    }
+    boolean isProcess = pattern.isProcess(variable);
+    int mark = binding.mark();
+    for (int i = 0; i < (isProcess ? processes.size() : keys.size()); i++) {
+      boolean bound =
+          isProcess
+              ? binding.bindProcess(variable, processes.get(i))
+              : binding.bindText(variable, keys.get(i));
+      if (bound && extend(variable + 1)) {
+        return true;
+      }
+      binding.undo(mark);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,189 @@
+package io.cutwatch.checker.match.pattern;
+
+import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.AtLeast;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Operand;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Variable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition for one <em>cast</em>: a choice of history for each process that it names.
+ *
+ * <p>A term with AT LEAST, or on names that the cast leaves open, is a <em>loose</em> atom. It has
+ * a process variable of its own, which is no part of an instance and may equal any other.
+ */
+public final class Pattern {
+  private static final Glob ANY = new Glob(List.of("", ""));
+
+  /** What a loose variable ranges over, and how many of those processes its term needs at least. */
+  private record Loose(Glob glob, int count) {}
+
+  private final Condition condition;
+  private final List<String> variables;
+  private final List<Loose> loose = new ArrayList<>();
+  private final List<Atom> atoms = new ArrayList<>();
+  private final List<Atom> looseAtoms = new ArrayList<>();
+  private final List<Atom> triggers = new ArrayList<>();
+  private final Constraints constraints;
+  private final Symmetry symmetry;
+  private final @Nullable Atom anyStart;
+
+  /** An empty cast leaves every name open. */
+  public Pattern(Condition condition, Map<String, Timeline> cast, FlagNames flags) {
+    this.condition = condition;
+    List<Term> terms = condition.terms();
+    variables =
+        terms.stream()
+            .flatMap(term -> Stream.of(term.key(), term.process()))
+            .filter(operand -> operand instanceof Variable)
+            .map(operand -> ((Variable) operand).name())
+            .distinct()
+            .toList();
+    constraints = new Constraints(condition, variables);
+    symmetry = new Symmetry(condition, variables, constraints);
+    for (int i = 0; i < terms.size(); i++) {
+      expand(i, terms.get(i), cast, flags);
+    }
+    allAtoms().filter(atom -> !atom.negated()).forEach(triggers::add);
+    for (int i = 0; i < variables.size(); i++) {
+      int variable = i;
+      // In "vote[$a]@$b AND NOT up@$a", nothing else would notice when $a's history arrives.
+      if (isProcess(i) && triggers.stream().noneMatch(atom -> atom.processVariable() == variable)) {
+        triggers.add(exists(terms.size() + i, i));
+      }
+    }
+    anyStart = hasQuotas() ? exists(terms.size() + variables.size(), loosen(ANY, 1)) : null;
+  }
+
+  private static Atom exists(int term, int variable) {
+    return new Atom(term, false, Atom.EXISTS, "", "", NO_VARIABLE, null, variable);
+  }
+
+  /** The processes that a term's operand names, given the roster: none if it leaves a choice. */
+  public static List<String> namedBy(Operand process, Collection<String> roster) {
+    if (process instanceof Glob glob) {
+      return roster.stream().filter(glob::matches).toList();
+    }
+    return process instanceof Name name ? List.of(name.text()) : List.of();
+  }
+
+  private void expand(int index, Term term, Map<String, Timeline> cast, FlagNames flags) {
+    Operand operand = term.process();
+    if (operand instanceof Variable) {
+      atoms.add(atom(index, flags, null, number(operand)));
+    } else if (operand instanceof AtLeast some) {
+      looseAtoms.add(atom(index, flags, null, loosen(some.glob(), some.count())));
+    } else if (cast.isEmpty()) {
+      Glob glob = operand instanceof Name name ? new Glob(List.of(name.text())) : (Glob) operand;
+      looseAtoms.add(atom(index, flags, null, loosen(glob, 1)));
+    } else {
+      namedBy(operand, cast.keySet())
+          .forEach(name -> atoms.add(atom(index, flags, cast.get(name), NO_VARIABLE)));
+    }
+  }
+
+  private Atom atom(int index, FlagNames flags, @Nullable Timeline process, int processVariable) {
+    Term term = condition.terms().get(index);
+    return new Atom(
+        index,
+        term.negated(),
+        flags.find(term.flag(), term.key() != null),
+        term.flag(),
+        term.key() instanceof Name name ? name.text() : "",
+        number(term.key()),
+        process,
+        processVariable);
+  }
+
+  private int number(@Nullable Operand operand) {
+    return operand instanceof Variable variable ? variables.indexOf(variable.name()) : NO_VARIABLE;
+  }
+
+  private int loosen(Glob glob, int count) {
+    loose.add(new Loose(glob, count));
+    return variables.size() + loose.size() - 1;
+  }
+
+  /** The watch's own. Loose ones have the numbers after these. */
+  public List<String> variables() {
+    return variables;
+  }
+
+  public Constraints constraints() {
+    return constraints;
+  }
+
+  public Symmetry symmetry() {
+    return symmetry;
+  }
+
+  /** The watch's own variables that the atom has, as bits. */
+  long variablesOf(Atom atom) {
+    return Symmetry.bit(atom.keyVariable())
+        | (isLoose(atom) ? 0 : Symmetry.bit(atom.processVariable()));
+  }
+
+  boolean isProcess(int variable) {
+    return constraints.isProcess(variable);
+  }
+
+  /** Those that are not loose. */
+  public List<Atom> atoms() {
+    return atoms;
+  }
+
+  public List<Atom> looseAtoms() {
+    return looseAtoms;
+  }
+
+  public Stream<Atom> allAtoms() {
+    return Stream.concat(atoms.stream(), looseAtoms.stream());
+  }
+
+  /** Whether a match has to choose processes that no variable binds. */
+  public boolean hasQuotas() {
+    return !looseAtoms.isEmpty();
+  }
+
+  public boolean isLoose(Atom atom) {
+    return atom.processVariable() >= variables.size();
+  }
+
+  /** How many processes the atom needs, at least. */
+  public int count(Atom atom) {
+    return isLoose(atom) ? loose.get(atom.processVariable() - variables.size()).count : 1;
+  }
+
+  /** For a loose atom. */
+  public boolean admits(Atom atom, Timeline process) {
+    return loose.get(atom.processVariable() - variables.size()).glob.matches(process.process());
+  }
+
+  /** For an atom that is not added. */
+  public Term termOf(Atom atom) {
+    return condition.terms().get(atom.term());
+  }
+
+  /** The atoms whose rise can bring a new instance to life. Together they bind every variable. */
+  public List<Atom> triggers() {
+    return triggers;
+  }
+
+  /** With quotas: a loose atom that stands for the start of any interval on a process. */
+  public Atom anyStart() {
+    return requireNonNull(anyStart);
+  }
+}

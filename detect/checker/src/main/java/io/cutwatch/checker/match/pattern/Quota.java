@@ -1,0 +1,28 @@
+package io.cutwatch.checker.match.pattern;
+
+import io.cutwatch.checker.index.Hashes;
+import io.cutwatch.watch.AtLeast;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Operand;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A loose atom with no variable left. Its processes are a name, a glob or an {@link AtLeast}. */
+public record Quota(Operand processes, FlagValue value) {
+  /** Whether it names the literal's process, and asks the same of it. */
+  boolean implies(Literal literal, @Nullable Set<String> roster) {
+    if (!value.on(literal.process()).equals(literal)) {
+      return false;
+    }
+    String name = literal.process().process();
+    return processes instanceof Glob glob
+        ? roster != null && roster.contains(name) && glob.matches(name)
+        : processes instanceof Name one && one.text().equals(name);
+  }
+
+  public long hash(long seed) {
+    long count = processes instanceof AtLeast some ? some.count() : 0;
+    return value.hash(Hashes.of(seed + count, processes.toString()));
+  }
+}

@@ -1,0 +1,65 @@
+package io.cutwatch.checker.match.quotas;
+
+import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.match.elimination.Span;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.quotas.Selection.Candidate;
+import io.cutwatch.checker.match.variables.Join;
+import org.jspecify.annotations.Nullable;
+
+/** Goes through the intervals of one source that may join those that a {@link Scope} forces. */
+final class CandidateCursor {
+  private final LastStartSearch.Goal goal;
+  private final Scope scope;
+  private final CandidateSources.Source source;
+  private final TrackedIntervals part;
+  private boolean done;
+
+  CandidateCursor(LastStartSearch.Goal goal, Scope scope, CandidateSources.Source source) {
+    this.goal = goal;
+    this.scope = scope;
+    this.source = source;
+    part = goal.sources().intervals(source);
+    part.paceBy(goal.tools().watch.shard().effort());
+    Newcomer member = goal.tools().member;
+    for (Candidate each : scope.forced()) {
+      member.arrive(each.span().timeline, each.span().start);
+      part.moveTo(Math.max(part.from(), part.lastExcluded(member)));
+    }
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  /** Looks at one interval, and returns it with this {@link Span} number if it is a candidate. */
+  @Nullable Candidate next(int number) {
+    WatchContext watch = goal.tools().watch;
+    watch.shard().effort().spend((long) Join.LOOKUP_EFFORT * scope.forced().size());
+    part.resume();
+    if (!part.findHead() && part.isPaused()) {
+      return null;
+    }
+    done = !part.findHead() || Sweep.Start.of(source, part).compareTo(goal.last()) >= 0;
+    if (done) {
+      return null;
+    }
+    Span span = goal.sources().span(number, part);
+    Handoffs handoffs = watch.handoffs();
+    done =
+        scope.isTooLate(source.demand(), span)
+            || scope.forced().stream().anyMatch(each -> each.span().precedes(span, handoffs))
+            || !goal.isNoLater(span);
+    if (done) {
+      return null;
+    }
+    CandidateSources.pass(part);
+    boolean fits =
+        !goal.isOutOfScope(span)
+            && !scope.isTooEarly(source.demand(), span)
+            && scope.forced().stream().allMatch(each -> span.mayOverlap(each.span(), handoffs));
+    return fits ? new Candidate(source.demand(), span) : null;
+  }
+}

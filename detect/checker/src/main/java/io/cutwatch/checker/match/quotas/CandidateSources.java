@@ -1,0 +1,239 @@
+package io.cutwatch.checker.match.quotas;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.Span;
+import io.cutwatch.checker.match.elimination.WallLimits;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.results.Gaps;
+import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.model.Gap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The intervals that could meet the demands of one instance, as the index has them now. */
+final class CandidateSources {
+  /** One demand's part on one process. */
+  record Source(int demand, Timeline process, List<Literal> part, long through) {}
+
+  private final WatchContext watch;
+  private final KeyIndex index;
+  private final List<Demand> demands;
+  private final List<List<Source>> sources = new ArrayList<>();
+
+  /** The processes that several demands could choose. */
+  private final BitSet shared = new BitSet();
+
+  CandidateSources(Join.Context context, List<Demand> demands) {
+    watch = context.watch();
+    index = context.index();
+    this.demands = demands;
+    BitSet seen = new BitSet();
+    for (Demand demand : demands) {
+      List<Source> own = new ArrayList<>();
+      for (Timeline process : demand.processes()) {
+        long through = context.indexedThrough().applyAsLong(process);
+        own.add(new Source(sources.size(), process, demand.partOn(process), through));
+        shared.set(process.number(), seen.get(process.number()));
+        seen.set(process.number());
+      }
+      sources.add(own);
+      watch.shard().effort().spend((long) Join.LOOKUP_EFFORT * own.size());
+    }
+  }
+
+  List<Demand> demands() {
+    return demands;
+  }
+
+  List<Source> of(int demand) {
+    return sources.get(demand);
+  }
+
+  Stream<Source> all() {
+    return sources.stream().flatMap(List::stream);
+  }
+
+  TrackedIntervals intervals(Source source) {
+    watch.shard().effort().spend(Join.LOOKUP_EFFORT);
+    return new TrackedIntervals(source.part, index, source.through);
+  }
+
+  /** Without the intervals that ended before this moment. */
+  TrackedIntervals from(SweepPosition moment, Source source) {
+    TrackedIntervals part = intervals(source);
+    part.moveTo(part.lastChange(time -> SweepPosition.of(source.process, time).isBefore(moment)));
+    return part;
+  }
+
+  /** Moves to the first interval that starts at this moment or later, and says if it found one. */
+  static boolean seek(TrackedIntervals part, SweepPosition moment) {
+    part.resume();
+    boolean more = part.findHead();
+    while (more && SweepPosition.of(part.timeline(), part.start()).isBefore(moment)) {
+      more = pass(part);
+    }
+    return more;
+  }
+
+  /** Moves past the head, even an open one, and returns whether there is another. */
+  static boolean pass(TrackedIntervals part) {
+    if (part.isOpen()) {
+      part.passOpen();
+    } else {
+      part.drop();
+    }
+    return part.findHead();
+  }
+
+  Span span(int number, Intervals head) {
+    Timeline process = head.timeline();
+    WallLimits limits = watch.limits();
+    long end = head.isOpen() ? Span.OPEN : head.end();
+    long deadline = limits.deadline(process, end, head.through(), !shared.get(process.number()));
+    return new Span(
+        number, NULL, process, head.start(), end, limits.wallAt(process, head.start()), deadline);
+  }
+
+  /** The local parts that these intervals make, each with its head. */
+  List<TrackedIntervals> partsOf(List<Selection.Candidate> chosen) {
+    Map<Timeline, Long> starts = new HashMap<>();
+    chosen.forEach(each -> starts.merge(each.span().timeline, each.span().start, Math::max));
+    Map<Timeline, Long> through = new HashMap<>();
+    all().forEach(source -> through.put(source.process, source.through));
+    List<TrackedIntervals> parts = new ArrayList<>();
+    for (List<Literal> part : Instance.partsOf(literalsOf(chosen))) {
+      Timeline process = part.get(0).process();
+      var intervals = new TrackedIntervals(part, index, requireNonNull(through.get(process)));
+      intervals.moveTo(requireNonNull(starts.get(process)));
+      intervals.findHead();
+      parts.add(intervals);
+    }
+    return parts;
+  }
+
+  List<Literal> literalsOf(List<Selection.Candidate> chosen) {
+    return chosen.stream()
+        .flatMap(each -> demands.get(each.demand()).partOn(each.span().timeline).stream())
+        .toList();
+  }
+
+  /** Whether no process that has appeared can yet show a start at this wall time or before. */
+  boolean isKnownThrough(long wall) {
+    return isAllRead()
+        || (watch.run().all().stream()
+                .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
+            && all().allMatch(source -> isKnownThrough(wall, source)));
+  }
+
+  /** In plain words, what a match whose last start is at this wall time waits for. */
+  String awaitedFor(long wall) {
+    String whom =
+        all()
+            .filter(source -> !source.process.isScripted() && !isKnownThrough(wall, source))
+            .map(source -> "process " + source.process.process())
+            .findFirst()
+            .map(
+                process ->
+                    process + " to be seen after a match, or given up by `abandon --process`")
+            .orElse("every process to get past a match");
+    return whom + ", in case it has an earlier match";
+  }
+
+  /** A trace's processes appear in no order, but the trace soon ends. */
+  private static boolean isKnownThrough(long wall, Source source) {
+    Timeline process = source.process;
+    if (process.isScripted()) {
+      return false;
+    }
+    if (source.through < process.known()) {
+      return process.wallAt(source.through) > wall;
+    }
+    return process.lastAliveWall() > wall
+        || process.isSpent()
+        || (process.hasEnded() && process.readProgress().unreadBytes() == 0);
+  }
+
+  /** Whether the run has finished, and all that its hosts have is in the index. */
+  boolean isAllRead() {
+    return watch.run().hasEveryList()
+        && watch.run().all().stream()
+            .noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0)
+        && all().allMatch(source -> source.through == source.process.known());
+  }
+
+  /**
+   * Whether the index has all of these processes' changes that precede one of the starts. A history
+   * that has yet to appear may be that of one more.
+   */
+  boolean hasPastOf(List<? extends Intervals> heads) {
+    Cone past = pastOf(heads);
+    return isAllRead()
+        || (all()
+                .filter(
+                    source -> source.through < source.process.known() || !source.process.isSpent())
+                .noneMatch(source -> past.reaches(source.process, source.through + 1))
+            && !mayLackAProcess(past));
+  }
+
+  /**
+   * A direct stamp does not say whom its sender had heard from. After a loss that names no history,
+   * what is missing may never come, so the detection names it as a gap instead.
+   */
+  private boolean mayLackAProcess(Cone past) {
+    RunIndex run = watch.run();
+    if (run.facts().losses().stream().anyMatch(loss -> loss.history() == null)) {
+      return false;
+    }
+    List<Timeline> late =
+        run.all().stream()
+            .filter(t -> run.frontier().isBehind(t.number()) && !t.isSpent())
+            .filter(t -> past.reaches(t, t.known() + 1))
+            .toList();
+    return late.stream().anyMatch(t -> !t.isOpened())
+        || (late.stream().anyMatch(Timeline::isDirect)
+            && (run.roster() == null || !watch.origin().awaited().isEmpty()));
+  }
+
+  /** The missing history in which other processes may have had a match before this one. */
+  List<Gap> gapsBefore(List<? extends Intervals> heads) {
+    Cone past = pastOf(heads);
+    long lastStartWall =
+        heads.stream().mapToLong(head -> head.timeline().wallAt(head.start())).max().orElseThrow();
+    List<Gap> gaps = new ArrayList<>();
+    for (Timeline process : all().map(Source::process).distinct().toList()) {
+      long whole = Math.min(process.breaks().firstHole(), process.known());
+      boolean lost = process.breaks().holeCount() > 0 || process.lossCause() != null;
+      boolean before =
+          lost
+              ? process.wallAt(whole) <= lastStartWall
+                  || past.contains(process, whole + 1) != Answer.NO
+              : past.reaches(process, whole + 1);
+      if (before) {
+        gaps.addAll(Gaps.missingFrom(watch.run(), process));
+      }
+    }
+    gaps.addAll(Gaps.unseen(watch.run(), watch.origin().participants()::admits));
+    return gaps;
+  }
+
+  private Cone pastOf(List<? extends Intervals> heads) {
+    Cone past = watch.handoffs().cones().create();
+    heads.forEach(head -> past.add(head.timeline(), head.start()));
+    return past;
+  }
+}

@@ -1,0 +1,323 @@
+package io.cutwatch.checker.match.quotas;
+
+import io.cutwatch.checker.index.HeapAllowance;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.Span;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.variables.Join;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Seeks a match of one instance whose last start, in a {@link Sweep}'s order, is a given one. */
+final class LastStartSearch {
+  /** What a selection must have, and must do without. */
+  private record Attempt(List<Selection.Candidate> forced, Set<Span> banned) {}
+
+  /** The demands' intervals, and the local parts that they make. */
+  record Match(List<Selection.Candidate> chosen, List<TrackedIntervals> parts) {}
+
+  /** What the searches of one matcher share. */
+  static final class Tools {
+    final WatchContext watch;
+    final Newcomer member;
+    final HeapAllowance.Lease heap;
+    final Elimination elimination;
+
+    /** The demand that last fell short. It is the likeliest to do so next. */
+    int scarce;
+
+    Tools(Join.Context context) {
+      watch = context.watch();
+      heap = watch.run().forSearches().newLease();
+      member = new Newcomer(watch, context.index().tracks(), context.index().lastMiss());
+      elimination = new Elimination(watch);
+    }
+  }
+
+  /**
+   * What a search and its branches have in common.
+   *
+   * @param toBeat if given, a match that the new one must precede
+   */
+  record Goal(Tools tools, CandidateSources sources, Sweep.Start last, @Nullable Match toBeat) {
+    /** Whether the span ended before the checker's base, or began after the watch was re-armed. */
+    boolean isOutOfScope(Span span) {
+      return span.end <= tools.watch.origin().floor(span.timeline)
+          || tools.watch.endedBefore(span.timeline, span.start);
+    }
+
+    /** Whether a part of any match to beat lies within the span, or the span precedes one. */
+    boolean isNoLater(Span span) {
+      return toBeat == null
+          || toBeat.parts.stream()
+              .anyMatch(p -> p.timeline() == span.timeline && span.start <= p.start())
+          || precedes(span.timeline, span.end, toBeat, tools.watch.shard());
+    }
+
+    /**
+     * To precede a match, a selection needs an interval that ended before one of that one began.
+     */
+    boolean isBeatenBy(List<Selection.Candidate> some) {
+      Match other = toBeat;
+      return other == null
+          || some.stream()
+              .map(Selection.Candidate::span)
+              .anyMatch(span -> precedes(span.timeline, span.end, other, tools.watch.shard()));
+    }
+  }
+
+  /** A candidate, with its places in a selection and the answers that it typically keeps. */
+  private static final long CANDIDATE_BYTES = 192;
+
+  /** So many for each source need no allowance. The watch is charged for its processes. */
+  private static final int FREE_PER_SOURCE = 2;
+
+  /** And so many more, since branching costs far more than a small selection. */
+  private static final long FREE = 256;
+
+  private final Goal goal;
+  private final Scope scope;
+  private final Tools tools;
+  private final Shard shard;
+  private final CandidateSources candidateSources;
+  private final ArrayList<Selection.Candidate> candidates;
+  private final Deque<Attempt> attempts = new ArrayDeque<>();
+
+  // Gathering: how many demands are done, the next source of the present one, and its intervals.
+  private final int firstDemand;
+  private int demandsDone;
+  private int sourcesDone;
+  private int suppliers;
+  private @Nullable CandidateCursor reading;
+  private boolean supplies;
+  private long free;
+  private int spansMade;
+
+  /** The candidates do not fit in the heap, so gathering only counts the suppliers. */
+  private boolean crowded;
+
+  private @Nullable Branches branches;
+  private @Nullable LastStartSearch branch;
+  private @Nullable Selection selection;
+  private boolean finished;
+  private @Nullable Match match;
+  private @Nullable Timeline awaited;
+  private boolean passedOver;
+
+  /** {@code toBeat}, if given, is a match that the new one must precede. */
+  LastStartSearch(
+      Tools tools,
+      CandidateSources candidateSources,
+      Sweep.Start last,
+      Span span,
+      @Nullable Match toBeat) {
+    this(
+        new Goal(tools, candidateSources, last, toBeat),
+        Scope.of(new Selection.Candidate(last.source().demand(), span)));
+    finished = span.deadline < span.startWall || goal.isOutOfScope(span);
+  }
+
+  private LastStartSearch(Goal goal, Scope scope) {
+    this.goal = goal;
+    this.scope = scope;
+    tools = goal.tools;
+    shard = tools.watch.shard();
+    candidateSources = goal.sources;
+    candidates = new ArrayList<>(scope.forced());
+    free = FREE + candidates.size();
+    firstDemand = tools.scarce;
+  }
+
+  /** Returns false if the effort ran out before it knew. */
+  boolean advance() {
+    while (!finished && !shard.effort().exhausted()) {
+      if (demandsDone < candidateSources.demands().size()) {
+        gather();
+      } else if (branches != null) {
+        tryBranch(branches);
+      } else if (selection == null) {
+        begin();
+      } else if (selection.advance()) {
+        judge(selection.result(), attempts.pop());
+        selection = null;
+      }
+    }
+    if (finished) {
+      tools.heap.release();
+    }
+    return finished;
+  }
+
+  @Nullable Match match() {
+    return match;
+  }
+
+  /** With no match: a history that must say more first, or null. */
+  @Nullable Timeline awaited() {
+    return awaited;
+  }
+
+  /**
+   * Whether the search did without an open interval, of which an unfinished history may yet say
+   * more.
+   */
+  boolean passedOver() {
+    return passedOver;
+  }
+
+  private void gather() {
+    int demand = (firstDemand + demandsDone) % candidateSources.demands().size();
+    List<CandidateSources.Source> sources = candidateSources.of(demand);
+    int count = candidateSources.demands().get(demand).count();
+    if (suppliers + sources.size() - sourcesDone < count) {
+      tools.scarce = demand;
+      finished = true;
+    } else if (sourcesDone < sources.size() && scope.count(demand) < count) {
+      gather(sources.get(sourcesDone));
+    } else {
+      sourcesDone = 0;
+      suppliers = 0;
+      if (++demandsDone == candidateSources.demands().size()) {
+        plan();
+      }
+    }
+  }
+
+  private void gather(CandidateSources.Source source) {
+    if (scope.has(source.demand(), source.process())) {
+      suppliers++;
+      sourcesDone++;
+      return;
+    }
+    CandidateCursor cursor = reading;
+    if (cursor == null) {
+      cursor = new CandidateCursor(goal, scope, source);
+      reading = cursor;
+      supplies = false;
+      free += FREE_PER_SOURCE;
+    }
+    Selection.Candidate found =
+        cursor.next(crowded ? Span.UNNUMBERED : scope.forced().size() + spansMade++);
+    if (found != null) {
+      supplies = true;
+      keep(found);
+    }
+    if (cursor.isDone() || (crowded && supplies)) {
+      suppliers += supplies ? 1 : 0;
+      sourcesDone++;
+      reading = null;
+    }
+  }
+
+  private void keep(Selection.Candidate found) {
+    long charged = candidates.size() + 1 - free;
+    if (!crowded && (charged <= 0 || tools.heap.hold(CANDIDATE_BYTES * charged))) {
+      candidates.add(found);
+    } else {
+      crowded = true;
+      candidates.clear();
+      candidates.trimToSize();
+      tools.heap.release();
+    }
+  }
+
+  private void tryBranch(Branches all) {
+    if (branch == null) {
+      finished = all.isDone();
+      Scope narrower = finished ? null : all.next();
+      branch = narrower == null ? null : new LastStartSearch(goal, narrower);
+    } else if (branch.advance()) {
+      match = branch.match;
+      awaited = branch.awaited;
+      passedOver |= branch.passedOver;
+      finished = match != null || awaited != null;
+      branch = null;
+    }
+  }
+
+  static boolean precedes(Timeline process, long end, Match match, Shard shard) {
+    shard.effort().spend(match.parts.size());
+    return match.parts.stream()
+        .anyMatch(part -> shard.handoffs().follows(part.timeline(), part.start(), process, end));
+  }
+
+  private void plan() {
+    candidates.sort(Selection.Candidate.ORDER);
+    if (crowded) {
+      branches = new Branches(goal, scope);
+    } else if (goal.isBeatenBy(scope.forced())) {
+      attempts.add(new Attempt(scope.forced(), Set.of()));
+    } else {
+      for (Selection.Candidate each : candidates) {
+        if (goal.isBeatenBy(List.of(each))) {
+          var forced = Stream.concat(scope.forced().stream(), Stream.of(each)).toList();
+          attempts.add(new Attempt(forced, Set.of()));
+        }
+      }
+    }
+  }
+
+  private void begin() {
+    Attempt attempt = attempts.peek();
+    if (attempt == null) {
+      finished = true;
+      return;
+    }
+    List<Selection.Candidate> allowed =
+        candidates.stream().filter(each -> !attempt.banned.contains(each.span())).toList();
+    selection = new Selection(shard, candidateSources.demands(), allowed, attempt.forced);
+  }
+
+  /** A selection assumes the best of all that is unknown, and the elimination does not. */
+  private void judge(List<Selection.Candidate> chosen, Attempt attempt) {
+    if (chosen.isEmpty()) {
+      return;
+    }
+    List<TrackedIntervals> parts = candidateSources.partsOf(chosen);
+    Elimination.Doubt doubt = tools.elimination.judge(parts);
+    if (doubt == null) {
+      match = new Match(chosen, parts);
+      finished = true;
+      return;
+    }
+    if (doubt.awaited() != null && !(doubt.head().isOpen() && candidateSources.isAllRead())) {
+      awaited = doubt.awaited();
+      finished = true;
+      return;
+    }
+    passedOver |= doubt.awaited() != null;
+    if (doubt.lost()) {
+      tools.watch.skippedCandidate();
+    }
+    for (Selection.Candidate each : candidates) {
+      if (each.span().timeline != doubt.head().timeline() || attempt.banned.contains(each.span())) {
+        continue;
+      }
+      if (chosen.contains(each)) {
+        Set<Span> banned = new HashSet<>(attempt.banned);
+        banned.add(each.span());
+        attempts.push(new Attempt(attempt.forced, banned));
+      } else if (tools.watch.limits().whileAlive() && overlapsAll(each.span(), chosen)) {
+        // With a further term, the part may have ended by itself before its process died.
+        var forced = Stream.concat(attempt.forced.stream(), Stream.of(each)).toList();
+        attempts.push(new Attempt(forced, attempt.banned));
+      }
+    }
+  }
+
+  private boolean overlapsAll(Span span, List<Selection.Candidate> chosen) {
+    return chosen.stream()
+        .filter(each -> each.span().timeline == span.timeline)
+        .allMatch(each -> each.span().mayOverlap(span, shard.handoffs()));
+  }
+}

@@ -1,0 +1,344 @@
+package io.cutwatch.checker.match.quotas;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Binding;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.LeastBinding;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.pattern.NamedTerms;
+import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.results.Proof;
+import io.cutwatch.checker.match.retention.TrimBounds;
+import io.cutwatch.checker.match.variables.Decisions;
+import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.checker.match.variables.PendingInstances;
+import io.cutwatch.checker.match.variables.RetryQueues;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.watch.AtLeast;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides the instances of a pattern with quotas, each by a {@link Sweep}. Every start that could
+ * complete a match proposes its instance, so a pending instance need only say where the next sweep
+ * begins.
+ */
+public final class QuotaDecider implements Decisions {
+  private static final int INSTANCE_EFFORT = 40;
+
+  // The words of an entry: a sweep position, and whether a match waits for the other processes.
+  private static final int WALL = 0;
+  private static final int TIME = 1;
+  private static final int HAS_MATCH = 2;
+  private static final int WORDS = 3;
+
+  private final Join.Context context;
+  private final WatchContext watch;
+  private final Effort effort;
+  private final Pattern pattern;
+  private final PendingInstances pendingInstances;
+  private final RetryQueues retries;
+  private final Demands demands;
+  private final LastStartSearch.Tools tools;
+  private final boolean counts;
+  private final boolean positive;
+
+  /** The pending instance that was left when the effort ran out, with its work so far. */
+  private long unfinished = NULL;
+
+  private @Nullable Sweep sweep;
+  private @Nullable Proof proof;
+  private String waitingFor = "";
+
+  public QuotaDecider(Join.Context context) {
+    this.context = context;
+    watch = context.watch();
+    pattern = context.pattern();
+    effort = watch.shard().effort();
+    pendingInstances = new PendingInstances(watch.shard(), pattern);
+    retries = new RetryQueues(watch.shard());
+    demands = new Demands(watch.run());
+    tools = new LastStartSearch.Tools(context);
+    counts =
+        pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof AtLeast);
+    positive = pattern.allAtoms().noneMatch(Atom::negated);
+  }
+
+  @Override
+  public boolean propose(Instance instance, Binding binding) {
+    effort.spend(INSTANCE_EFFORT);
+    if (watch.isDetected(instance)) {
+      return true;
+    }
+    Newcomer newcomer = context.index().newcomer();
+    SweepPosition start = SweepPosition.of(newcomer.process(), newcomer.start());
+    long pendingInstance = pendingInstances.find(instance);
+    boolean pending = pendingInstances.isPending(pendingInstance);
+    unfinished = NULL;
+    if (!pending || start.isBefore(placeOf(pendingInstance))) {
+      if (isShort(demands.of(instance), newcomer)) {
+        return false;
+      }
+      pendingInstance =
+          pendingInstance == NULL
+              ? pendingInstances.create(instance, binding, WORDS)
+              : pendingInstance;
+      suspend(pendingInstance, start, pending && hasMatch(pendingInstance));
+    }
+    retries.renew(pendingInstance);
+    retries.makeReady(pendingInstance);
+    return false;
+  }
+
+  /** Whether some demand has too few intervals that may overlap the newcomer. */
+  private boolean isShort(List<Demand> all, Newcomer newcomer) {
+    for (int i = 0; i < all.size() && !effort.exhausted(); i++) {
+      int index = (tools.scarce + i) % all.size();
+      Demand demand = all.get(index);
+      long suppliers =
+          demand.processes().stream()
+              .filter(process -> maySupply(demand, process, newcomer))
+              .limit(demand.count())
+              .count();
+      if (suppliers < demand.count()) {
+        tools.scarce = index;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean maySupply(Demand demand, Timeline process, Newcomer newcomer) {
+    List<Literal> literals = demand.partOn(process);
+    effort.spend((long) Join.LOOKUP_EFFORT * literals.size());
+    long through = context.indexedThrough().applyAsLong(process);
+    var part = new TrackedIntervals(literals, context.index(), through);
+    part.moveTo(part.lastExcluded(newcomer));
+    part.paceBy(effort);
+    return part.findHead() || part.isPaused() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;
+  }
+
+  @Override
+  public boolean isPending(Instance instance) {
+    return pendingInstances.isPending(pendingInstances.find(instance));
+  }
+
+  @Override
+  public boolean retry() {
+    while (!effort.exhausted() && watch.hasRoom()) {
+      long pendingInstance = retries.next();
+      if (pendingInstance == NULL) {
+        return false;
+      }
+      effort.spend(INSTANCE_EFFORT);
+      if (pendingInstances.isPending(pendingInstance)) {
+        decide(pendingInstance);
+      }
+    }
+    return effort.exhausted();
+  }
+
+  private void decide(long pendingInstance) {
+    Binding binding = pendingInstances.binding(pendingInstance);
+    var instance = new Instance(pattern, binding);
+    Sweep own = pendingInstance == unfinished ? sweep : begin(pendingInstance, instance);
+    unfinished = NULL;
+    if (own == null) {
+      return;
+    }
+    boolean done = own.advance() && report(own, instance, binding);
+    SweepPosition rest = own.rest();
+    if (!done) {
+      suspend(pendingInstance, Objects.requireNonNullElse(rest, placeOf(pendingInstance)), false);
+      retries.makeReady(pendingInstance);
+      unfinished = pendingInstance;
+    } else if (rest == null || watch.isDetected(instance)) {
+      pendingInstances.close(pendingInstance);
+    } else {
+      suspend(pendingInstance, rest, own.awaitsOthers());
+      retries.park(pendingInstance);
+      Timeline awaited = own.awaited();
+      retries.wakeAt(pendingInstance, awaited == null ? null : tools.elimination.unseen());
+      waitingFor =
+          own.awaitsOthers()
+              ? own.candidateSources().awaitedFor(rest.wall())
+              : awaited == null ? "" : "more history from " + awaited.describe();
+    }
+    sweep = done ? null : own;
+  }
+
+  /** Null if there is nothing to do now. */
+  private @Nullable Sweep begin(long pendingInstance, Instance instance) {
+    proof = null;
+    if (watch.isDetected(instance) || watch.yieldsToRival(instance) || yieldsToTwin(instance)) {
+      pendingInstances.close(pendingInstance);
+      return null;
+    }
+    var candidateSources = new CandidateSources(context, demands.of(instance));
+    SweepPosition from = placeOf(pendingInstance);
+    if (hasMatch(pendingInstance) && !candidateSources.isKnownThrough(from.wall())) {
+      retries.park(pendingInstance);
+      waitingFor = candidateSources.awaitedFor(from.wall());
+      return null;
+    }
+    return new Sweep(tools, candidateSources, from, counts, positive);
+  }
+
+  /** Notes the instance as detected if another binding that gives the same terms was. */
+  private boolean yieldsToTwin(Instance instance) {
+    Instance reported = instance.withoutImplied(watch.run());
+    boolean yields =
+        reported != instance && (watch.isDetected(reported) || watch.yieldsToRival(reported));
+    if (yields) {
+      watch.markDetected(instance);
+    }
+    return yields;
+  }
+
+  /** For one that has a match. An instance with the same terms has it too, and reports it. */
+  private boolean leavesToLeastAlike(Instance instance, Instance reported) {
+    Instance least = NamedTerms.leastAlike(watch.run(), pattern, instance);
+    boolean leaves = !least.withoutImplied(watch.run()).id().equals(reported.id());
+    if (leaves) {
+      watch.markDetected(instance);
+    }
+    return leaves;
+  }
+
+  /** Reports the sweep's match, if it is time to. Returns false if the effort ran out first. */
+  private boolean report(Sweep done, Instance instance, Binding binding) {
+    LastStartSearch.Match match = done.best();
+    if (match == null || (proof == null && watch.shouldAwaitEnds(match.parts()))) {
+      return true;
+    }
+    List<Literal> literals = done.candidateSources().literalsOf(match.chosen());
+    // While few processes shared names, each combination of them was an instance.
+    if (!counts && watch.isDetected(new Instance(literals))) {
+      watch.markDetected(instance);
+      return true;
+    }
+
+    Instance reported = instance.withoutImplied(watch.run());
+    if (proof == null && leavesToLeastAlike(instance, reported)) {
+      return true;
+    }
+    Proof begun = proof == null ? watch.startProof(match.parts()) : proof;
+    proof = begun;
+    if (begun.prepare()) {
+      return false;
+    }
+    context.index().numbering().forgetIfFull();
+    if (done.passedOver()) {
+      watch.skippedCandidate();
+    }
+    List<Literal> implied =
+        reported == instance
+            ? List.of()
+            : literals.stream().filter(each -> instance.implies(each, watch.run())).toList();
+    watch.report(
+        new Instance(reported, literals),
+        LeastBinding.of(pattern, reported, implied, binding),
+        begun,
+        done.candidateSources().gapsBefore(match.parts()));
+    if (reported != instance) {
+      watch.markDetected(instance);
+    }
+    return true;
+  }
+
+  private void suspend(long pendingInstance, SweepPosition from, boolean hasMatch) {
+    pendingInstances.suspend(
+        pendingInstance, new long[] {from.wall(), from.time(), hasMatch ? 1 : 0});
+  }
+
+  private SweepPosition placeOf(long pendingInstance) {
+    return new SweepPosition(
+        pendingInstances.place(pendingInstance, WALL),
+        pendingInstances.place(pendingInstance, TIME));
+  }
+
+  private boolean hasMatch(long pendingInstance) {
+    return pendingInstances.place(pendingInstance, HAS_MATCH) != 0;
+  }
+
+  @Override
+  public void forgetUnfinished() {
+    unfinished = NULL;
+  }
+
+  @Override
+  public RetryQueues retries() {
+    return retries;
+  }
+
+  @Override
+  public String waitingFor() {
+    return retries.isWaitingForHistory() ? waitingFor : "";
+  }
+
+  @Override
+  public @Nullable ToLongFunction<Timeline> need(TrimBounds bounds) {
+    Map<Timeline, Long> untried = new HashMap<>();
+    boolean said =
+        retries.allQueuedMatch(
+            pendingInstance -> {
+              effort.spend(INSTANCE_EFFORT);
+              if (pendingInstances.isPending(pendingInstance)) {
+                noteUntried(pendingInstance, untried);
+              }
+              return !effort.exhausted();
+            });
+    ToLongFunction<Timeline> indexed = context.indexedThrough();
+    return said ? process -> untried.getOrDefault(process, indexed.applyAsLong(process)) : null;
+  }
+
+  /**
+   * Lowers each process's time to just before the first start that the pending instance has yet to
+   * try.
+   */
+  private void noteUntried(long pendingInstance, Map<Timeline, Long> untried) {
+    var instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
+    var candidateSources = new CandidateSources(context, demands.of(instance));
+    SweepPosition place = placeOf(pendingInstance);
+    for (CandidateSources.Source source : candidateSources.all().toList()) {
+      TrackedIntervals part = candidateSources.from(place, source);
+      if (CandidateSources.seek(part, place)) {
+        untried.merge(source.process(), Math.max(0, part.start() - 1), Math::min);
+      }
+    }
+  }
+
+  @Override
+  public boolean isIdle() {
+    return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
+  }
+
+  @Override
+  public void close() {
+    tools.heap.release();
+  }
+
+  @Override
+  public void save(Saver out) {
+    pendingInstances.save(out);
+    retries.save(out);
+  }
+
+  @Override
+  public void load(Loader in) {
+    pendingInstances.load(in);
+    retries.load(in);
+  }
+}

@@ -1,0 +1,208 @@
+package io.cutwatch.checker.match.quotas;
+
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.pattern.LeastBinding;
+import io.cutwatch.checker.match.variables.Join;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the match to report for one instance with quotas. It takes the starts of all intervals that
+ * could have a part in one order, and gives each a {@link LastStartSearch} as the last start of a
+ * match.
+ *
+ * <p>The order is by the wall clock, since only on that can an idle process be known to have passed
+ * a point. So all checkers find the same first match. Where clocks disagree with causality, one
+ * that precedes it can come later in that order, and so the sweep goes on through its past.
+ *
+ * <p>A sweep can be left at any point, and goes on if no change has been taken meanwhile.
+ */
+final class Sweep {
+  record Start(SweepPosition moment, CandidateSources.Source source) implements Comparable<Start> {
+    private static final Comparator<Start> ORDER =
+        Comparator.comparing(Start::moment)
+            .thenComparing(start -> start.source.process(), LeastBinding.BY_NAME)
+            .thenComparingInt(start -> start.source.demand());
+
+    static Start of(CandidateSources.Source source, Intervals head) {
+      return new Start(SweepPosition.of(source.process(), head.start()), source);
+    }
+
+    @Override
+    public int compareTo(Start other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private record Cursor(Start start, TrackedIntervals part) {}
+
+  /** A source whose next start, which is not before this moment, has yet to be found. */
+  private record Seeking(
+      SweepPosition moment, CandidateSources.Source source, TrackedIntervals part) {}
+
+  private final LastStartSearch.Tools tools;
+  private final WatchContext watch;
+  private final CandidateSources candidateSources;
+  private final SweepPosition from;
+  private final boolean canonical;
+  private final boolean awaitsResumes;
+  private final Iterator<CandidateSources.Source> unqueued;
+  private final PriorityQueue<Cursor> cursors =
+      new PriorityQueue<>(Comparator.comparing(Cursor::start));
+
+  private @Nullable Seeking seeking;
+  private @Nullable LastStartSearch lastStartSearch;
+  private LastStartSearch.@Nullable Match best;
+  private @Nullable SweepPosition retryFrom;
+  private @Nullable Timeline awaited;
+  private boolean awaitsOthers;
+  private boolean passedOver;
+  private boolean finished;
+
+  /**
+   * @param canonical all checkers must find the same match, and one that no other precedes
+   * @param awaitsResumes nothing will propose the instance when a gap ends
+   */
+  Sweep(
+      LastStartSearch.Tools tools,
+      CandidateSources candidateSources,
+      SweepPosition from,
+      boolean canonical,
+      boolean awaitsResumes) {
+    this.tools = tools;
+    watch = tools.watch;
+    this.candidateSources = candidateSources;
+    this.from = from;
+    this.canonical = canonical;
+    this.awaitsResumes = awaitsResumes;
+    unqueued = candidateSources.all().toList().iterator();
+  }
+
+  /** Returns false if the effort ran out before it was done. */
+  boolean advance() {
+    while (!finished && !watch.shard().effort().exhausted()) {
+      Cursor next = cursors.peek();
+      if (seeking != null) {
+        queue(seeking);
+      } else if (unqueued.hasNext()) {
+        CandidateSources.Source source = unqueued.next();
+        TrackedIntervals part = candidateSources.from(from, source);
+        part.paceBy(watch.shard().effort());
+        queue(new Seeking(from, source, part));
+      } else if (next == null) {
+        finished = true;
+      } else if (lastStartSearch == null) {
+        begin(next);
+      } else if (lastStartSearch.advance()) {
+        conclude(lastStartSearch, next);
+      }
+    }
+    return finished;
+  }
+
+  private void queue(Seeking sought) {
+    CandidateSources.Source source = sought.source;
+    TrackedIntervals part = sought.part;
+    seeking = null;
+    if (CandidateSources.seek(part, sought.moment)) {
+      cursors.add(new Cursor(Start.of(source, part), part));
+    } else if (part.isPaused()) {
+      seeking = sought;
+    } else if (awaitsResumes && part.lack() == TrackedIntervals.Lack.KNOWLEDGE) {
+      retryFrom =
+          SweepPosition.earlier(retryFrom, SweepPosition.of(source.process(), source.through()));
+    }
+  }
+
+  private void begin(Cursor next) {
+    watch.shard().effort().spend(Join.LOOKUP_EFFORT);
+    TrackedIntervals part = next.part;
+    boolean tooLate =
+        best != null
+            && best.parts().stream()
+                .noneMatch(own -> own.timeline() == part.timeline() && part.start() <= own.start())
+            && (part.isOpen()
+                || !LastStartSearch.precedes(part.timeline(), part.end(), best, watch.shard()));
+    if (tooLate || watch.endedBefore(part.timeline(), part.start())) {
+      cursors.remove();
+    } else {
+      lastStartSearch =
+          new LastStartSearch(
+              tools, candidateSources, next.start, candidateSources.span(0, part), best);
+    }
+  }
+
+  private void conclude(LastStartSearch done, Cursor current) {
+    lastStartSearch = null;
+    LastStartSearch.Match match = done.match();
+    SweepPosition moment = current.start.moment;
+    passedOver |= done.passedOver();
+    if (match != null || done.awaited() != null || done.passedOver()) {
+      retryFrom = SweepPosition.earlier(retryFrom, moment);
+    }
+    if (done.awaited() != null) {
+      awaited = done.awaited();
+      best = null;
+      finished = true;
+    } else if (match == null) {
+      cursors.remove();
+      CandidateSources.pass(current.part);
+      queue(new Seeking(moment, current.start.source, current.part));
+    } else if (canonical && !isSafe(match, moment)) {
+      best = null;
+      finished = true;
+      awaitsOthers = true;
+    } else {
+      best = match;
+      finished = !canonical;
+    }
+  }
+
+  private boolean isSafe(LastStartSearch.Match match, SweepPosition last) {
+    return best != null
+        || (candidateSources.isKnownThrough(last.wall())
+            && candidateSources.hasPastOf(match.parts()));
+  }
+
+  /** Once the sweep is done: the match to report, if it is time to. */
+  LastStartSearch.@Nullable Match best() {
+    return best;
+  }
+
+  /** Where a later sweep must begin, or null if only a further start can bring a match. */
+  @Nullable SweepPosition rest() {
+    Cursor next = cursors.peek();
+    if (unqueued.hasNext()) {
+      return from;
+    }
+    if (seeking != null) {
+      return SweepPosition.earlier(retryFrom, seeking.moment);
+    }
+    return finished || next == null
+        ? retryFrom
+        : SweepPosition.earlier(retryFrom, next.start.moment);
+  }
+
+  CandidateSources candidateSources() {
+    return candidateSources;
+  }
+
+  @Nullable Timeline awaited() {
+    return awaited;
+  }
+
+  /** Whether the sweep has a match, but history that is yet to arrive could show an earlier one. */
+  boolean awaitsOthers() {
+    return awaitsOthers;
+  }
+
+  /** See {@link LastStartSearch#passedOver}. */
+  boolean passedOver() {
+    return passedOver;
+  }
+}

@@ -1,0 +1,29 @@
+package io.cutwatch.checker.match.quotas;
+
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.history.HistoryFormat;
+import org.jspecify.annotations.Nullable;
+
+/** A place in the order in which a {@link Sweep} takes starts: by wall time, then Lamport time. */
+record SweepPosition(long wall, long time) implements Comparable<SweepPosition> {
+  static final SweepPosition FIRST = new SweepPosition(HistoryFormat.NO_WALL, 0);
+
+  static SweepPosition of(Timeline timeline, long time) {
+    return time == 0 ? FIRST : new SweepPosition(timeline.wallAt(time), time);
+  }
+
+  /** Where null is later than any. */
+  static @Nullable SweepPosition earlier(
+      @Nullable SweepPosition one, @Nullable SweepPosition other) {
+    return one == null || (other != null && other.isBefore(one)) ? other : one;
+  }
+
+  boolean isBefore(SweepPosition other) {
+    return compareTo(other) < 0;
+  }
+
+  @Override
+  public int compareTo(SweepPosition other) {
+    return wall != other.wall ? Long.compare(wall, other.wall) : Long.compare(time, other.time);
+  }
+}

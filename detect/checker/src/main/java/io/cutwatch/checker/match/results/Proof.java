@@ -1,0 +1,295 @@
+package io.cutwatch.checker.match.results;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.ClockEntries;
+import io.cutwatch.checker.causality.ClockSweep;
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.KnownLifetime;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.keys.Numbering;
+import io.cutwatch.checker.match.pattern.LeastBinding;
+import io.cutwatch.history.Death;
+import io.cutwatch.model.ArrayClock;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WallOverlap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes out matching heads with their vector clocks, in positions instead of Lamport times. */
+public final class Proof {
+  /** A wider cut gets the join of its clocks, since the clocks grow with the square. */
+  private static final int MAX_FULL_CLOCKS = 1000;
+
+  private static final int CLOCKS_AT_ONCE = 32;
+
+  private record Member(Intervals head, String label, long until) {}
+
+  private final Effort effort;
+  private final Cones cones;
+  private final ClockEntries entries;
+  private final List<? extends Intervals> heads;
+  private final List<Member> members = new ArrayList<>();
+  private final List<CutEntry> cut = new ArrayList<>();
+  private final ArrayClock.Axes axes = new ArrayClock.Axes();
+  private boolean bound;
+  private boolean premature;
+  private final Map<Timeline, Long> numbers = new HashMap<>();
+
+  /** Only for a cut that has full clocks, and more of them than there are cones to keep. */
+  private final @Nullable ClockSweep sweep;
+
+  public Proof(Shard shard, List<? extends Intervals> heads) {
+    cones = shard.handoffs().cones();
+    entries = shard.handoffs().clockEntries();
+    effort = shard.effort();
+    this.heads = heads;
+    List<Intervals> sorted = new ArrayList<>(heads);
+    sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
+    for (int i = 0; i < sorted.size(); i++) {
+      Timeline timeline = sorted.get(i).timeline();
+      String name = timeline.process();
+      String label = label(timeline, hasName(sorted, i - 1, name) || hasName(sorted, i + 1, name));
+      long until = timeline.positionAt(sorted.get(i).end() - 1) + 1;
+      members.add(new Member(sorted.get(i), label, until));
+    }
+    boolean wide = members.size() > Cones.KEPT && members.size() <= MAX_FULL_CLOCKS;
+    sweep = wide ? startSweep(shard.run()) : null;
+  }
+
+  /** A tainted start has only bounds, and with vector stamps its own history has its clock. */
+  private ClockSweep startSweep(RunIndex run) {
+    var begun = new ClockSweep(run, effort, members.stream().map(m -> m.head.timeline()).toList());
+    for (int i = 0; i < members.size(); i++) {
+      Intervals head = members.get(i).head;
+      axes.add(members.get(i).label);
+      if (head.timeline().isDirect() && !head.timeline().breaks().isTainted(head.start())) {
+        begun.addStart(i, head.start());
+      }
+    }
+    return begun;
+  }
+
+  /** What a cut calls the process. */
+  public static String label(Timeline process, boolean besideNamesake) {
+    return process.process() + (besideNamesake ? "#" + HistoryIds.format(process.history()) : "");
+  }
+
+  private static boolean hasName(List<Intervals> heads, int index, String name) {
+    return index >= 0 && index < heads.size() && heads.get(index).timeline().process().equals(name);
+  }
+
+  public List<? extends Intervals> heads() {
+    return heads;
+  }
+
+  public @Nullable Map<String, Long> join() {
+    if (members.size() <= MAX_FULL_CLOCKS) {
+      return null;
+    }
+    Cone past = cones.create();
+    members.forEach(member -> past.add(member.head.timeline(), member.head.start()));
+    return clockOf(members, past);
+  }
+
+  /** Call after {@link #join}. */
+  public List<CutEntry> cut() {
+    if (members.size() > MAX_FULL_CLOCKS) {
+      return members.stream().map(member -> entry(member, Map.of())).toList();
+    }
+    while (hasClocksLeft()) {
+      addClocks();
+    }
+    return cut;
+  }
+
+  /** Numbers the heads, and returns false if the effort ran out first. Do that before all else. */
+  public boolean number() {
+    while (numbers.size() < members.size()) {
+      Intervals head = members.get(numbers.size()).head;
+      long number = head.number();
+      if (number == Numbering.UNFINISHED) {
+        return false;
+      }
+      numbers.put(head.timeline(), number);
+    }
+    return true;
+  }
+
+  /** Works out clocks ahead of {@link #cut}, and returns whether the effort ran out first. */
+  public boolean prepare() {
+    if (!number()) {
+      return true;
+    }
+    while (hasClocksLeft()) {
+      addClocks();
+      if (effort.exhausted()) {
+        return hasClocksLeft();
+      }
+    }
+    return false;
+  }
+
+  /** Whether a narrow cut has a clock that is only a bound for want of history that is at hand. */
+  public boolean isPremature() {
+    while (members.size() <= Cones.KEPT && hasClocksLeft()) {
+      addClocks();
+    }
+    return premature;
+  }
+
+  private boolean hasClocksLeft() {
+    return members.size() <= MAX_FULL_CLOCKS && cut.size() < members.size();
+  }
+
+  private void addClocks() {
+    if (sweep != null && !sweep.advance()) {
+      return;
+    }
+    for (int left = CLOCKS_AT_ONCE; left > 0 && hasClocksLeft(); left--) {
+      Member member = members.get(cut.size());
+      Map<String, Long> clock =
+          sweep != null && sweep.hasClock(cut.size())
+              ? sweptClock(sweep, cut.size())
+              : clockOf(List.of(member), pastOf(member));
+      cut.add(entry(member, clock));
+    }
+  }
+
+  /** Sets {@link #bound}. */
+  private Map<String, Long> sweptClock(ClockSweep swept, int start) {
+    effort.spend(members.size());
+    bound = false;
+    long[] clock = new long[members.size()];
+    for (int i = 0; i < clock.length; i++) {
+      clock[i] = swept.position(start, i);
+      if (swept.mayBeLater(start, i) && clock[i] != members.get(i).until - 1) {
+        clock[i] = upperBound(members.get(i));
+      }
+    }
+    Intervals head = members.get(start).head;
+    clock[start] = head.timeline().positionAt(head.start());
+    return ArrayClock.of(axes, clock);
+  }
+
+  private Cone pastOf(Member member) {
+    if (members.size() <= Cones.KEPT) {
+      return cones.of(member.head.timeline(), member.head.start());
+    }
+    Cone past = cones.create();
+    past.add(member.head.timeline(), member.head.start());
+    return past;
+  }
+
+  private CutEntry entry(Member member, Map<String, Long> clock) {
+    Intervals head = member.head;
+    Timeline timeline = head.timeline();
+    boolean started = head.start() > 0;
+    return new CutEntry(
+        member.label,
+        HistoryIds.format(timeline.history()),
+        requireNonNull(numbers.get(timeline)),
+        timeline.positionAt(head.start()),
+        member.until,
+        clock,
+        bound,
+        head.isOpen(),
+        hadExited(head),
+        started ? Gaps.wall(timeline.wallAt(head.start())) : null,
+        Gaps.wall(endWall(head)),
+        started ? timeline.noteAt(head.start()) : null,
+        timeline.unstamped());
+  }
+
+  private long endWall(Intervals head) {
+    Death death = head.death();
+    return death == null
+        ? head.aliveWall()
+        : KnownLifetime.of(head.timeline(), head.end(), death, heads, cones).aliveMicros();
+  }
+
+  private static boolean hadExited(Intervals head) {
+    return head.isOpen()
+        ? head.timeline().hasEnded() && head.isSearchedWhole()
+        : head.timeline().breaks().isRestart(head.end());
+  }
+
+  /** The join of these members' clocks. Sets {@link #bound}. */
+  private Map<String, Long> clockOf(List<Member> starts, Cone past) {
+    boolean tainted = false;
+    for (Member start : starts) {
+      tainted |= start.head.timeline().breaks().isTainted(start.head.start());
+    }
+    bound = false;
+    Map<String, Long> clock = new LinkedHashMap<>();
+    for (Member member : members) {
+      long position;
+      if (starts.size() == 1 && starts.get(0).head == member.head) {
+        position = member.head.timeline().positionAt(member.head.start());
+      } else {
+        position = tainted ? upperBound(member) : entryOf(starts, past, member);
+      }
+      if (position > 0) {
+        clock.put(member.label, position);
+      }
+    }
+    return clock;
+  }
+
+  private long entryOf(List<Member> starts, Cone past, Member member) {
+    // In a wide cut, one cone has to reach nearly everyone anyway.
+    long quick =
+        members.size() > Cones.KEPT
+            ? ClockEntries.UNKNOWN
+            : entries.find(
+                past, starts.get(0).head.start(), member.head.timeline(), member.until - 1);
+    return quick == ClockEntries.UNKNOWN ? lastPositionIn(past, member) : quick;
+  }
+
+  private long lastPositionIn(Cone past, Member member) {
+    Timeline timeline = member.head.timeline();
+    while (true) {
+      long seen = past.reached(timeline);
+      long position = timeline.positionAt(seen);
+      if (position == member.until - 1) {
+        return position;
+      }
+      Answer further = past.contains(timeline, Math.max(seen + 1, timeline.timeAfter(position)));
+      if (further != Answer.YES) {
+        Timeline awaited = further == Answer.LATE ? past.awaited() : null;
+        premature |= awaited != null && awaited.readProgress().unreadBytes() > 0;
+        boolean inGap = seen > 0 && timeline.breaks().lastMissing(seen) == seen;
+        return further == Answer.NO && !inGap ? position : upperBound(member);
+      }
+    }
+  }
+
+  /** The match itself shows that no start follows the member's end. */
+  private long upperBound(Member member) {
+    bound = true;
+    return member.until - 1;
+  }
+
+  /** Null if a time is missing, or if an interval may have lasted unseen until the others began. */
+  public static @Nullable Boolean overlapOnWallClock(RunIndex run, List<CutEntry> cut) {
+    return WallOverlap.of(cut, entry -> mayHaveLivedUntil(run, entry));
+  }
+
+  private static long mayHaveLivedUntil(RunIndex run, CutEntry exited) {
+    Timeline process = run.timeline(HistoryIds.parse(exited.history()));
+    Death death = process.deathBefore(process.timeAfter(exited.until() - 1));
+    return death != null && death.isUncertain() ? death.deadByMicros() : Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,93 @@
+package io.cutwatch.checker.match.results;
+
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.TermCount;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Counts how often one term came to hold. */
+public final class Tally {
+  private final RunIndex run;
+  private final KeyCounts keys;
+  private final Condition condition;
+  private final Term term;
+  private final List<Timeline> processes = new ArrayList<>();
+  private int processesSeen;
+  private @Nullable String suggested;
+  private long suggestedAmong = -1;
+
+  /** The changes in trimmed history that the index cannot count. */
+  private long uncounted;
+
+  public Tally(RunIndex run, KeyCounts keys, Condition condition, Term term, long uncounted) {
+    this.uncounted = uncounted;
+    this.condition = condition;
+    this.run = run;
+    this.keys = keys;
+    this.term = term;
+  }
+
+  /**
+   * {@code blind}: a trim came before the watch, and a base counts only the keys that it is asked
+   * to.
+   */
+  public TermCount count(boolean blind, @Nullable String suggestion) {
+    long held = uncounted + keys.of(term);
+    for (Timeline process : processes()) {
+      held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
+      held += term.negated() ? process.breaks().freshStarts() : 0;
+    }
+    return new TermCount(term.toString(), held, blind && term.key() instanceof Name, suggestion);
+  }
+
+  /** It compares the name with every other, so it is made again only when there are more. */
+  public @Nullable String suggestion(Suggestions suggestions) {
+    long among =
+        (long) run.flagNames().all().size() + run.firstRaises().size() + run.opened().size();
+    if (among != suggestedAmong && !suggestions.areUsedUp()) {
+      suggestedAmong = among;
+      suggested = suggestions.of(term);
+    }
+    return suggested;
+  }
+
+  public boolean wasRaised() {
+    return run.wasRaised(term.flag(), term.key() != null);
+  }
+
+  private int flag() {
+    return run.flagNames().find(term.flag(), term.key() != null);
+  }
+
+  private List<Timeline> processes() {
+    if (term.process() instanceof Name
+        || (term.process() instanceof Glob && run.roster() != null)) {
+      return run.namedBy(term.process()).stream()
+          .flatMap(name -> run.named(name).stream())
+          .toList();
+    }
+    for (; processesSeen < run.opened().size(); processesSeen++) {
+      Timeline process = run.opened().get(processesSeen);
+      if (condition.applies(term, process.process())) {
+        processes.add(process);
+      }
+    }
+    return processes;
+  }
+
+  public void save(Saver out) {
+    out.put(uncounted);
+  }
+
+  public void load(Loader in) {
+    uncounted = in.nextLong();
+  }
+}

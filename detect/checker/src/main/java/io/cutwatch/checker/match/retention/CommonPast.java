@@ -1,0 +1,184 @@
+package io.cutwatch.checker.match.retention;
+
+import static java.util.Objects.requireNonNull;
+
+import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Pattern;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out which history a pattern with variables no longer needs, apart from the instances that
+ * wait to be decided.
+ *
+ * <p>Any match that the matcher has yet to report has a start that the matcher has yet to see. So
+ * an interval can go once its end is in the past of every process that could supply such a start.
+ * To show that with one full search, all of them are shown to follow one point, on the
+ * <em>pivot</em>.
+ *
+ * <p>This class notes at once how far the matcher has got, and searches in slices between later
+ * steps.
+ */
+public final class CommonPast implements TrimBounds.Search {
+  private static final int MAX_TURNS = 256;
+  private static final int MAX_EVENTS_PASSED = 10_000;
+
+  private final WatchContext watch;
+  private final RunIndex run;
+  private final Pattern pattern;
+  private final BitSet flags;
+  private final TrimBounds bounds;
+  private final Cone past;
+  private final List<Timeline> parties;
+
+  /** By party, the time up to which its starts could bring no further match. */
+  private final Map<Timeline, Long> seenThrough = new HashMap<>();
+
+  private final Queue<Timeline> unaskedSources;
+  private final Queue<Timeline> unlimitedParties = new ArrayDeque<>();
+  private @Nullable Timeline pivot;
+  private @Nullable Timeline slowest;
+  private long point;
+  private long startWall;
+  private int turns;
+
+  public CommonPast(
+      WatchContext watch,
+      Pattern pattern,
+      BitSet flags,
+      ToLongFunction<Timeline> seen,
+      TrimBounds bounds) {
+    this.watch = watch;
+    this.pattern = pattern;
+    this.flags = flags;
+    this.bounds = bounds;
+    run = watch.run();
+    past = watch.handoffs().cones().create();
+    Participants participants = watch.origin().participants();
+    parties = run.opened().stream().filter(participants::includes).toList();
+    parties.forEach(party -> seenThrough.put(party, seen.applyAsLong(party)));
+    parties.stream()
+        .filter(this::mayStartInTime)
+        .forEach(party -> bounds.keepFor(null, party, seen(party)));
+    List<Timeline> sources =
+        sources().stream()
+            .filter(p -> !participants.isSolo() && (!bounds.isGone(p) || seen(p) < p.known()))
+            .filter(this::mayStartInTime)
+            .toList();
+    unaskedSources = new ArrayDeque<>(sources);
+    if (!sources.isEmpty()) {
+      pivot = bounds.pivots().among(sources, run.frontier());
+      slowest = pivot;
+      point = seen(pivot);
+      startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
+      unlimitedParties.addAll(parties);
+    }
+  }
+
+  @Override
+  public boolean advance() {
+    if (pivot == null) {
+      return false;
+    }
+    if (!unaskedSources.isEmpty()) {
+      askNextSource(pivot);
+    } else if (turns < MAX_TURNS) {
+      // Completing the cone would decode every history back to a summary, to gain a few records.
+      turns = past.explore(found -> {}) ? turns + 1 : MAX_TURNS;
+    } else if (!unlimitedParties.isEmpty()) {
+      limit(unlimitedParties.remove());
+    } else {
+      bounds.keepSignsOfLife(parties, watch.limits());
+      return false;
+    }
+    return true;
+  }
+
+  private void askNextSource(Timeline chosen) {
+    Timeline source = unaskedSources.remove();
+    long heard =
+        bounds.pivots().heard(chosen, watch.origin().floor(chosen), source, seen(source), past);
+    if (heard < point) {
+      point = heard;
+      slowest = source;
+    }
+    if (point == 0 || unaskedSources.isEmpty()) {
+      unaskedSources.clear();
+      past.clear();
+      past.add(chosen, point);
+    }
+  }
+
+  private void limit(Timeline party) {
+    past.reaches(party, watch.origin().floor(party) + 1);
+    long dead = Math.max(past.reached(party), lastTooEarly(party));
+    bounds.keepFor(slowest, party, beforeNextChange(party, dead));
+  }
+
+  private long seen(Timeline party) {
+    return requireNonNull(seenThrough.get(party));
+  }
+
+  /** False once the watch was re-armed before all that is left to see of the process. */
+  private boolean mayStartInTime(Timeline party) {
+    return !watch.endedBefore(party, seen(party));
+  }
+
+  /** If a process that is named has a flag yet to raise, every match waits for that one. */
+  private List<Timeline> sources() {
+    for (Atom atom : pattern.triggers()) {
+      Timeline named = atom.process();
+      if (named != null
+          && seenThrough.containsKey(named)
+          && named.changeCount(atom.flag(), true) == 0) {
+        return List.of(named);
+      }
+    }
+    return parties;
+  }
+
+  private long nextStartWall(Timeline source) {
+    long seen = seen(source);
+    return seen == source.known() ? source.latestWall() : watch.limits().wallAt(source, seen);
+  }
+
+  /** A time by which every end is one that the watch's limits rule out. */
+  private long lastTooEarly(Timeline party) {
+    long low = Math.min(watch.origin().floor(party), party.known());
+    long high = watch.limits().any() ? party.known() : low;
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (watch.limits().excludesAlive(party.wallAt(middle), startWall)) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** Records that end no interval can go too. A process that sends nothing has only those. */
+  private long beforeNextChange(Timeline party, long time) {
+    if (time >= party.known()) {
+      return time;
+    }
+    EventCursor event = new EventCursor(party, party.positionAt(time));
+    for (int left = MAX_EVENTS_PASSED; left > 0 && event.hasNext(); left--, event.skip()) {
+      if (event.time() > time && (event.splits() || flags.get(event.flag()))) {
+        break;
+      }
+    }
+    return Math.max(time, event.through());
+  }
+}

@@ -1,0 +1,111 @@
+package io.cutwatch.checker.match.retention;
+
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.AtLeast;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Variable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Which processes can have a part in a watch, and what such a part starts with. */
+public final class Participants {
+  private final RunIndex run;
+  private final Condition condition;
+  private final List<Term> named;
+  private final Collection<List<Term>> variable;
+
+  // By timeline. The answer changes only when a process declares a flag.
+  private final BitSet included = new BitSet();
+  private int[] declaredWhenAsked = {};
+
+  Participants(RunIndex run, Condition condition) {
+    this.run = run;
+    this.condition = condition;
+    Map<Boolean, List<Term>> terms =
+        condition.terms().stream()
+            .collect(Collectors.partitioningBy(Participants::choosesProcesses));
+    named = terms.getOrDefault(false, List.of());
+    variable =
+        terms.getOrDefault(true, List.of()).stream()
+            .collect(Collectors.groupingBy(t -> t.process() instanceof AtLeast ? t : t.process()))
+            .values();
+  }
+
+  private static boolean choosesProcesses(Term term) {
+    return term.process() instanceof Variable || term.process() instanceof AtLeast;
+  }
+
+  /** Whether any process could come to have a part, by declaring a flag. */
+  boolean isOpenToAll() {
+    return !variable.isEmpty();
+  }
+
+  /** Whether each instance is about a single process, so that no other can matter to it. */
+  boolean isSolo() {
+    return named.stream().map(Term::process).distinct().count() + variable.size() == 1
+        && condition.terms().stream()
+            .noneMatch(t -> t.process() instanceof Glob || t.process() instanceof AtLeast);
+  }
+
+  /** Whether a process of this name could have a part, whatever flags it declares. */
+  public boolean admits(String name) {
+    return condition.terms().stream().anyMatch(term -> condition.applies(term, name));
+  }
+
+  /** Whether the watch names it, or it has declared a flag by which a variable could bind it. */
+  boolean includes(Timeline process) {
+    int number = process.number();
+    if (number >= declaredWhenAsked.length) {
+      declaredWhenAsked = Arrays.copyOf(declaredWhenAsked, number + number / 2 + 1);
+    }
+    int declared = process.isOpened() ? 1 + process.declaredFlags() : 0;
+    if (declared == 0 || declaredWhenAsked[number] != declared) {
+      declaredWhenAsked[number] = declared;
+      included.set(number, !of(process).isEmpty());
+    }
+    return included.get(number);
+  }
+
+  /** Whether the process has a part that holds with no flag raised. */
+  boolean holdsUnraised(Timeline process) {
+    return of(process).stream().anyMatch(part -> part.stream().allMatch(Term::negated));
+  }
+
+  /** The flags that the process's parts need raised. */
+  List<Integer> raisedFlags(Timeline process) {
+    return of(process).stream()
+        .flatMap(List::stream)
+        .filter(term -> !term.negated())
+        .map(term -> run.flagNames().find(term.flag(), term.key() != null))
+        .distinct()
+        .toList();
+  }
+
+  private List<List<Term>> of(Timeline process) {
+    List<List<Term>> parts = new ArrayList<>();
+    List<Term> own = named.stream().filter(term -> term.appliesTo(process.process())).toList();
+    if (!own.isEmpty()) {
+      parts.add(own);
+    }
+    for (List<Term> part : variable) {
+      if (!condition.applies(part.get(0), process.process())) {
+        continue;
+      }
+      List<Term> raised = part.stream().filter(term -> !term.negated()).toList();
+      if (raised.isEmpty()
+          || raised.stream()
+              .anyMatch(t -> process.declares(run.flagNames().find(t.flag(), false)))) {
+        parts.add(part);
+      }
+    }
+    return parts;
+  }
+}

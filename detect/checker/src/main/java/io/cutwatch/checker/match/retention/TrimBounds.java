@@ -1,0 +1,180 @@
+package io.cutwatch.checker.match.retention;
+
+import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.WallLimits;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.history.HistoryFormat;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much of each history may be trimmed, as far as one watch is concerned: at most, all that has
+ * been read.
+ */
+public final class TrimBounds {
+  /** Work that makes the watch keep more, and that may be done between later steps. */
+  interface Search {
+    /** Does a little, and returns whether there is more to do. */
+    boolean advance();
+  }
+
+  private final Queue<Search> searches = new ArrayDeque<>();
+  private final Pivots pivots;
+  private final RunIndex run;
+  private final Origin origin;
+  private final String watch;
+  private final long goneAfterMicros;
+  private final long[] through;
+  private Needs.@Nullable Hold oldest;
+
+  /** A process that has been known to be dead for {@code goneAfterMicros} is not expected back. */
+  public TrimBounds(
+      RunIndex run, Origin origin, String watch, long goneAfterMicros, Pivots pivots) {
+    this.pivots = pivots;
+    this.run = run;
+    this.origin = origin;
+    this.watch = watch;
+    this.goneAfterMicros = goneAfterMicros;
+    through = run.all().stream().mapToLong(Timeline::known).toArray();
+  }
+
+  Pivots pivots() {
+    return pivots;
+  }
+
+  public void searchLater(Search search) {
+    searches.add(search);
+  }
+
+  /** Returns whether a search is left. Until none is, {@link #through} may be too late. */
+  public boolean searchSome() {
+    if (!searches.isEmpty() && !searches.element().advance()) {
+      searches.remove();
+    }
+    return !searches.isEmpty();
+  }
+
+  /** Whether nothing is kept for its sake. Should it return, it is one of the {@link Strangers}. */
+  boolean isGone(Timeline process) {
+    return process.isSpent()
+        || (process.hasEnded()
+            && (process.endedForMicros() >= goneAfterMicros || origin.wasGone(process)));
+  }
+
+  /** The watch needs the records after this time, since they may match an interval on another. */
+  void keepFor(@Nullable Timeline other, Timeline process, long time) {
+    keep(
+        process,
+        time,
+        () ->
+            other == null
+                ? "it has yet to get past " + process.describe()
+                : "an interval on " + process.describe() + " may yet match on " + other.describe());
+  }
+
+  /**
+   * Keeps all that one instance has yet to drop, unless it waits for a process that is gone.
+   *
+   * @param other what the instance waits for, if that is known
+   */
+  public <T extends Intervals> void keepHeads(
+      List<T> parts, Predicate<T> hasHead, WatchContext context, @Nullable Timeline other) {
+    long latestStart =
+        parts.stream()
+            .filter(hasHead)
+            .mapToLong(part -> context.limits().wallAt(part.timeline(), part.start()))
+            .max()
+            .orElse(HistoryFormat.NO_WALL);
+    long startWall = context.limits().orOpening(latestStart, parts);
+    for (T part : parts) {
+      boolean lacking =
+          !hasHead.test(part)
+              || (part.isOpen() && context.deaths().isExhausted(part, parts, startWall));
+      if (lacking && part.isSearchedWhole() && isGone(part.timeline())) {
+        return;
+      }
+    }
+    if (parts.stream().allMatch(hasHead)
+        && parts.stream()
+            .anyMatch(part -> context.deaths().needsReceives(part, parts, startWall))) {
+      keepAll("it has yet to judge what a process heard before it died");
+    }
+    for (T part : parts) {
+      boolean closed = hasHead.test(part) && !part.isOpen();
+      keepFor(closed ? other : null, part.timeline(), closed ? part.end() - 1 : part.through());
+    }
+  }
+
+  /**
+   * A process that heard of an event was alive then, but a base keeps no receives. So the cut must
+   * not pass the moment at which any of these was last seen alive, in case it died just after. Call
+   * this once all else has been kept.
+   */
+  public void keepSignsOfLife(List<Timeline> parties, WallLimits limits) {
+    Timeline unseen =
+        parties.stream()
+            .filter(party -> !party.isScripted() && !isGone(party))
+            .min(Comparator.comparingLong(this::lastSeen))
+            .orElse(null);
+    long seen = unseen == null ? Long.MAX_VALUE : lastSeen(unseen);
+    if (limits.hasSlack()
+        || limits.whileAlive()
+        || limits.excludesAlive(seen, HistoryFormat.NO_WALL)) {
+      parties.forEach(party -> keepFor(unseen, party, lastTimeBy(party, seen)));
+    }
+  }
+
+  /** Before the first end of a life that is still kept. */
+  private long lastSeen(Timeline process) {
+    long split = process.breaks().nextSplit(through(process));
+    return split == Breaks.NEVER ? process.lastAliveWall() : process.lastAliveBefore(split);
+  }
+
+  private long lastTimeBy(Timeline process, long wall) {
+    long high = through(process);
+    long low = Math.min(high, origin.floor(process));
+    for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
+      if (process.wallAt(probe) <= wall) {
+        low = probe;
+      } else {
+        high = probe - 1;
+      }
+    }
+    return low;
+  }
+
+  public void keepAll(String reason) {
+    run.opened().forEach(p -> keep(p, origin.floor(p), () -> reason));
+  }
+
+  private void keep(Timeline process, long time, Supplier<String> reason) {
+    if (time >= through[process.number()]) {
+      return;
+    }
+    through[process.number()] = time;
+    long wall = process.wallAt(Math.max(time, origin.floor(process)) + 1);
+    // The little that an ended process has left is not worth a mention.
+    if (wall != HistoryFormat.NO_WALL
+        && !process.hasEnded()
+        && (oldest == null || wall < oldest.sinceMicros())) {
+      oldest = new Needs.Hold("watch " + watch + ": " + reason.get(), wall);
+    }
+  }
+
+  public long through(Timeline process) {
+    return process.number() < through.length ? through[process.number()] : 0;
+  }
+
+  public Needs.@Nullable Hold oldestHold() {
+    return oldest;
+  }
+}

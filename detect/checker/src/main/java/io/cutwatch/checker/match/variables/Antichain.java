@@ -1,0 +1,125 @@
+package io.cutwatch.checker.match.variables;
+
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.Span;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * Seeks so many spans of which none precedes another. By Dilworth's theorem there are as many as it
+ * takes chains to cover them all, so it links each span to a chain, in order of their starts, and
+ * counts those that need a new one. That is bipartite matching by augmenting paths.
+ *
+ * <p>The result is the earliest such set in the shortest prefix of the spans that has one.
+ */
+public final class Antichain {
+  private static final int NONE = -1;
+
+  private final List<Span> spans;
+  private final int size;
+  private final Shard shard;
+
+  /** The links of the chains. */
+  private final int[] before;
+
+  private final int[] after;
+
+  /** The last span of each chain. */
+  private final IntArrayList tails = new IntArrayList();
+
+  /** Spans that precede one which failed to find a place. No later path can lead through them. */
+  private final BitSet passed = new BitSet();
+
+  /** Those that failed. */
+  private final BitSet stuck = new BitSet();
+
+  // The search for a place for the next span: who needs one, and who would take whose.
+  private final IntArrayList seekers = new IntArrayList();
+  private final IntArrayList visited = new IntArrayList();
+  private final int[] takenBy;
+  private int seeker;
+  private int next;
+
+  /** The spans must be in the order {@link Span#BY_START}. */
+  public Antichain(List<Span> spans, int size, Shard shard) {
+    this.spans = spans;
+    this.size = size;
+    this.shard = shard;
+    before = new int[spans.size()];
+    after = new int[spans.size()];
+    takenBy = new int[spans.size()];
+  }
+
+  /** Returns false if the effort ran out before it knew. */
+  public boolean advance() {
+    while (!exists() && tails.size() + spans.size() - next >= size) {
+      if (shard.effort().exhausted()) {
+        return false;
+      }
+      if (seekers.isEmpty()) {
+        before[next] = NONE;
+        after[next] = NONE;
+        seekers.addInt(next);
+        seeker = 0;
+      }
+      seek(seekers.getInt(seeker++));
+    }
+    return true;
+  }
+
+  private void seek(int span) {
+    shard.effort().spend(1L + tails.size());
+    for (int i = tails.size() - 1; i >= 0; i--) {
+      if (precedes(tails.getInt(i), span)) {
+        relink(tails.removeAt(i), span);
+        visited.forEachOrderedInt(passed::clear);
+        placed();
+        return;
+      }
+    }
+    shard.effort().spend(span);
+    for (int other = passed.nextClearBit(0); other < span; other = passed.nextClearBit(other + 1)) {
+      if (after[other] != NONE && precedes(other, span)) {
+        passed.set(other);
+        takenBy[other] = span;
+        seekers.addInt(after[other]);
+        visited.addInt(other);
+      }
+    }
+    if (seeker == seekers.size()) {
+      seekers.forEachOrderedInt(stuck::set);
+      placed();
+    }
+  }
+
+  /** Puts the span after the tail, and hands each place that this frees to the one that asked. */
+  private void relink(int tail, int span) {
+    for (int place = tail, mover = span; place != NONE; ) {
+      int freed = before[mover];
+      before[mover] = place;
+      after[place] = mover;
+      place = freed;
+      mover = freed == NONE ? NONE : takenBy[freed];
+    }
+  }
+
+  private void placed() {
+    tails.addInt(next++);
+    seekers.clear();
+    visited.clear();
+  }
+
+  private boolean precedes(int one, int other) {
+    return spans.get(one).precedes(spans.get(other), shard.handoffs());
+  }
+
+  public boolean exists() {
+    return tails.size() >= size;
+  }
+
+  /** If the antichain {@link #exists}. */
+  public List<Span> members() {
+    return stuck.stream().filter(span -> !passed.get(span)).mapToObj(spans::get).toList();
+  }
+}

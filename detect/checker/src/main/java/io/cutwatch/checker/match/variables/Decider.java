@@ -1,0 +1,233 @@
+package io.cutwatch.checker.match.variables;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Elimination.Outcome;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.keys.TrackedIntervals.Lack;
+import io.cutwatch.checker.match.pattern.Binding;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.LeastBinding;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.results.Proof;
+import io.cutwatch.checker.match.retention.TrimBounds;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the elimination for the instances that are proposed, and keeps those that must wait.
+ *
+ * <p>The elimination starts from the newcomer, not from the start of the run. That still gives the
+ * earliest match: an earlier one was proposed by its own last flag, and if it is still pending, the
+ * two starting places are merged.
+ */
+final class Decider implements Decisions {
+  private static final int INSTANCE_EFFORT = 40;
+
+  private final WatchContext watch;
+  private final Effort effort;
+  private final Pattern pattern;
+  private final KeyIndex index;
+  private final ToLongFunction<Timeline> indexedThrough;
+  private final PendingInstances pendingInstances;
+  private final RetryQueues retries;
+  private final Elimination elimination;
+
+  Decider(
+      WatchContext watch,
+      Pattern pattern,
+      KeyIndex index,
+      ToLongFunction<Timeline> indexedThrough) {
+    this.watch = watch;
+    this.pattern = pattern;
+    this.index = index;
+    this.indexedThrough = indexedThrough;
+    effort = watch.shard().effort();
+    pendingInstances = new PendingInstances(watch.shard(), pattern);
+    retries = new RetryQueues(watch.shard());
+    elimination = new Elimination(watch);
+  }
+
+  @Override
+  public RetryQueues retries() {
+    return retries;
+  }
+
+  @Override
+  public String waitingFor() {
+    Timeline awaited = retries.isWaitingForHistory() ? elimination.awaited() : null;
+    return awaited == null ? "" : "more history from " + awaited.describe();
+  }
+
+  @Override
+  public boolean propose(Instance instance, Binding binding) {
+    effort.spend(INSTANCE_EFFORT);
+    if (watch.isDetected(instance) || matchedInCut(instance)) {
+      return true;
+    }
+    long pendingInstance = pendingInstances.find(instance);
+    List<TrackedIntervals> parts = partsOf(instance);
+    for (int i = 0; i < parts.size(); i++) {
+      long from = parts.get(i).lastExcluded(index.newcomer());
+      boolean pending = pendingInstances.isPending(pendingInstance);
+      parts
+          .get(i)
+          .moveTo(pending ? Math.min(from, pendingInstances.place(pendingInstance, i)) : from);
+    }
+    retries.renew(pendingInstance);
+    decide(instance, binding, pendingInstance, parts);
+    return false;
+  }
+
+  /** Its later intervals must not then bring the gap of a death that nobody saw. */
+  private boolean matchedInCut(Instance instance) {
+    boolean judgesDeaths = watch.limits().any() || watch.limits().whileAlive();
+    return judgesDeaths && watch.wasDetected(instance);
+  }
+
+  @Override
+  public boolean isPending(Instance instance) {
+    return pendingInstances.isPending(pendingInstances.find(instance));
+  }
+
+  @Override
+  public boolean retry() {
+    while (!effort.exhausted() && watch.hasRoom()) {
+      long pendingInstance = retries.next();
+      if (pendingInstance == NULL) {
+        return false;
+      }
+      effort.spend(INSTANCE_EFFORT);
+      if (pendingInstances.isPending(pendingInstance)) {
+        Binding binding = pendingInstances.binding(pendingInstance);
+        Instance instance = new Instance(pattern, binding);
+        decide(instance, binding, pendingInstance, resume(instance, pendingInstance));
+      }
+    }
+    return effort.exhausted();
+  }
+
+  @Override
+  public @Nullable ToLongFunction<Timeline> need(TrimBounds bounds) {
+    return keepHeads(bounds) ? indexedThrough : null;
+  }
+
+  /** Keeps the heads of the instances that wait for history. False if there are too many to say. */
+  private boolean keepHeads(TrimBounds bounds) {
+    return retries.allQueuedMatch(
+        pendingInstance -> {
+          effort.spend(INSTANCE_EFFORT);
+          if (pendingInstances.isPending(pendingInstance)) {
+            Instance instance = new Instance(pattern, pendingInstances.binding(pendingInstance));
+            List<TrackedIntervals> parts = resume(instance, pendingInstance);
+            Timeline awaited = elimination.awaited();
+            if (!elimination.isUnprovable(parts)) {
+              bounds.keepHeads(parts, Intervals::findHead, watch, awaited);
+            }
+          }
+          return !effort.exhausted();
+        });
+  }
+
+  @Override
+  public boolean isIdle() {
+    return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
+  }
+
+  private List<TrackedIntervals> resume(Instance instance, long pendingInstance) {
+    List<TrackedIntervals> parts = partsOf(instance);
+    for (int i = 0; i < parts.size(); i++) {
+      parts.get(i).moveTo(pendingInstances.place(pendingInstance, i));
+    }
+    return parts;
+  }
+
+  private List<TrackedIntervals> partsOf(Instance instance) {
+    List<TrackedIntervals> parts = new ArrayList<>();
+    for (List<Literal> part : instance.parts()) {
+      long through = indexedThrough.applyAsLong(part.get(0).process());
+      parts.add(new TrackedIntervals(part, index, through));
+    }
+    return parts;
+  }
+
+  private void decide(
+      Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
+
+    parts.forEach(part -> part.paceBy(effort));
+    Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
+    if (outcome == Outcome.STARVED && parts.size() > 1) {
+      index.lastMiss().starved(instance, index.newcomer().start());
+    }
+    // Another cast of the watch can give the same instance.
+    if (awaitsRise(outcome, instance, parts)
+        || watch.isDetected(instance)
+        || watch.endedBefore(parts)) {
+      pendingInstances.close(known);
+      return;
+    }
+    if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
+      Proof proof = watch.yieldsToRival(instance) ? null : watch.startProof(parts);
+      if (proof != null && !proof.number()) {
+        outcome = Outcome.INTERRUPTED;
+      } else if (proof == null || !proof.isPremature()) {
+        index.numbering().forgetIfFull();
+        pendingInstances.close(known);
+        if (proof != null) {
+          watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
+        }
+        return;
+      }
+    }
+    long pendingInstance = known;
+    if (known == NULL) {
+      pendingInstance = pendingInstances.create(instance, binding, parts.size());
+      // An entry that is used again still has the tries of the instance before.
+      retries.renew(pendingInstance);
+    }
+    pendingInstances.suspend(pendingInstance, parts);
+    if (outcome == Outcome.INTERRUPTED) {
+      retries.makeReady(pendingInstance);
+    } else if (elimination.starved() instanceof TrackedIntervals part && part.lack() == Lack.FALL) {
+      retries.hang(pendingInstance, part.blockingTrack());
+    } else {
+      retries.park(pendingInstance);
+      retries.wakeAt(pendingInstance, outcome == Outcome.UNDECIDED ? elimination.unseen() : null);
+    }
+  }
+
+  /** A rise proposes the instance again, so it need not be kept. */
+  private boolean awaitsRise(Outcome outcome, Instance instance, List<TrackedIntervals> parts) {
+    if (outcome == Outcome.UNDECIDED) {
+      Intervals dead = elimination.diedTooSoon();
+      return dead != null
+          && instance.literals().stream()
+              .anyMatch(term -> term.process() == dead.timeline() && !term.negated());
+    }
+    return outcome == Outcome.STARVED
+        && parts.stream().anyMatch(part -> !part.findHead() && part.lack() == Lack.RISE);
+  }
+
+  @Override
+  public void save(Saver out) {
+    pendingInstances.save(out);
+    retries.save(out);
+  }
+
+  @Override
+  public void load(Loader in) {
+    pendingInstances.load(in);
+    retries.load(in);
+  }
+}

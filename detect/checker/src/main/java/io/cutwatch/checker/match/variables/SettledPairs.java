@@ -1,0 +1,27 @@
+package io.cutwatch.checker.match.variables;
+
+import java.util.BitSet;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Remembers, for a pattern with just two triggers, the holders that a track need not be paired with
+ * again. Flags that overlap all the time would otherwise propose the same pairs for ever.
+ */
+final class SettledPairs {
+  private static final int MAX_TRACKS = 16_384;
+
+  private final Long2ObjectHashMap<BitSet> holders = new Long2ObjectHashMap<>();
+  private final BitSet nobody = new BitSet();
+
+  /** By timeline. {@code key} stands for a track as one trigger. Do not change the result. */
+  BitSet of(long key) {
+    return holders.getOrDefault(key, nobody);
+  }
+
+  void add(long key, int holder) {
+    if (holders.size() == MAX_TRACKS && !holders.containsKey(key)) {
+      holders.clear();
+    }
+    holders.computeIfAbsent(key, absent -> new BitSet()).set(holder);
+  }
+}

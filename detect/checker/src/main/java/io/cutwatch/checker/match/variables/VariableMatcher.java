@@ -1,0 +1,335 @@
+package io.cutwatch.checker.match.variables;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Watermark;
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.changes.ChangeQueue;
+import io.cutwatch.checker.match.changes.MergedEvents;
+import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.elimination.Matcher;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.Share;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Binding;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.JoinPlan;
+import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.quotas.QuotaDecider;
+import io.cutwatch.checker.match.retention.CommonPast;
+import io.cutwatch.checker.match.retention.DormantMatcher;
+import io.cutwatch.checker.match.retention.TrimBounds;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.watch.Glob;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a pattern with variables without listing its instances. Each change of a flag goes into
+ * the {@link KeyIndex}; each rise is joined with what it may overlap; and only the instances that
+ * this proposes are checked.
+ */
+public final class VariableMatcher implements Matcher {
+  private static final int CHANGE_EFFORT = 20;
+  private static final int TERM_EFFORT = 30;
+
+  /** Each step looks at so many keys for what can be freed, and at two more for each change. */
+  private static final int LEAST_COLLECTED = 128;
+
+  private final WatchContext watch;
+  private final RunIndex run;
+  private final Effort effort;
+  private final Pattern pattern;
+  private final BitSet flags = new BitSet();
+  private final Share share;
+  private final ChangeQueue changes;
+  private final KeyIndex index;
+  private final LongConsumer fell;
+  private final Decisions decider;
+  private final Proposer proposer;
+  private final boolean needsRoster;
+  private int processesSeen;
+  private long changesAtCollection;
+
+  /**
+   * By timeline: the last restart or end of a gap that was proposed, if the pattern wants those.
+   */
+  private long[] splitsSeen = {};
+
+  /** The only instance, if there are no variables. */
+  private @Nullable Instance only;
+
+  /** By timeline: all that is left to see of it came after the arming had ended. */
+  private final BitSet passed = new BitSet();
+
+  private long dormantVersion = -1;
+
+  public VariableMatcher(WatchContext watch, Pattern pattern) {
+    this.watch = watch;
+    this.pattern = pattern;
+    run = watch.run();
+    Shard shard = watch.shard();
+    effort = shard.effort();
+    JoinPlan plan = new JoinPlan(pattern, pattern.triggers());
+    share = new Share(watch, pattern);
+    pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
+    needsRoster =
+        pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof Glob);
+    boolean byWall = watch.limits().hasSlack();
+    changes = new ChangeQueue(shard, new MergedEvents(shard, flags, share, byWall));
+    List<List<Atom>> gated = Gate.atomsFor(pattern);
+    var negated = new BitSet();
+    pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
+    index = new KeyIndex(watch, plan, negated, !gated.isEmpty());
+
+    var context = new Join.Context(watch, pattern, index, changes::through, this::isKnown);
+    decider =
+        pattern.hasQuotas()
+            ? new QuotaDecider(context)
+            : new Decider(watch, pattern, index, changes::through);
+    fell = decider.retries()::fell;
+    proposer = new Proposer(context, plan, gated, this::propose);
+  }
+
+  @Override
+  public boolean step(long nowNanos, Watermark watermark) {
+    changes.poll(nowNanos);
+    dormantVersion = mayRest() ? run.version() : -1;
+    // A checker that was restored is told the roster again.
+    if (isDormant() || (needsRoster && run.facts().roster() == null)) {
+      return false;
+    }
+    if (!proposer.advance() || !takeOpenings() || !takeSplits()) {
+      return watch.hasRoom();
+    }
+    if (decider.retry()) {
+      return true;
+    }
+    collectSome();
+    if (!takeChanges(watermark) || !takeSplits()) {
+      return watch.hasRoom();
+    }
+    boolean finished = run.facts().finished();
+    boolean allSeen = watermark.isAllReady() && changes.isDrained();
+    if (!finished || allSeen) {
+      decider.retries().startRounds(version(), finished);
+    }
+    return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
+  }
+
+  private void collectSome() {
+    long most = LEAST_COLLECTED + 2 * (changes.passed() - changesAtCollection);
+    changesAtCollection = changes.passed();
+    if (index.collector().collectSome(most)) {
+      decider.forgetUnfinished();
+    }
+    for (Gate gate : proposer.gates()) {
+      gate.collectSome(most);
+    }
+  }
+
+  /** An arming that has ended does no work until history of its time arrives. */
+  private boolean isDormant() {
+    return dormantVersion == run.version();
+  }
+
+  @Override
+  public @Nullable DormantMatcher dormant() {
+    return isDormant() ? new DormantMatcher(watch, pattern) : null;
+  }
+
+  private boolean mayRest() {
+    return watch.hasEnded()
+        && hasProposedAll()
+        && run.opened().stream().allMatch(this::hasNothingForArming)
+        && decider.isIdle();
+  }
+
+  private boolean hasNothingForArming(Timeline process) {
+    long seen = changes.through(process);
+    if (!passed.get(process.number()) && watch.endedBefore(process, seen)) {
+      passed.set(process.number());
+    }
+    return passed.get(process.number()) || seen == process.known();
+  }
+
+  private boolean hasProposedAll() {
+    return proposer.isIdle()
+        && processesSeen == run.opened().size()
+        && !(proposer.wantsSplits() && run.opened().stream().anyMatch(p -> nextSplit(p) > 0));
+  }
+
+  /** This and the next two return false if they leave a newcomer under way. */
+  private boolean takeOpenings() {
+    boolean idle = true;
+    while (idle && processesSeen < run.opened().size()) {
+      proposer.countRise(Atom.EXISTS);
+      index.newcomer().arrive(run.opened().get(processesSeen++), 0);
+      proposer.begin(Proposer.Kind.OPENING, Atom.EXISTS, "", NULL);
+      idle = proposer.advance();
+    }
+    return idle;
+  }
+
+  /** Splits are taken separately: a process that has raised none of the flags has no changes. */
+  private boolean takeSplits() {
+    for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
+      for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
+        splitsSeen[process.number()] = time;
+        index.newcomer().arrive(process, time);
+        proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
+        if (!proposer.advance()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** 0 if all that the index has passed were proposed. */
+  private long nextSplit(Timeline process) {
+    if (process.number() >= splitsSeen.length) {
+      splitsSeen = Arrays.copyOf(splitsSeen, run.all().size());
+    }
+    long time = process.breaks().nextSplit(splitsSeen[process.number()]);
+    return time != Breaks.NEVER && time <= changes.through(process) ? time : 0;
+  }
+
+  private boolean takeChanges(Watermark watermark) {
+    while (!effort.exhausted() && watch.hasRoom()) {
+      if (changes.hasDrawn()) {
+        take(changes.take());
+        if (!proposer.advance()) {
+          return false;
+        }
+      } else if (changes.draw(watermark)) {
+        index.prefetch(changes.batch());
+      } else {
+        break;
+      }
+    }
+    return true;
+  }
+
+  private void take(Change change) {
+    effort.spend(CHANGE_EFFORT);
+    if (change.clearsFlags()) {
+      flags.stream().forEach(cleared -> index.lowerAll(change, cleared, fell));
+    } else if (change.raises()) {
+      raise(change);
+    } else {
+      lower(change);
+    }
+  }
+
+  private void raise(Change rise) {
+    proposer.countRise(rise.flag());
+    long track = index.raise(rise);
+    if (track != NULL) {
+      proposer.begin(Proposer.Kind.RISE, rise.flag(), rise.key().text(), track);
+    }
+  }
+
+  private void lower(Change fall) {
+    index.lower(fall, fell);
+    if (proposer.wantsFalls(fall.flag())) {
+      index.newcomer().arrive(fall);
+      proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
+    }
+  }
+
+  private boolean isKnown(Instance instance) {
+    return watch.isDetected(instance) || decider.isPending(instance);
+  }
+
+  private boolean propose(Binding binding) {
+    int terms = pattern.atoms().size() + pattern.looseAtoms().size();
+    effort.spend(only == null ? (long) TERM_EFFORT * terms : 0);
+    Instance instance = only == null ? new Instance(pattern, binding) : only;
+    only = pattern.variables().isEmpty() ? instance : null;
+    return !share.owns(instance, binding) || decider.propose(instance, binding);
+  }
+
+  private long version() {
+    return run.version() + changes.passed();
+  }
+
+  @Override
+  public boolean isSettled() {
+    return isDormant()
+        || (changes.isDrained() && hasProposedAll() && decider.retries().isSettled(version()));
+  }
+
+  @Override
+  public boolean need(TrimBounds bounds) {
+    ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? decider.need(bounds) : null;
+    if (decidedThrough != null) {
+      bounds.searchLater(new CommonPast(watch, pattern, flags, decidedThrough, bounds));
+    }
+    return decidedThrough != null;
+  }
+
+  @Override
+  public void rebased() {
+    index.collector().floorMoved();
+    proposer.gates().forEach(gate -> gate.overlaps().floorMoved());
+    index.numbering().clear();
+    decider.forgetUnfinished();
+  }
+
+  @Override
+  public boolean hasPassed(Base base) {
+    return changes.hasPassed(base);
+  }
+
+  @Override
+  public long eventsBehind() {
+    return isDormant() ? 0 : changes.eventsBehind();
+  }
+
+  @Override
+  public String waitingFor() {
+    return decider.waitingFor();
+  }
+
+  @Override
+  public List<KeptInterval> recentIntervals() {
+    return index.lastMiss().intervals(pattern, index, changes::through);
+  }
+
+  @Override
+  public void close() {
+    changes.close();
+    decider.close();
+  }
+
+  @Override
+  public void save(Saver out) {
+    changes.save(out.put(processesSeen));
+    index.save(out);
+    decider.save(out);
+    proposer.save(out.put(splitsSeen, splitsSeen.length));
+  }
+
+  @Override
+  public void load(Loader in) {
+    processesSeen = in.nextInt();
+    changes.load(in);
+    index.load(in);
+    decider.load(in);
+    splitsSeen = in.nextLongs();
+    proposer.load(in);
+  }
+}
