@@ -1,85 +1,131 @@
 package io.cutwatch.kafka;
 
-import java.util.AbstractList;
-import java.util.Arrays;
+import io.cutwatch.probe.Probe;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.RandomAccess;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
-/** A batch that tells each record when it is taken out, and whether its topic was named. */
-@SuppressWarnings({"deprecation", "removal"}) // The one constructor that every version has.
+/**
+ * A batch that accepts each record's stamp at the first call that tells of that record. Its
+ * iterator tells of one record at a time, and its other calls tell of them all. Thread-safe.
+ */
 final class AcceptingBatch<K, V> extends ConsumerRecords<K, V> {
-  /** Batches have these since Kafka 4.0, and Kafka Streams commits nothing if they are dropped. */
-  private static final boolean HAS_NEXT_OFFSETS =
-      Arrays.stream(ConsumerRecords.class.getMethods())
-          .anyMatch(method -> method.getName().equals("nextOffsets"));
+  private static final boolean IS_KAFKA_4 = hasNextOffsets();
 
-  private final Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions;
-
-  private AcceptingBatch(Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions) {
-    super(taking(partitions, UnreadRecords.ANY_TOPIC));
-    this.partitions = partitions;
-  }
+  private final Probe probe;
+  private final List<byte @Nullable []> stamps = new ArrayList<>();
+  private volatile int accepted;
 
   private AcceptingBatch(
-      Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions,
+      Probe probe,
+      Map<TopicPartition, List<ConsumerRecord<K, V>>> records,
       Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
-    super(taking(partitions, UnreadRecords.ANY_TOPIC), nextOffsets);
-    this.partitions = partitions;
+    super(records, nextOffsets);
+    this.probe = probe;
   }
 
-  static <K, V> AcceptingBatch<K, V> of(
-      ConsumerRecords<K, V> original, Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions) {
-    return HAS_NEXT_OFFSETS
-        ? new AcceptingBatch<>(partitions, original.nextOffsets())
-        : new AcceptingBatch<>(partitions);
+  /** Clients before 4.0 have no other constructor. Later ones never link this one. */
+  @SuppressWarnings({"deprecation", "removal"})
+  private AcceptingBatch(Probe probe, Map<TopicPartition, List<ConsumerRecord<K, V>>> records) {
+    super(records);
+    this.probe = probe;
+  }
+
+  static <K, V> ConsumerRecords<K, V> of(Probe probe, ConsumerRecords<K, V> original) {
+    Map<TopicPartition, List<ConsumerRecord<K, V>>> records = new LinkedHashMap<>();
+    original.partitions().forEach(partition -> records.put(partition, original.records(partition)));
+    AcceptingBatch<K, V> batch =
+        IS_KAFKA_4
+            ? new AcceptingBatch<>(probe, records, original.nextOffsets())
+            : new AcceptingBatch<>(probe, records);
+    for (List<ConsumerRecord<K, V>> ofPartition : records.values()) {
+      ofPartition.forEach(record -> batch.stamps.add(KafkaStamps.stampOf(record)));
+    }
+    // That a poll has returned something tells of the first record.
+    batch.acceptFirst(1);
+    return batch;
+  }
+
+  private static boolean hasNextOffsets() {
+    try {
+      return ConsumerRecords.empty().nextOffsets().isEmpty();
+    } catch (NoSuchMethodError older) {
+      return false;
+    }
+  }
+
+  @Override
+  public Iterator<ConsumerRecord<K, V>> iterator() {
+    Iterator<ConsumerRecord<K, V>> records = super.iterator();
+    return new Iterator<>() {
+      private int taken;
+
+      @Override
+      public boolean hasNext() {
+        acceptFirst(taken + 1);
+        return records.hasNext();
+      }
+
+      @Override
+      public ConsumerRecord<K, V> next() {
+        acceptFirst(++taken);
+        return records.next();
+      }
+    };
+  }
+
+  @Override
+  public int count() {
+    acceptAll();
+    return super.count();
+  }
+
+  @Override
+  public Set<TopicPartition> partitions() {
+    acceptAll();
+    return super.partitions();
   }
 
   @Override
   public List<ConsumerRecord<K, V>> records(TopicPartition partition) {
-    List<AcceptingRecord<K, V>> records = partitions.get(partition);
-    return records == null
-        ? super.records(partition)
-        : new TakingList<>(records, partition.topic());
+    acceptAll();
+    return super.records(partition);
   }
 
   @Override
   public Iterable<ConsumerRecord<K, V>> records(String topic) {
-    return new ConsumerRecords<>(taking(partitions, topic)).records(topic);
+    acceptAll();
+    return super.records(topic);
   }
 
-  private static <K, V> Map<TopicPartition, List<ConsumerRecord<K, V>>> taking(
-      Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions, String asked) {
-    Map<TopicPartition, List<ConsumerRecord<K, V>>> lists = new LinkedHashMap<>();
-    partitions.forEach(
-        (partition, records) -> lists.put(partition, new TakingList<>(records, asked)));
-    return lists;
+  @Override
+  public Map<TopicPartition, OffsetAndMetadata> nextOffsets() {
+    acceptAll();
+    return super.nextOffsets();
   }
 
-  /** Every way to read an {@code AbstractList} goes through {@link #get}. */
-  private static final class TakingList<K, V> extends AbstractList<ConsumerRecord<K, V>>
-      implements RandomAccess {
-    private final List<AcceptingRecord<K, V>> records;
-    private final String asked;
+  private void acceptAll() {
+    acceptFirst(stamps.size());
+  }
 
-    TakingList(List<AcceptingRecord<K, V>> records, String asked) {
-      this.records = records;
-      this.asked = asked;
-    }
-
-    @Override
-    public ConsumerRecord<K, V> get(int index) {
-      return records.get(index).leavingBatch(asked);
-    }
-
-    @Override
-    public int size() {
-      return records.size();
+  /** No thread gets past this while another is still accepting one of those stamps. */
+  private void acceptFirst(int count) {
+    int end = Math.min(count, stamps.size());
+    if (accepted < end) {
+      synchronized (stamps) {
+        for (int next = accepted; next < end; next++) {
+          probe.accept(stamps.get(next));
+          accepted = next + 1;
+        }
+      }
     }
   }
 }

@@ -1,8 +1,6 @@
 package io.cutwatch.kafka;
 
 import io.cutwatch.probe.Probe;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
@@ -12,25 +10,21 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Accepts a record's stamp when the application reads the record. To accept them all in {@code
- * poll} would order the handling of the first after the sending of the last, and hide overlaps.
- * Public only for Kafka: use {@link KafkaStamps}.
+ * Has a batch accept its stamps as it tells of its records. To accept them all in {@code poll}
+ * would order the handling of the first after the sending of the last, and hide overlaps. Public
+ * only for Kafka: use {@link KafkaStamps}.
  */
 public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, V> {
   @SuppressWarnings("NullAway.Init")
   private Probe probe;
 
-  @SuppressWarnings("NullAway.Init")
-  private PendingNews pending;
-
-  private long consumer;
+  private boolean programAccepts;
   private boolean waitsForCommits;
 
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
-    pending = PendingNews.of(probe);
-    consumer = pending.unread().newConsumer();
+    programAccepts = KafkaStamps.isOn(KafkaStamps.PROGRAM_ACCEPTS, settings);
     waitsForCommits =
         String.valueOf(settings.get(ConsumerConfig.ISOLATION_LEVEL_CONFIG))
             .trim()
@@ -39,27 +33,23 @@ public final class AcceptingInterceptor<K, V> implements ConsumerInterceptor<K, 
 
   @Override
   public ConsumerRecords<K, V> onConsume(ConsumerRecords<K, V> batch) {
-    Map<TopicPartition, List<AcceptingRecord<K, V>>> partitions = new LinkedHashMap<>();
-    boolean isEmpty = true;
-    for (TopicPartition partition : batch.partitions()) {
-      List<AcceptingRecord<K, V>> records =
-          batch.records(partition).stream()
-              .map(
-                  record ->
-                      new AcceptingRecord<>(record, stampOf(record), pending.unread(), consumer))
-              .toList();
-      // That the batch is not empty is already news of its first record.
-      if (isEmpty && !records.isEmpty()) {
-        isEmpty = false;
-        records.get(0).heardOf();
-      }
-      partitions.put(partition, records);
+    if (waitsForCommits && followsUnstampedCommit(batch)) {
+      // Each of those commits came before this moment, so one doubt stands for them all.
+      probe.acceptLost();
     }
-    return AcceptingBatch.of(batch, partitions);
+    return programAccepts ? batch : AcceptingBatch.of(probe, batch);
   }
 
-  private RecordStamp stampOf(ConsumerRecord<K, V> record) {
-    return new RecordStamp(probe, record.headers(), waitsForCommits ? pending.commits() : null);
+  private boolean followsUnstampedCommit(ConsumerRecords<K, V> batch) {
+    for (ConsumerRecord<K, V> record : batch) {
+      if (record.headers().lastHeader(StampingInterceptor.IN_TRANSACTION) != null) {
+        byte[] stamp = KafkaStamps.stampOf(record);
+        if (stamp == null || !probe.isOfAnotherRun(stamp)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   @Override

@@ -6,10 +6,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds stamping to the configuration of a Kafka client. Each record carries a stamp in a header,
@@ -23,9 +27,17 @@ import org.apache.kafka.common.config.ConfigException;
 public final class KafkaStamps {
   /**
    * Set this to true for a producer whose consumers rely on nothing that it does or hears between a
-   * {@code send} and the commit of that transaction. Otherwise the commit leaves a gap.
+   * {@code send} and the commit of that transaction. Otherwise the commit is a doubt.
    */
   public static final String SEND_COVERS_COMMIT = "cutwatch.send.covers.commit";
+
+  /**
+   * Set this to true for a consumer whose program calls {@link #accept} for each record. That finds
+   * races between the records of a batch that is copied, buffered or handed to a pool. It is off
+   * because a record that is acted on before its call can raise a false alarm: see
+   * journal/kafka-hand-out.md.
+   */
+  public static final String PROGRAM_ACCEPTS = "cutwatch.program.accepts";
 
   /** The setting through which the interceptors, which Kafka makes, are given their probe. */
   private static final String PROBE = "cutwatch.probe";
@@ -34,32 +46,54 @@ public final class KafkaStamps {
 
   /** Returns a copy of the settings, given as a map or as properties, for a producer. */
   public static Map<String, Object> producer(Probe probe, Map<?, ?> settings) {
+    // Last, so that no other interceptor can drop the stamp.
     return withInterceptor(
-        probe, settings, ProducerConfig.INTERCEPTOR_CLASSES_CONFIG, StampingInterceptor.class);
+        probe,
+        settings,
+        ProducerConfig.INTERCEPTOR_CLASSES_CONFIG,
+        others -> others.add(StampingInterceptor.class.getName()));
   }
 
   /** Returns a copy of the settings, given as a map or as properties, for a consumer. */
   public static Map<String, Object> consumer(Probe probe, Map<?, ?> settings) {
+    // First, since the other interceptors are the program's code, and may act on a record.
     return withInterceptor(
-        probe, settings, ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, AcceptingInterceptor.class);
+        probe,
+        settings,
+        ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG,
+        others -> others.add(0, AcceptingInterceptor.class.getName()));
   }
 
   /**
-   * Ours goes last. So a producer's other interceptors cannot drop the stamp, and a consumer's do
-   * not accept a whole batch by looking through it.
+   * Accepts a record's stamp. Call it before you act on the record, if its consumer has {@link
+   * #PROGRAM_ACCEPTS} or takes no interceptors.
    */
+  public static void accept(Probe probe, ConsumerRecord<?, ?> record) {
+    probe.accept(stampOf(record));
+  }
+
+  static byte @Nullable [] stampOf(ConsumerRecord<?, ?> record) {
+    Header stamp = record.headers().lastHeader(Probe.STAMP_HEADER);
+    return stamp == null ? null : stamp.value();
+  }
+
   private static Map<String, Object> withInterceptor(
-      Probe probe, Map<?, ?> settings, String setting, Class<?> interceptor) {
+      Probe probe, Map<?, ?> settings, String setting, Consumer<List<Object>> insert) {
     Map<String, Object> copy = copyOf(settings);
     if (probe.isEnabled()) {
       Object given = copy.getOrDefault(setting, List.of());
       List<Object> interceptors =
           new ArrayList<>((List<?>) ConfigDef.parseType(setting, given, ConfigDef.Type.LIST));
-      interceptors.add(interceptor.getName());
+      insert.accept(interceptors);
       copy.put(setting, interceptors);
       copy.put(PROBE, probe);
     }
     return copy;
+  }
+
+  static boolean isOn(String setting, Map<String, ?> settings) {
+    return Boolean.TRUE.equals(
+        ConfigDef.parseType(setting, settings.get(setting), ConfigDef.Type.BOOLEAN));
   }
 
   static Map<String, Object> copyOf(Map<?, ?> settings) {

@@ -6,7 +6,6 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.config.ConfigDef;
 
 /** Stamps each record inside {@code send}. Public only for Kafka: use {@link KafkaStamps}. */
 public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V> {
@@ -21,12 +20,9 @@ public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V
   @Override
   public void configure(Map<String, ?> settings) {
     probe = KafkaStamps.probeIn(settings);
-    Object covered = settings.get(KafkaStamps.SEND_COVERS_COMMIT);
     commitLacksStamp =
         settings.get(ProducerConfig.TRANSACTIONAL_ID_CONFIG) != null
-            && !Boolean.TRUE.equals(
-                ConfigDef.parseType(
-                    KafkaStamps.SEND_COVERS_COMMIT, covered, ConfigDef.Type.BOOLEAN));
+            && !KafkaStamps.isOn(KafkaStamps.SEND_COVERS_COMMIT, settings);
   }
 
   @Override

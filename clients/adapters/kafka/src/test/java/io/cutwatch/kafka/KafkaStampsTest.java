@@ -2,25 +2,28 @@ package io.cutwatch.kafka;
 
 import static io.cutwatch.harness.Handover.assertOrderedByStamps;
 import static io.cutwatch.harness.Handover.assertOutcome;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Named.named;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
 import io.cutwatch.harness.Library;
 import io.cutwatch.junit.TestRun;
-import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.stream.StreamSupport;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -28,6 +31,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,7 +39,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.MethodSource;
 
 @Timeout(120)
 @ExtendWith(Broker.Shared.class)
@@ -60,89 +64,141 @@ class KafkaStampsTest {
     assertOutcome(handover -> oneBatch(handover, handover.giver(), 4), Verdict.DETECTED, 0);
   }
 
-  @ParameterizedTest
-  @CsvSource({"record 4, DETECTED", "record 5, NEVER_HELD"})
-  void aRecordOfACopiedBatchIsAcceptedWhenItIsRead(String takenAt, Verdict verdict)
-      throws Exception {
-    assertOutcome(handover -> copied(handover, takenAt, Runnable::run), verdict, 0);
+  @Test
+  void theIteratorTellsOfARecordAsSoonAsItSaysThatThereIsOne() throws Exception {
+    assertOrderedByStamps(handover -> takeAfter(handover, batch -> skip(5, batch).hasNext()));
+    assertOrderedByStamps(handover -> takeAfter(handover, batch -> skip(6, batch)));
+    assertOutcome(handover -> takeAfter(handover, batch -> skip(5, batch)), Verdict.DETECTED, 0);
+  }
+
+  private static Iterator<?> skip(int records, ConsumerRecords<?, ?> batch) {
+    Iterator<?> iterator = batch.iterator();
+    for (int i = 0; i < records; i++) {
+      iterator.next();
+    }
+    return iterator;
+  }
+
+  static List<Named<Look>> looksAtTheWholeBatch() {
+    return List.of(
+        named("count", ConsumerRecords::count),
+        named("partitions", ConsumerRecords::partitions),
+        named("by topic", batch -> batch.records("another")),
+        named("by partition", batch -> batch.records(new TopicPartition("another", 0))),
+        named("a copy", batch -> StreamSupport.stream(batch.spliterator(), false).toList()));
   }
 
   @ParameterizedTest
-  @CsvSource({"record 4, DETECTED", "record 5, NEVER_HELD"})
-  void aBufferThatOutlivesItsPollsAndItsConsumerIsAcceptedAsItIsRead(
-      String takenAt, Verdict verdict) throws Exception {
+  @MethodSource("looksAtTheWholeBatch")
+  void whateverTellsOfTheWholeBatchAcceptsItAll(Look look) throws Exception {
+    assertOutcome(handover -> takeAfter(handover, look), Verdict.NEVER_HELD, 0);
+  }
+
+  @Test
+  @Tag("kafka-4")
+  void soDoItsNextOffsets() throws Exception {
+    whateverTellsOfTheWholeBatchAcceptsItAll(batch -> batch.nextOffsets());
+  }
+
+  interface Look {
+    Object at(ConsumerRecords<String, String> batch);
+  }
+
+  /** Ten records, with the release before the sixth. */
+  private void takeAfter(Handover handover, Look look) throws Exception {
+    TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
+    try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+      look.at(poll(consumer));
+      handover.take();
+    }
+  }
+
+  @Test
+  void aCopiedBatchHidesNoOverlapInRealTime() throws Exception {
     assertOutcome(
         handover -> {
+          TopicPartition partition = produce(handover.giver(), 10, 5, () -> {});
+          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+            List<ConsumerRecord<String, String>> copy = new ArrayList<>();
+            poll(consumer).forEach(copy::add);
+            assertThat(copy).hasSize(10);
+            handover.take();
+            handover.release();
+          }
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  /** The buffer outlives its polls and its consumer, and another thread works through it. */
+  @ParameterizedTest
+  @CsvSource({"record 4, DETECTED", "record 5, NEVER_HELD"})
+  void aProgramThatAcceptsEachRecordItselfMayCopyItsBatches(String takenAt, Verdict verdict)
+      throws Exception {
+    Map<String, Object> settings =
+        Map.of("max.poll.records", 3, KafkaStamps.PROGRAM_ACCEPTS, "true");
+    assertOutcome(
+        handover -> {
+          Probe taker = requireNonNull(handover.taker());
           TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
           List<ConsumerRecord<String, String>> buffer = new ArrayList<>();
-          try (var consumer =
-              broker.consumer(handover.taker(), partition, Map.of("max.poll.records", 3))) {
+          try (var consumer = broker.consumer(taker, partition, settings)) {
             while (buffer.size() < 10) {
-              poll(consumer).forEach(buffer::add);
+              buffer.addAll(poll(consumer).records(partition));
             }
           }
-          for (ConsumerRecord<String, String> record : buffer) {
-            if (record.value().equals(takenAt)) {
-              handover.take();
-            }
-          }
+          Runnable work =
+              () -> {
+                for (ConsumerRecord<String, String> record : buffer) {
+                  KafkaStamps.accept(taker, record);
+                  if (record.value().equals(takenAt)) {
+                    handover.take();
+                  }
+                }
+              };
+          CompletableFuture.runAsync(work).join();
         },
         verdict,
         0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a pool's thread may act on a record before it reads it, so all are accepted then",
-      withExceptions = AssertionError.class)
-  void aBatchThatIsHandedToAnotherThreadDoesNotHideAnOverlap() throws Exception {
-    Executor elsewhere = work -> CompletableFuture.runAsync(work).join();
-    assertThat(Handover.verdictOf(handover -> copied(handover, "record 4", elsewhere)))
-        .isEqualTo(Verdict.DETECTED);
+  void theProgramsOwnInterceptorActsAfterTheStamp() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
+          Map<String, Object> settings =
+              Map.of("interceptor.classes", TakesAtTheSixth.class.getName(), "handover", handover);
+          try (var consumer = broker.consumer(handover.taker(), partition, settings)) {
+            poll(consumer);
+          }
+        });
   }
 
-  private void copied(Handover handover, String takenAt, Executor reader) throws Exception {
-    TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
-    try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
-      List<ConsumerRecord<String, String>> copy = new ArrayList<>();
-      poll(consumer).forEach(copy::add);
-      reader.execute(
-          () ->
-              copy.forEach(
-                  record -> {
-                    if (record.value().equals(takenAt)) {
-                      handover.take();
-                    }
-                  }));
+  /** An interceptor of the program's. */
+  public static final class TakesAtTheSixth implements ConsumerInterceptor<String, String> {
+    private Runnable take = () -> {};
+
+    @Override
+    public void configure(Map<String, ?> settings) {
+      take = ((Handover) requireNonNull(settings.get("handover")))::take;
     }
-  }
 
-  @Test
-  void aRecordOfACopyThatIsKnownOnlyByItsTopicIsAccepted() throws Exception {
-    assertOrderedByStamps(
-        handover -> {
-          TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
-          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
-            List<ConsumerRecord<String, String>> copy = new ArrayList<>();
-            poll(consumer).forEach(copy::add);
-            assertThat(copy.get(0).value()).isEqualTo("record 0");
-            assertThat(copy.get(5).topic()).isEqualTo(partition.topic());
-            handover.take();
-          }
-        });
-  }
+    @Override
+    public ConsumerRecords<String, String> onConsume(ConsumerRecords<String, String> batch) {
+      for (ConsumerRecord<String, String> record : batch) {
+        if (record.offset() == 5) {
+          take.run();
+        }
+      }
+      return batch;
+    }
 
-  @Test
-  void aRecordThatIsActedOnUnreadIsAccepted() throws Exception {
-    assertOrderedByStamps(
-        handover -> {
-          TopicPartition partition = produce(handover.giver(), 10, 5, handover::release);
-          try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
-            ConsumerRecord<String, String> unread = poll(consumer).records(partition).get(5);
-            handover.take();
-            assertThat(unread.timestamp()).isPositive();
-          }
-        });
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    @Override
+    public void close() {}
   }
 
   @Test
@@ -205,8 +261,8 @@ class KafkaStampsTest {
   }
 
   @Test
-  void whatFollowsACommitIsAGap() throws Exception {
-    Handover.assertGapAtTaker(this::releaseBeforeCommit, "a stamp could not be read", 0);
+  void aMatchThatDependsOnACommitIsAGap() throws Exception {
+    assertOutcome(this::releaseBeforeCommit, Verdict.INCOMPLETE, 0);
   }
 
   @ParameterizedTest
@@ -233,26 +289,6 @@ class KafkaStampsTest {
         },
         Verdict.NEVER_HELD,
         1);
-  }
-
-  @Test
-  void aCommitThatNothingFollowsLeavesNoGap() throws Exception {
-    try (TestRun run = TestRun.start(List.of(new WatchSpec("any", "unused@sink", null)))) {
-      Probe sink = run.probe("sink");
-      sink.flag("unused");
-      TopicPartition partition = commitAGrant(run.probe("source"), false, () -> {});
-      try (var consumer =
-          broker.consumer(sink, partition, Map.of("isolation.level", "read_committed"))) {
-        assertThat(poll(consumer)).extracting(ConsumerRecord::value).containsExactly("grant");
-      }
-      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(value = "no interceptor sees a commit", withExceptions = AssertionError.class)
-  void aCommitIsStamped() throws Exception {
-    assertThat(Handover.verdictOf(this::releaseBeforeCommit)).isEqualTo(Verdict.NEVER_HELD);
   }
 
   private void releaseBeforeCommit(Handover handover) throws Exception {
@@ -336,7 +372,7 @@ class KafkaStampsTest {
           .containsEntry("acks", "1")
           .containsEntry("linger.ms", 2)
           .containsEntry(
-              "interceptor.classes", List.of("a.A", AcceptingInterceptor.class.getName()));
+              "interceptor.classes", List.of(AcceptingInterceptor.class.getName(), "a.A"));
     }
     assertThat(KafkaStamps.producer(Probe.builder("idle").run("").open(), settings))
         .isEqualTo(Map.of("acks", "1", "linger.ms", 2, "interceptor.classes", "a.A"));
@@ -365,13 +401,12 @@ class KafkaStampsTest {
     TopicPartition partition = produce(atProducer, 10, 5, handover::release);
     try (var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
       ConsumerRecords<String, String> batch = poll(consumer);
-      assertThat(batch.count()).isEqualTo(10);
       for (ConsumerRecord<String, String> record : batch) {
         if (record.offset() == takenAt) {
           handover.take();
         }
       }
-      assertThat(batch.records(partition.topic())).doesNotContainNull();
+      assertThat(batch.records(partition.topic())).hasSize(10);
     }
   }
 
