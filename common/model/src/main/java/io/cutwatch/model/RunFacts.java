@@ -22,8 +22,20 @@ public record RunFacts(
     boolean finished,
     List<String> unconfirmedHosts,
     List<Listed> listed,
-    List<Loss> losses) {
+    List<Loss> losses,
+    Clocks clocks) {
   public static final RunFacts NONE = new RunFacts(0, null, false, List.of(), List.of(), List.of());
+
+  /** For a run whose clocks agree exactly. */
+  public RunFacts(
+      long version,
+      @Nullable List<String> roster,
+      boolean finished,
+      List<String> unconfirmedHosts,
+      List<Listed> listed,
+      List<Loss> losses) {
+    this(version, roster, finished, unconfirmedHosts, listed, losses, Clocks.EXACT);
+  }
 
   /** Whether the run has finished, and each host has listed its histories or was given up. */
   public boolean hasEveryList() {

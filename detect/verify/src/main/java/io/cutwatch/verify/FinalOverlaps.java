@@ -76,7 +76,13 @@ public final class FinalOverlaps {
       whole = debugger.report(run, 0).settled();
       StoredRun all = StoredRun.of(debugger, run);
       stored =
-          new StoredRun(all.roster(), all.finished(), all.lengths(), this::read, all.preludes());
+          new StoredRun(
+              all.roster(),
+              all.finished(),
+              all.lengths(),
+              this::read,
+              all.preludes(),
+              all.clocks());
     }
     return stored;
   }

@@ -5,6 +5,7 @@ import io.cutwatch.api.Prelude;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.HistoryIds;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -25,11 +26,12 @@ public record StoredRun(
     boolean finished,
     Map<Long, Long> lengths,
     Reader reader,
-    Map<Long, Prelude> preludes) {
-  /** For a run of which nothing has been trimmed. */
+    Map<Long, Prelude> preludes,
+    Clocks clocks) {
+  /** For a run of which nothing has been trimmed, and whose clocks agree exactly. */
   public StoredRun(
       @Nullable List<String> roster, boolean finished, Map<Long, Long> lengths, Reader reader) {
-    this(roster, finished, lengths, reader, Map.of());
+    this(roster, finished, lengths, reader, Map.of(), Clocks.EXACT);
   }
 
   /** Reads confirmed bytes of a history. */
@@ -56,7 +58,8 @@ public record StoredRun(
         debugger.preludes(run).stream()
             .collect(
                 Collectors.toMap(
-                    prelude -> HistoryIds.parse(prelude.history()), prelude -> prelude)));
+                    prelude -> HistoryIds.parse(prelude.history()), prelude -> prelude)),
+        Clocks.EXACT);
   }
 
   long trimmedEvents(long history) {

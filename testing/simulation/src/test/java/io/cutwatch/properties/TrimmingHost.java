@@ -229,7 +229,8 @@ final class TrimmingHost implements Findings {
           return bytes;
         };
     return new Verifier(
-        new StoredRun(facts.roster(), facts.finished(), confirmed, reader, preludes));
+        new StoredRun(
+            facts.roster(), facts.finished(), confirmed, reader, preludes, facts.clocks()));
   }
 
   Base base() {

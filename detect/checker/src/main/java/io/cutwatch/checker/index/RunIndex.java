@@ -7,6 +7,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
@@ -80,6 +81,10 @@ public final class RunIndex {
   private long firstHole = Breaks.NEVER;
 
   private RunFacts facts = RunFacts.NONE;
+
+  /** Those of the facts. A snapshot has them, since its watches went by them. */
+  private Clocks clocks = Clocks.EXACT;
+
   private @Nullable Set<String> roster;
   private GlobIndex rosterIndex = new GlobIndex(List.of());
   private boolean lostAHost;
@@ -325,6 +330,10 @@ public final class RunIndex {
     return facts;
   }
 
+  public Clocks clocks() {
+    return clocks;
+  }
+
   /** That of the {@link #facts}, for look-up. */
   public @Nullable Set<String> roster() {
     return roster;
@@ -350,6 +359,7 @@ public final class RunIndex {
       rosterIndex = new GlobIndex(names == null ? List.of() : names);
     }
     facts = newFacts;
+    clocks = facts.clocks();
     lostAHost =
         facts.losses().stream()
             .anyMatch(loss -> loss.history() == null && loss.process().equals(Gap.WHOLE_RUN));
@@ -478,6 +488,8 @@ public final class RunIndex {
 
   public void save(Saver out) {
     flagNames.save(out);
+    out.put(clocks.toleranceMicros()).put(clocks.breaches().size());
+    clocks.breaches().forEach(b -> out.put(b.fromMicros()).put(b.toMicros()).put(b.cause()));
     out.put(timelines.stream().mapToLong(Timeline::history).toArray(), timelines.size());
     timelines.forEach(timeline -> timeline.save(out));
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
@@ -487,6 +499,7 @@ public final class RunIndex {
 
   public void load(Loader in) {
     flagNames.load(in);
+    clocks = loadClocks(in);
     for (long history : in.nextLongs()) {
       timeline(history);
     }
@@ -500,5 +513,14 @@ public final class RunIndex {
     for (int left = in.nextInt(); left > 0; left--) {
       raisedFirst(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }
+  }
+
+  private static Clocks loadClocks(Loader in) {
+    long tolerance = in.nextLong();
+    List<Clocks.Breach> breaches = new ArrayList<>();
+    for (int left = in.nextInt(); left > 0; left--) {
+      breaches.add(new Clocks.Breach(in.nextLong(), in.nextLong(), in.nextText()));
+    }
+    return new Clocks(tolerance, breaches);
   }
 }

@@ -26,6 +26,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.HistoryIds;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -41,6 +42,7 @@ public final class Timeline extends IndexedRecords {
   private final Breaks breaks;
 
   private String process = "";
+  private String host = "";
   private boolean scripted;
   private boolean ended;
 
@@ -110,6 +112,7 @@ public final class Timeline extends IndexedRecords {
 
   private void open(HistoryDecoder record, long endOffset) {
     process = record.text();
+    host = record.host();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     if ((record.argument() & OPEN_UNBORN) != 0) {
       breaks.markForked();
@@ -220,6 +223,11 @@ public final class Timeline extends IndexedRecords {
     return process;
   }
 
+  /** How far the other history's wall clock is from this one's. Both must have been opened. */
+  public Distance distanceTo(Timeline other) {
+    return host.equals(other.host) ? Distance.SAME_HOST : Distance.APART;
+  }
+
   public String describe() {
     return isOpened() ? process : "history " + HistoryIds.format(history());
   }
@@ -327,6 +335,7 @@ public final class Timeline extends IndexedRecords {
   void save(Saver out) {
     super.save(out);
     out.put(process)
+        .put(host)
         .put(scripted)
         .put(ended)
         .put(closed)
@@ -342,6 +351,7 @@ public final class Timeline extends IndexedRecords {
   void load(Loader in) {
     super.load(in);
     process = in.nextText();
+    host = in.nextText();
     scripted = in.nextBoolean();
     setEnded(in.nextBoolean());
     closed = in.nextBoolean();

@@ -1,0 +1,107 @@
+package io.cutwatch.model;
+
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * How far the wall clocks of a run's hosts can be trusted, and so what a time on one host says of
+ * the time on another.
+ *
+ * @param toleranceMicros the most by which the clocks of two machines differ, outside a breach
+ * @param breaches in the order of their starts
+ */
+public record Clocks(long toleranceMicros, List<Breach> breaches) {
+  /** Those of a trace, whose times are taken as they are written. */
+  public static final Clocks EXACT = new Clocks(0, List.of());
+
+  /** Later than any wall time, and still safe to add a duration to. */
+  public static final long FOREVER = 1L << 61;
+
+  /**
+   * A stretch in which the tolerance is not known to have held. It covers whatever any host's clock
+   * showed meanwhile. So a time inside it tells only that the moment lies somewhere in the stretch,
+   * and a time outside it is sound.
+   *
+   * @param toMicros the first sound time after it, or {@link Long#MAX_VALUE} while it lasts
+   * @param cause in plain words, with the host's name
+   */
+  public record Breach(long fromMicros, long toMicros, String cause) {
+    public boolean contains(long wallMicros) {
+      return fromMicros <= wallMicros && wallMicros < toMicros;
+    }
+  }
+
+  /** Where two histories were written. */
+  public enum Distance {
+    /** Their times compare exactly. */
+    SAME_HOST,
+    /** Two hosts on one machine. They need no tolerance, but a breach applies. */
+    SAME_MACHINE,
+    APART
+  }
+
+  /** How one time lies to another. Equal times of one host are {@code NOT_BEFORE}. */
+  public enum Order {
+    BEFORE,
+    TOO_CLOSE,
+    NOT_BEFORE
+  }
+
+  public Clocks {
+    breaches = breaches.stream().sorted(Comparator.comparingLong(Breach::fromMicros)).toList();
+  }
+
+  /** Whether a time on one history is surely before a time on another, or surely not. */
+  public Order order(long wallMicros, long otherWallMicros, Distance distance) {
+    if (wallMicros < earliest(otherWallMicros, 0, distance)) {
+      return Order.BEFORE;
+    }
+    return wallMicros >= latest(otherWallMicros, 0, distance) ? Order.NOT_BEFORE : Order.TOO_CLOSE;
+  }
+
+  /**
+   * The least that a clock at this distance may have shown, so long after a time of another clock.
+   * It never falls as the time rises, and neither does {@link #latest}.
+   */
+  public long earliest(long wallMicros, long laterByMicros, Distance distance) {
+    return distance == Distance.SAME_HOST
+        ? wallMicros + laterByMicros
+        : startOfBreach(startOfBreach(wallMicros) + laterByMicros - toleranceAt(distance));
+  }
+
+  /** The most that it may have shown. */
+  public long latest(long wallMicros, long laterByMicros, Distance distance) {
+    return distance == Distance.SAME_HOST
+        ? wallMicros + laterByMicros
+        : endOfBreach(endOfBreach(wallMicros) + laterByMicros + toleranceAt(distance));
+  }
+
+  /** Those that have some time from the one to the other. */
+  public List<Breach> breachesIn(long fromMicros, long toMicros) {
+    return breaches.stream()
+        .filter(breach -> breach.fromMicros <= toMicros && fromMicros < breach.toMicros)
+        .toList();
+  }
+
+  private long toleranceAt(Distance distance) {
+    return distance == Distance.APART ? toleranceMicros : 0;
+  }
+
+  private long startOfBreach(long wallMicros) {
+    long start = wallMicros;
+    for (int i = breaches.size() - 1; i >= 0; i--) {
+      Breach breach = breaches.get(i);
+      start = breach.contains(start) ? Math.max(-FOREVER, breach.fromMicros) : start;
+    }
+    return start;
+  }
+
+  private long endOfBreach(long wallMicros) {
+    long end = wallMicros;
+    for (int i = 0; i < breaches.size(); i++) {
+      Breach breach = breaches.get(i);
+      end = breach.contains(end) ? Math.min(FOREVER, breach.toMicros) : end;
+    }
+    return end;
+  }
+}
