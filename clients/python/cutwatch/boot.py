@@ -8,6 +8,7 @@ from . import encoding
 
 _ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 _SAME_START_MILLIS = 1000
+_CLOCK_READINGS = 5
 
 
 def boot_id() -> str:
@@ -19,8 +20,25 @@ def has_own_id() -> bool:
     return _ID_FILE.stat().st_dev != os.stat("/proc").st_dev
 
 
+def start_micros() -> int:
+    """The wall clock less the monotonic one. A thread may be descheduled between them, so the quickest try counts."""
+    readings = [(time.monotonic_ns(), time.time_ns(), time.monotonic_ns()) for _ in range(_CLOCK_READINGS)]
+    _, nanos = min((after - before, wall - before) for before, wall, after in readings)
+    return nanos // 1000
+
+
 def start_millis() -> int:
-    return (time.time_ns() - time.monotonic_ns()) // 1_000_000
+    return start_micros() // 1000
+
+
+def origin(root: Path) -> tuple[int, int, int]:
+    """That of a history which starts now under this spool root."""
+    directory = root.stat()
+    return _signed_hash(boot_id()), _signed_hash(f"{directory.st_dev} {directory.st_ino}"), start_micros()
+
+
+def _signed_hash(text: str) -> int:
+    return int.from_bytes(encoding.hash64(0, text.encode()).to_bytes(8, "little"), "little", signed=True)
 
 
 def is_this_one(written_id: str, seen_in: int, started_millis: int, was_own_id: bool) -> bool:

@@ -9,10 +9,11 @@ from typing import NamedTuple, Protocol
 from . import encoding
 from .atomic import Step
 
-VERSION = 2
+VERSION = 3
 MARK_CLOSED = 1
 MARK_SEALED = 2
-OPEN_UNBORN = 4
+OPEN_UNBORN, OPEN_ORIGIN = 4, 8
+DAMAGE_DOUBT = 1
 GAP_NO_SPACE, GAP_UNRECORDED = 0, 1
 
 
@@ -46,6 +47,8 @@ class Identity(NamedTuple):
     process: str
     host: str
     unborn: bool = False
+    origin: tuple[int, ...] = ()
+    """The machine, the spool root, and the wall clock less the monotonic one."""
 
 
 @dataclass
@@ -146,9 +149,10 @@ class Writer:
     def open(self, identity: Identity) -> None:
         self.state.wall = self._wall_micros()
         self.state.unborn = identity.unborn
-        self.records += Record.OPEN.head(identity.direct + OPEN_UNBORN * identity.unborn) + encoding.varint(VERSION)
+        bits = identity.direct + OPEN_UNBORN * identity.unborn + OPEN_ORIGIN * bool(identity.origin)
+        self.records += Record.OPEN.head(bits) + encoding.varint(VERSION)
         self.records += encoding.history_id(identity.history) + encoding.text(identity.process)
-        self.records += encoding.text(identity.host) + encoding.signed(self.state.wall)
+        self.records += encoding.text(identity.host) + b"".join(map(encoding.signed, (self.state.wall, *identity.origin)))
 
     def peer(self, history: int) -> int | None:
         """Returns the peer's number, or None in a gap."""

@@ -20,6 +20,8 @@ class Life(Protocol):
 
     def accept(self, stamp: bytes, link: Link | None) -> None: ...
 
+    def accept_lost(self) -> None: ...
+
     def close(self) -> None: ...
 
     def has_true(self, name: str) -> bool:
@@ -45,6 +47,9 @@ class Unrecorded:
         return self._stamp
 
     def accept(self, stamp: bytes, link: Link | None) -> None:
+        pass
+
+    def accept_lost(self) -> None:
         pass
 
     def close(self) -> None:
@@ -100,6 +105,9 @@ class Child:
 
     def accept(self, stamp: bytes, link: Link | None) -> None:
         self._life().accept(stamp, link)
+
+    def accept_lost(self) -> None:
+        self._life().accept_lost()
 
     def close(self) -> None:
         if self._born:

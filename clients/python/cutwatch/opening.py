@@ -231,7 +231,8 @@ class _Opener:
         return file
 
     def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], inherits: bool) -> Recorder:
-        identity = Identity(self.direct, history, self.process, encoding.storable(os.uname().nodename), inherits)
+        host = encoding.storable(os.uname().nodename)
+        identity = Identity(self.direct, history, self.process, host, inherits, boot.origin(self.directory.parent))
         return Recorder(self.run, identity, file, file.state(), file.entries(), wall_micros)
 
     def _check_unfinished(self) -> None:

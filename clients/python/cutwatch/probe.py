@@ -90,6 +90,11 @@ class Probe(_Handle):
             decoded = UNREADABLE
         self.accept(decoded)
 
+    @survives_teardown(lambda probe, *_, **__: probe._give_up())
+    def accept_lost(self) -> None:
+        """Records a doubt: a signal has arrived from a process of the run, and its stamp is missing."""
+        self._call(lambda life: life.accept_lost())
+
     def channel(self) -> "Channel":
         """A new channel, for this end of one ordered, reliable connection."""
         return Channel(self)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from . import encoding
 from .atomic import Forked, Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
-from .history import GAP_UNRECORDED, Identity, Record, Sink, State, Writer
+from .history import DAMAGE_DOUBT, GAP_UNRECORDED, Identity, Record, Sink, State, Writer
 from .own_errors import is_own
 from .stamps import UNREADABLE, OtherRun
 
@@ -147,8 +147,15 @@ class Recorder:
                     writer.event(Record.DAMAGE)
 
         if not self._record(draft) and stamp:
-            self.trace.clock_lost = True  # No stamp can tell what this process has heard.
-            self._sink.set_heard_late(True)
+            self._heard_late()
+
+    def accept_lost(self) -> None:
+        def draft(writer: Writer) -> None:
+            with self._events(writer):
+                writer.event(Record.DAMAGE, DAMAGE_DOUBT)
+
+        if not self._record(draft):
+            self._heard_late()
 
     def note_gap(self, cause: int = GAP_UNRECORDED) -> None:
         """Records that something is missing here. The next call goes on from it."""
@@ -197,6 +204,10 @@ class Recorder:
     def report_unrecorded(self) -> bool:
         """For a forked child that has no spool. Returns whether this, its parent's history, is sure to get a gap."""
         return self._sink.report_unrecorded()
+
+    def _heard_late(self) -> None:
+        self.trace.clock_lost = True  # No stamp can tell what this process has heard.
+        self._sink.set_heard_late(True)
 
     def _draft(self, action: Callable[[Writer], object]) -> None:
         def draft(state: State) -> tuple[State, list[Step]]:

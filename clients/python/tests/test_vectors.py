@@ -97,6 +97,8 @@ class Process:
                 self.channel.accept(bytes.fromhex(stamp))
             case ["text-accept", stamp]:
                 self.probe.accept_text(stamp)
+            case ["accept-lost"]:
+                self.probe.accept_lost()
             case ["space-out"]:
                 self.sink.full = True
                 self.recorder.note_gap(GAP_NO_SPACE)

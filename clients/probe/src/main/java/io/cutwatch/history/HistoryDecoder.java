@@ -32,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * starting with the bytes from {@link #offset}. The getters describe the record last read.
  */
 public final class HistoryDecoder {
-  public static final int HEARD = 16;
+  public static final int HEARD = HistoryFormat.HEARD;
   public static final int INCOMPLETE = -1;
 
   /** A buffer of this size always holds a whole record. */
-  public static final int MAX_RECORD_BYTES = 2 * MAX_TEXT_BYTES + 64;
+  public static final int MAX_RECORD_BYTES = 2 * MAX_TEXT_BYTES + 96;
 
   /** What {@link #keyNumber} gives for a key that is not a canonical decimal. */
   public static final long TEXT_KEY = -1;
@@ -72,6 +72,7 @@ public final class HistoryDecoder {
   private int keyOffset;
   private int keyLength;
   private String host = "";
+  private @Nullable Origin origin;
 
   /** Goes on from a record boundary at which a decoder had this state. */
   public void resume(boolean direct, long time, long position, long wall) {
@@ -185,7 +186,7 @@ public final class HistoryDecoder {
       return INCOMPLETE;
     }
     if (opened == (type == OPEN)) {
-      throw new CorruptHistoryException("a history opens exactly once, with its first record");
+      return extended(headArgument);
     }
     argument = headArgument;
     switch (type) {
@@ -207,6 +208,17 @@ public final class HistoryDecoder {
     return cutShort() ? INCOMPLETE : type;
   }
 
+  private int extended(long number) {
+    if (!opened || number == 0) {
+      throw new CorruptHistoryException("a history opens exactly once, with its first record");
+    }
+    if (number > HistoryFormat.LAST_TYPE - HEARD) {
+      throw new CorruptHistoryException("a record has a type that this release does not know");
+    }
+    argument = varint();
+    return cutShort() ? INCOMPLETE : HEARD + (int) number;
+  }
+
   private void open() {
     long version = varint();
     if (!cutShort() && (version < 1 || version > VERSION)) {
@@ -216,6 +228,8 @@ public final class HistoryDecoder {
     text = utf8(varint());
     host = utf8(varint());
     long openedAt = signed();
+    boolean hasOrigin = (argument & HistoryFormat.OPEN_ORIGIN) != 0;
+    origin = hasOrigin ? new Origin(signed(), signed(), signed()) : null;
     if (!cutShort()) {
       resume((argument & OPEN_DIRECT) != 0, 0, 0, openedAt);
     }
@@ -345,6 +359,11 @@ public final class HistoryDecoder {
     return Math.max(wall, wall + (argument >>> HistoryFormat.MARK_KIND_BITS));
   }
 
+  /** DAMAGE: whether it is only a doubt. */
+  public boolean isDoubt() {
+    return argument == HistoryFormat.DAMAGE_DOUBT;
+  }
+
   /** HEARD: the peer's time. */
   public long sentAt() {
     return sentAt;
@@ -384,6 +403,11 @@ public final class HistoryDecoder {
   /** OPEN: the host. */
   public String host() {
     return host;
+  }
+
+  /** OPEN: where the history was written. */
+  public Origin origin() {
+    return origin == null ? Origin.named(host) : origin;
   }
 
   public long keyNumber() {

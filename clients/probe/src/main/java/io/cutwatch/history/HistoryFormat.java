@@ -1,7 +1,8 @@
 package io.cutwatch.history;
 
 /**
- * The records of a history, version 2. Version 1 reads the same, and only lacks some arguments.
+ * The records of a history, version 3. Versions 1 and 2 read the same, and only lack some arguments
+ * and records. A restart continues a history in its own version, whatever the OPEN says.
  *
  * <p>A history is one process's bytes, through every restart that inherits its clock. A reader
  * keeps three numbers: {@code time} (Lamport time) and {@code position} (events so far), both from
@@ -20,7 +21,8 @@ package io.cutwatch.history;
  * head odd:   head = argument * 32 + type * 2 + 1
  *
  * type       argument     fields                                          event
- * OPEN       OPEN_ bits   version, id, process, host, signed wall         no
+ * OPEN       OPEN_ bits   version, id, process, host, signed wall;        no
+ *                         with OPEN_ORIGIN, the three signed numbers of an {@link Origin}
  * PEER       0            id; takes the next peer number                  no
  * FLAG       0            name; takes the next flag number                no
  * RAISE      flag         wall                                            yes
@@ -28,7 +30,7 @@ package io.cutwatch.history;
  * RAISE_KEY  flag         wall, key                                       yes
  * LOWER_KEY  flag         wall, key                                       yes
  * NOTE       0            text, for the next event                        no
- * DAMAGE     0            wall                                            yes
+ * DAMAGE     DAMAGE_ kind wall                                            yes
  * TAINT      0                                                            no
  * GAP        GAP_ cause   wall                                            yes
  * SKIP       see below    time, position (both absolute)                  no
@@ -36,6 +38,11 @@ package io.cutwatch.history;
  * RESTART    RESTART_ bit wall                                            yes
  * MARK       see below    wall                                            no
  * UNSTAMPED  count                                                        no
+ *
+ * Types above HEARD are <em>extended</em>. Their head has OPEN's type, which only the first record
+ * can mean, with (type - HEARD) as its argument. Their own argument is a varint after the head.
+ *
+ * RAISED_TWICE  flag                                                      no
  *
  * mark: the argument is a MARK_ kind. A seal adds 4 times the microseconds from its wall, when the
  *       process was last seen alive, until it was found dead.
@@ -50,7 +57,7 @@ package io.cutwatch.history;
  * several. A RAISE or LOWER that repeats a flag's value changes nothing.
  */
 public final class HistoryFormat {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   public static final int OPEN = 0;
   public static final int PEER = 1;
@@ -61,7 +68,9 @@ public final class HistoryFormat {
   public static final int LOWER_KEY = 6;
   public static final int NOTE = 7;
 
-  /** A stamp could not be read, so this event may follow anything. It implies TAINT. */
+  /**
+   * A stamp could not be read or is missing, so this event may follow anything. It implies TAINT.
+   */
   public static final int DAMAGE = 8;
 
   /** All that follows has a DAMAGE in its past. Written before the HEARD that brought the news. */
@@ -85,6 +94,14 @@ public final class HistoryFormat {
   /** This many more messages arrived with no stamp. */
   public static final int UNSTAMPED = 15;
 
+  /** A receive, whose head has no type. */
+  static final int HEARD = 16;
+
+  /** A second thread raised this flag, with any key, while it was true. Once for each interval. */
+  public static final int RAISED_TWICE = 17;
+
+  static final int LAST_TYPE = RAISED_TWICE;
+
   public static final int OPEN_DIRECT = 1;
 
   /** Wall times come from a trace, so a shipper's sightings do not apply. */
@@ -92,6 +109,15 @@ public final class HistoryFormat {
 
   /** There is no interval until a RESUME, since the process first hears what it inherits. */
   public static final int OPEN_UNBORN = 4;
+
+  /** The record ends with the history's {@link Origin}. */
+  public static final int OPEN_ORIGIN = 8;
+
+  /** A stamp arrived, and made no sense. */
+  public static final int DAMAGE_UNREADABLE = 0;
+
+  /** A doubt: a signal had arrived by the record's wall time, and its stamp is missing. */
+  public static final int DAMAGE_DOUBT = 1;
 
   public static final int GAP_NO_SPACE = 0;
 
@@ -131,5 +157,10 @@ public final class HistoryFormat {
 
   public static long head(int type, long argument) {
     return argument << 5 | type << 1 | 1;
+  }
+
+  /** The head of an extended record, which its argument follows. */
+  public static long extendedHead(int type) {
+    return head(OPEN, (long) type - HEARD);
   }
 }

@@ -81,10 +81,12 @@ public interface Probe extends AutoCloseable {
   /** As {@link #accept(byte[])}, for the text form. */
   void acceptText(@Nullable String stamp);
 
-  /** For adapters: records a gap for a stamp that was sent, but could not be had. */
-  default void acceptLost() {
-    accept(new byte[1]); // No stamp is one byte long.
-  }
+  /**
+   * Records a doubt: a signal has arrived from a process of the run, and its stamp is missing. Call
+   * it where {@link #accept(byte[])} would be. A match that the stamp could have ruled out becomes
+   * a gap, and an overlap in real time is still reported.
+   */
+  void acceptLost();
 
   /** For adapters: whether this is a sound stamp of another run, which orders nothing here. */
   default boolean isOfAnotherRun(byte[] stamp) {

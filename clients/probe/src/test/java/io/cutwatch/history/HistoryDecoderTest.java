@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryDecoderTest {
   private static final long LAST_TIME = (1L << HistoryDecoder.TIME_BITS) - 1;
@@ -98,10 +99,26 @@ class HistoryDecoderTest {
   }
 
   @Test
-  void readsVersionOne() {
+  void readsAnExtendedRecordAndRefusesAnUnknownOne() {
+    byte[] start = everyKindOfRecord(StampKind.DIRECT);
+    byte[] history = Arrays.copyOf(start, start.length + 2);
+    history[start.length] = (byte) HistoryFormat.extendedHead(HistoryFormat.RAISED_TWICE);
+    history[start.length + 1] = 5;
+    assertThat(decode(history, 1))
+        .last()
+        .extracting(Decoded::type, Decoded::detail)
+        .containsExactly(HistoryFormat.RAISED_TWICE, "5");
+
+    history[start.length] = (byte) HistoryFormat.extendedHead(HistoryFormat.LAST_TYPE + 1);
+    assertThatThrownBy(() -> decode(history, 1)).hasMessageContaining("does not know");
+  }
+
+  @ParameterizedTest
+  @ValueSource(bytes = {1, 2})
+  void readsEarlierVersions(byte version) {
     byte[] history = everyKindOfRecord(StampKind.DIRECT);
     byte[] released = history.clone();
-    released[1] = 1;
+    released[1] = version;
     assertThat(decode(released, 1)).isEqualTo(decode(history, 1));
   }
 
@@ -116,7 +133,8 @@ class HistoryDecoderTest {
 
   @Test
   void refusesASecondOpening() {
-    byte[] once = everyKindOfRecord(StampKind.DIRECT);
+    byte[] once = everyKindOfRecord(StampKind.VECTOR);
+    once[0] = (byte) HistoryFormat.head(HistoryFormat.OPEN, 0);
     byte[] twice = ByteBuffer.allocate(2 * once.length).put(once).put(once).array();
     assertThatThrownBy(() -> decode(twice, 1)).hasMessageContaining("opens exactly once");
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.history.Origin;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,6 +30,8 @@ final class DecodedHistory {
 
   /** What the latest seal says. */
   Death death;
+
+  Origin origin;
 
   private final ByteBuffer in;
   private final List<Long> peers = new ArrayList<>();
@@ -92,7 +95,7 @@ final class DecodedHistory {
       case HistoryFormat.RAISE, HistoryFormat.LOWER -> change(type, argument, false);
       case HistoryFormat.RAISE_KEY, HistoryFormat.LOWER_KEY -> change(type, argument, true);
       case HistoryFormat.NOTE -> "note " + text(varint());
-      case HistoryFormat.DAMAGE -> event("damage");
+      case HistoryFormat.DAMAGE -> event(argument == 1 ? "doubt" : "damage");
       case HistoryFormat.TAINT -> "taint";
       case HistoryFormat.GAP -> event("gap");
       case HistoryFormat.SKIP -> skip();
@@ -110,6 +113,9 @@ final class DecodedHistory {
     String process = text(varint());
     text(varint());
     wall = signed();
+    if ((bits & HistoryFormat.OPEN_ORIGIN) != 0) {
+      origin = new Origin(signed(), signed(), signed());
+    }
     return "open " + process;
   }
 

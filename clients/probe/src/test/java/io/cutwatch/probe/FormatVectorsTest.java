@@ -72,6 +72,7 @@ class FormatVectorsTest {
       case "accept" -> probe.accept(HEX.parseHex(words.length > 2 ? words[2] : ""));
       case "channel-accept" -> channel.accept(HEX.parseHex(words[2]));
       case "text-accept" -> probe.acceptText(words[2]);
+      case "accept-lost" -> probe.acceptLost();
       case "space-out" -> process.beginGap();
       case "space-back" -> process.endGap();
       case "restart" -> process.restart();

@@ -46,6 +46,10 @@ final class Encoder {
     return this;
   }
 
+  Encoder signed(long value) {
+    return varint(zigzag(value));
+  }
+
   Encoder littleEndian(long value, int count) {
     reserve(Long.BYTES);
     LittleEndian.putWord(bytes, length, value);

@@ -13,6 +13,7 @@ import static io.cutwatch.history.HistoryFormat.TAINT;
 import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
 
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.history.Origin;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,10 +58,14 @@ abstract class HistoryWriter extends Tail {
     return wallMicros.getAsLong();
   }
 
-  void writeOpen(int bits, long id, String process, String host) {
+  void writeOpen(int bits, long id, String process, String host, @Nullable Origin origin) {
     wall = wallMicros.getAsLong();
-    record.clear().head(OPEN, bits).varint(HistoryFormat.VERSION).id(id).text(process).text(host);
-    record.varint(Encoder.zigzag(wall));
+    record.clear().head(OPEN, origin == null ? bits : bits | HistoryFormat.OPEN_ORIGIN);
+    record.varint(HistoryFormat.VERSION).id(id).text(process).text(host);
+    record.signed(wall);
+    if (origin != null) {
+      record.signed(origin.machine()).signed(origin.spool()).signed(origin.bootMicros());
+    }
     append();
     sink.commit();
   }

@@ -73,6 +73,9 @@ public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag {
   public void acceptText(@Nullable String stamp) {}
 
   @Override
+  public void acceptLost() {}
+
+  @Override
   public void set(boolean value, @Nullable String note) {}
 
   @Override

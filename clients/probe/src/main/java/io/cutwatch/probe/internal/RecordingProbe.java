@@ -9,6 +9,7 @@ import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
 
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.history.Origin;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
@@ -106,11 +107,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     return null;
   }
 
-  /** Starts a new history. */
-  public final void open(String process, String host, int openBits) {
+  /** Starts a new history. A scripted one has no origin but its host's name. */
+  public final void open(String process, String host, @Nullable Origin origin, int openBits) {
     unborn = (openBits & HistoryFormat.OPEN_UNBORN) != 0;
     int kindBit = this instanceof DirectProbe ? OPEN_DIRECT : 0;
-    locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host)));
+    locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host), origin));
   }
 
   /** Ends the wait that an OPEN or a RESTART has announced, if one has. */
@@ -336,11 +337,20 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     }
   }
 
+  @Override
+  public final void acceptLost() {
+    damage(HistoryFormat.DAMAGE_DOUBT);
+  }
+
   final void acceptUnreadable() {
+    damage(HistoryFormat.DAMAGE_UNREADABLE);
+  }
+
+  private void damage(int kind) {
     lock();
     try {
       if (canHear()) {
-        event(DAMAGE);
+        event(DAMAGE, kind);
       }
       unlock();
     } catch (Throwable e) {

@@ -76,8 +76,8 @@ public final class Rehearsal {
 
   private static RecordingProbe open(StampKind kind, long id) {
     RecordingProbe probe =
-        RecordingProbe.create("", kind, id, new MemorySink(), new WriterState(), new WallClock());
-    probe.open("", "", 0);
+        RecordingProbe.create("", kind, id, new MemorySink(), new WriterState(), WallClock.SYSTEM);
+    probe.open("", "", null, 0);
     return probe;
   }
 }

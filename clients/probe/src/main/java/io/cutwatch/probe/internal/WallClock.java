@@ -8,6 +8,10 @@ import java.util.function.LongSupplier;
  * again when the wall clock is found to have jumped. Thread-safe.
  */
 public final class WallClock implements LongSupplier {
+  /** All probes of a JVM read this one, so that their times compare exactly. */
+  public static final WallClock SYSTEM = new WallClock();
+
+  private static final int READINGS = 8;
   private static final long COMPARE_EVERY_MICROS = 10_000;
   private static final long TOLERANCE_MICROS = 1_500;
 
@@ -16,8 +20,10 @@ public final class WallClock implements LongSupplier {
 
   private static final long FRACTION = 1_271_310_320;
 
-  private volatile long offsetMicros = offsetMicros();
+  private volatile long offsetMicros = bootMicros();
   private long comparedMicros = monotonicMicros();
+
+  private WallClock() {}
 
   @Override
   public long getAsLong() {
@@ -26,15 +32,30 @@ public final class WallClock implements LongSupplier {
       comparedMicros = micros; // A race costs only a second comparison.
       long midMillisecond = System.currentTimeMillis() * 1000 + 500;
       if (Math.abs(midMillisecond - (micros + offsetMicros)) > TOLERANCE_MICROS) {
-        offsetMicros = offsetMicros();
+        offsetMicros = bootMicros();
       }
     }
     return micros + offsetMicros;
   }
 
-  private static long offsetMicros() {
-    Instant now = Instant.now();
-    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000 - monotonicMicros();
+  /**
+   * The wall clock less the monotonic one. A thread may be descheduled between the two, so the
+   * quickest of a few readings counts.
+   */
+  public static long bootMicros() {
+    long quickestNanos = Long.MAX_VALUE;
+    long micros = 0;
+    for (int reading = 0; reading < READINGS; reading++) {
+      long before = System.nanoTime();
+      Instant now = Instant.now();
+      long tookNanos = System.nanoTime() - before;
+      if (tookNanos < quickestNanos) {
+        quickestNanos = tookNanos;
+        micros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+        micros -= micros(before + tookNanos / 2);
+      }
+    }
+    return micros;
   }
 
   /** The quick compiler would divide by calling the JVM. This is less than a microsecond off. */

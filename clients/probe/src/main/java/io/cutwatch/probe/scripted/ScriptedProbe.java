@@ -126,7 +126,7 @@ public final class ScriptedProbe {
   }
 
   private ScriptedProbe begin(String process, String host, int openBits) {
-    probe.open(Texts.checkedName("process", process), host, openBits);
+    probe.open(Texts.checkedName("process", process), host, null, openBits);
     return this;
   }
 

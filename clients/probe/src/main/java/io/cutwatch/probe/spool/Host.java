@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.history.Origin;
+import io.cutwatch.probe.internal.Hash;
+import io.cutwatch.probe.internal.WallClock;
 import java.io.DataInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -42,9 +45,21 @@ public final class Host {
             .equals(Files.getAttribute(Path.of("/proc"), "unix:dev"));
   }
 
+  /** That of a history which starts now under this spool root. */
+  static Origin origin(Path root) throws IOException {
+    String directory =
+        Files.getAttribute(root, "unix:dev") + " " + Files.getAttribute(root, "unix:ino");
+    return new Origin(machine(), Hash.of(0, directory), WallClock.bootMicros());
+  }
+
+  /** As {@link Origin#machine}. */
+  public static long machine() throws IOException {
+    return Hash.of(0, boot());
+  }
+
   /** When the host booted, by its wall clock as that is set now. */
   static long bootStartMillis() {
-    return System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+    return WallClock.bootMicros() / 1_000;
   }
 
   /** Whether this process sees only some of the host's processes. */

@@ -208,7 +208,7 @@ public final class SpoolReader implements AutoCloseable {
       if (!isEnded()) {
         new SpoolSink(entry, SpoolFile.open(entry), turn, Long.MAX_VALUE)
             .recover(file::lastSeenMicros)
-            .seal(new WallClock().getAsLong());
+            .seal(WallClock.SYSTEM.getAsLong());
       }
       return isEnded();
     }

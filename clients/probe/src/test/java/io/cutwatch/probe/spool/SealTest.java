@@ -22,7 +22,7 @@ class SealTest {
     peer.probe().flag("x").set(true);
     try (WriterLock lock = new WriterLock(entry)) {
       RecordingProbe dead = new SpoolSink(entry, file, lock, Long.MAX_VALUE).recover(() -> 0);
-      dead.open("a", "host", 0);
+      dead.open("a", "host", null, 0);
       dead.accept(peer.probe().stamp());
       long atDeath = file.length();
 

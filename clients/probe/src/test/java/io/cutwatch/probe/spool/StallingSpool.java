@@ -42,8 +42,8 @@ public final class StallingSpool {
     HistorySink stalling = proxy(HistorySink.class, (self, method, values) -> call(method, values));
     probe =
         RecordingProbe.create(
-            run.name(), StampKind.DIRECT, 1, stalling, new WriterState(), new WallClock());
-    probe.open(process, "h", 0);
+            run.name(), StampKind.DIRECT, 1, stalling, new WriterState(), WallClock.SYSTEM);
+    probe.open(process, "h", null, 0);
     probe.startRacing();
   }
 

@@ -32,7 +32,7 @@ class TimingMarkTest {
                   markedAtEachReading.add(file.hasTimedBeyond(file.length()));
                   return 1;
                 });
-    probe.open("a", "h", 0);
+    probe.open("a", "h", null, 0);
     if (race) {
       probe.startRacing();
     }

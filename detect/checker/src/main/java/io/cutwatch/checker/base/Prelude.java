@@ -23,6 +23,8 @@ import static io.cutwatch.history.HistoryFormat.VERSION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.history.Origin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -151,6 +153,10 @@ final class Prelude {
     wall = record.wall();
     head(OPEN, record.argument()).number(VERSION).fixed(record.id(), ID_BYTES);
     out.text(process).text(record.host()).signed(wall);
+    if ((record.argument() & HistoryFormat.OPEN_ORIGIN) != 0) {
+      Origin origin = record.origin();
+      out.signed(origin.machine()).signed(origin.spool()).signed(origin.bootMicros());
+    }
   }
 
   private void change(int type) {

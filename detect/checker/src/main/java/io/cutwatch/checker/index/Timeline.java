@@ -13,6 +13,7 @@ import static io.cutwatch.history.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.history.HistoryFormat.OPEN_UNBORN;
 import static io.cutwatch.history.HistoryFormat.PEER;
 import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
 import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
@@ -106,6 +107,7 @@ public final class Timeline extends IndexedRecords {
         }
       }
       case UNSTAMPED -> unstamped += record.argument();
+      case RAISED_TWICE -> declared.flag(RAISE, record.argument());
       default -> throw new IllegalArgumentException("no record has type " + type);
     }
   }

@@ -49,8 +49,8 @@ final class SmallSpool {
   SmallSpool(boolean racing) {
     SpoolSink sink = new SpoolSink(ENTRY, file, TURN, Long.MAX_VALUE);
     probe =
-        RecordingProbe.create(RUN, StampKind.DIRECT, ID, sink, new WriterState(), new WallClock());
-    probe.open("a", "h", 0);
+        RecordingProbe.create(RUN, StampKind.DIRECT, ID, sink, new WriterState(), WallClock.SYSTEM);
+    probe.open("a", "h", null, 0);
     probe.accept(stamp(PEER, 0));
     probe.accept(stamp(OTHER_PEER, 0));
     if (racing) {

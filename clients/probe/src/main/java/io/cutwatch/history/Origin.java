@@ -1,0 +1,34 @@
+package io.cutwatch.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+
+/**
+ * Where a history was written, which says whose wall clock its times are from. A host's name will
+ * not do: containers that share a clock have different names, and cloned machines the same.
+ *
+ * @param machine a hash of the kernel's boot id
+ * @param spool tells the spool root from others on that machine
+ * @param bootMicros the wall clock less the monotonic one, which changes only when the clock is set
+ */
+public record Origin(long machine, long spool, long bootMicros) {
+  /** Two readings of one clock's {@link #bootMicros} differ by far less. */
+  private static final long READING_ERROR_MICROS = 500;
+
+  /** For a history that has only its host's name. */
+  public static Origin named(String host) {
+    return new Origin(UUID.nameUUIDFromBytes(host.getBytes(UTF_8)).getMostSignificantBits(), 0, 0);
+  }
+
+  /** Whether one shipper has both. Their times then compare exactly, whatever other hosts do. */
+  public boolean isSameHost(Origin other) {
+    return machine == other.machine && spool == other.spool;
+  }
+
+  /** Whether both read one clock, which nobody set between the two readings. */
+  public boolean sharesClock(Origin other) {
+    return machine == other.machine
+        && Math.abs(bootMicros - other.bootMicros) <= READING_ERROR_MICROS;
+  }
+}
