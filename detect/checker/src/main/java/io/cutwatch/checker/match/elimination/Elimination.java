@@ -1,17 +1,19 @@
 package io.cutwatch.checker.match.elimination;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.cutwatch.checker.causality.Answer;
-import io.cutwatch.checker.causality.HiddenCauses;
 import io.cutwatch.checker.causality.Starts;
-import io.cutwatch.checker.causality.UntracedLosses;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.HistoryFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,22 +34,17 @@ public final class Elimination {
     INTERRUPTED
   }
 
-  /**
-   * Why some heads are not known to match.
-   *
-   * @param awaited the history that could prove them after all, or null if none can
-   * @param lost lost history hides whether the head ended too soon
-   */
-  public record Doubt(Intervals head, @Nullable Timeline awaited, boolean lost) {}
-
   private static final int DROP_EFFORT = 8;
 
   private final WatchContext watch;
   private final Effort effort;
   private final WallLimits limits;
   private final Starts starts;
-  private final HiddenCauses hidden;
-  private final UntracedLosses untraced;
+
+  /** The hazards by which an end may precede a start. */
+  private final List<Hazard> ofOrder;
+
+  private final List<Hazard> hazards = new ArrayList<>();
   private final PriorityQueue<Intervals> closed =
       new PriorityQueue<>(Comparator.comparingLong(Intervals::end));
   private long latestStartWall = HistoryFormat.NO_WALL;
@@ -58,7 +55,7 @@ public final class Elimination {
   private boolean changed;
   private @Nullable Intervals starved;
   private @Nullable Timeline awaited;
-  private @Nullable Doubt doubt;
+  private @Nullable Obstacle obstacle;
   private Deaths.@Nullable Sighting unseen;
   private @Nullable Intervals diedTooSoon;
 
@@ -67,8 +64,9 @@ public final class Elimination {
     effort = watch.shard().effort();
     limits = watch.limits();
     starts = new Starts(watch.handoffs());
-    hidden = new HiddenCauses(watch.run(), watch.handoffs().cones());
-    untraced = new UntracedLosses(watch.run(), watch.handoffs().cones());
+    ofOrder = List.of(new MissingRecords(), new TrimmedLosses(watch), new MissingStamps(watch));
+    hazards.add(new Lifetimes(watch));
+    hazards.addAll(ofOrder);
   }
 
   /** Drops what it can from parts that it has not seen before, until one has no interval left. */
@@ -79,18 +77,17 @@ public final class Elimination {
   }
 
   /** Null if these very heads match. Each part must have one, and may lose it. */
-  public @Nullable Doubt judge(List<? extends Intervals> parts) {
+  public @Nullable Obstacle judge(List<? extends Intervals> parts) {
     starts.clear(parts.size());
     latestStartWall = HistoryFormat.NO_WALL;
-    doubt = null;
     parts.forEach(this::findHead);
     latestStartWall = limits.orOpening(latestStartWall, parts);
     for (Intervals part : parts) {
       if (!part.isOpen() && isRuledOut(part)) {
-        return new Doubt(part, null, false);
+        return Obstacle.ruledOut(part);
       }
     }
-    return prove(parts) ? null : Objects.requireNonNull(doubt);
+    return prove(parts) ? null : Objects.requireNonNull(obstacle);
   }
 
   /**
@@ -182,7 +179,7 @@ public final class Elimination {
     return diedTooSoon;
   }
 
-  /** After UNDECIDED, or a doubt: a sighting that the heads need. */
+  /** After UNDECIDED, or an obstacle: a sighting that the heads need. */
   public Deaths.@Nullable Sighting unseen() {
     return unseen;
   }
@@ -278,84 +275,52 @@ public final class Elimination {
   private boolean prove(List<? extends Intervals> parts) {
     unseen = null;
     diedTooSoon = null;
+    obstacle = null;
     if (watch.endedBefore(parts)) {
       return false;
     }
-    boolean proved = true;
-    List<Intervals> doubtful = new ArrayList<>();
-    for (Intervals part : parts) {
-      Answer lasted = watch.deaths().lasted(part, parts, latestStartWall);
-      if (lasted == Answer.NO && !part.isOpen()) {
-        drop(part);
+    var heads = new Hazard.Heads(parts, starts, latestStartWall);
+    List<Obstacle> undecidable = new ArrayList<>();
+    for (Hazard hazard : hazards) {
+      if (obstacle != null && !hazard.isUrgent()) {
+        continue;
+      }
+      List<Obstacle> found = hazard.examine(heads);
+      found.stream().filter(each -> each.gap() != null).forEach(undecidable::add);
+      if (meet(found.stream().filter(each -> each.gap() == null).toList())) {
         return false;
       }
-      if (lasted == Answer.NO || lasted == Answer.LATE || (part.isOpen() && isInPrelude(part))) {
-        awaited = part.timeline();
-        unseen = unseen == null ? watch.deaths().awaited(part, latestStartWall) : unseen;
-        boolean dead = lasted == Answer.NO && isOver(part) && !isInPrelude(part);
-        diedTooSoon = dead && part.timeline().hasEnded() ? part : diedTooSoon;
-        doubt(part, dead ? null : awaited, false);
-        proved = false;
-      } else if (lasted == Answer.LOST) {
-        doubtful.add(part);
-      }
     }
-    if (!areConcurrent(parts, proved)) {
-      return false;
+    if (obstacle == null) {
+      undecidable.forEach(each -> Objects.requireNonNull(each.gap()).run());
+      meet(undecidable);
     }
-    for (Intervals part : doubtful) {
-      if (!watch.deaths().leftUndecided(part, latestStartWall)) {
-        watch.skippedCandidate();
-      }
-      awaited = null;
-      doubt(part, null, false);
-      if (!part.isOpen()) {
-        drop(part);
-      }
-    }
-    return doubtful.isEmpty();
+    return obstacle == null;
   }
 
-  /** A doubt that nothing can remove outweighs the others. */
-  private void doubt(Intervals head, @Nullable Timeline help, boolean lost) {
-    if (doubt == null || (help == null && doubt.awaited != null)) {
-      doubt = new Doubt(head, help, lost);
-    }
-  }
-
-  private static boolean isOver(Intervals open) {
-    return open.isSearchedWhole() && (open.timeline().hasEnded() || open.timeline().isSpent());
-  }
-
-  private void drop(Intervals part) {
-    doubt(part, null, false);
-    part.drop();
-    changed = true;
-  }
-
-  /** False at once for heads that did not last, though one that lost history hides is dropped. */
-  private boolean areConcurrent(List<? extends Intervals> parts, boolean lasted) {
-    boolean proved = lasted;
-    for (Intervals part : parts) {
-      if (parts.size() > 1 && mayEnd(part)) {
-        proved &= accept(part, starts.mayFollow(part.timeline(), part.end()), starts.awaited());
+  /** Drops the closed heads that no further history can save, and returns whether it had any. */
+  private boolean meet(List<Obstacle> found) {
+    Set<Intervals> hopeless = new LinkedHashSet<>();
+    for (Obstacle each : found) {
+      Intervals head = each.head();
+      // One that nothing can remove outweighs the others.
+      if (obstacle == null || (each.awaited() == null && obstacle.awaited() != null)) {
+        obstacle = each;
+      }
+      awaited = each.gap() != null ? null : requireNonNullElse(each.awaited(), head.timeline());
+      unseen = unseen == null ? each.sighting() : unseen;
+      if (each.tooSoon() != Answer.LATE && !head.isOpen()) {
+        hopeless.add(head);
+        if (each.isLostHistory()) {
+          watch.skippedCandidate();
+        }
+      } else if (each.tooSoon() == Answer.YES && head.timeline().hasEnded()) {
+        diedTooSoon = head;
       }
     }
-    if (!proved || parts.size() == 1) {
-      return proved;
-    }
-    hidden.clear();
-    parts.forEach(part -> hidden.addStart(part.timeline(), part.start()));
-    hidden.findSuspects();
-    for (Intervals part : parts) {
-      long lastKnown = part.isOpen() ? part.through() : part.end();
-      if (mayEnd(part)) {
-        proved &=
-            accept(part, untracedMayCarry(part, parts), untraced.awaited())
-                && accept(part, hidden.mayInclude(part.timeline(), lastKnown), hidden.awaited());
-      }
-    }
-    return proved;
+    hopeless.forEach(Intervals::drop);
+    changed |= !hopeless.isEmpty();
+    return !hopeless.isEmpty();
   }
 
   /**
@@ -363,65 +328,24 @@ public final class Elimination {
    * intervals of theirs follow the same loss, so the instance has no match that can be proved.
    */
   public boolean isUnprovable(List<? extends Intervals> parts) {
+    if (parts.stream().noneMatch(Elimination::isCutShort)) {
+      return false;
+    }
+    Starts least = new Starts(watch.handoffs());
+    least.clear(parts.size());
+    parts.forEach(part -> least.add(part.timeline(), part.leastStart()));
+    var heads = new Hazard.Heads(parts, least, HistoryFormat.NO_WALL);
     boolean unprovable =
-        parts.size() > 1
-            && parts.stream()
-                .filter(part -> part.timeline().isSpent() && part.findHead() && part.isOpen())
-                .filter(part -> part.isSearchedWhole() && mayEnd(part))
-                .anyMatch(part -> mayEndBeforeStarts(part, parts));
+        ofOrder.stream()
+            .flatMap(hazard -> hazard.examine(heads).stream())
+            .anyMatch(each -> each.tooSoon() == Answer.LOST && isCutShort(each.head()));
     if (unprovable) {
       watch.skippedCandidate();
     }
     return unprovable;
   }
 
-  private boolean mayEndBeforeStarts(Intervals open, List<? extends Intervals> parts) {
-    Starts others = new Starts(watch.handoffs());
-    others.clear(parts.size());
-    hidden.clear();
-    for (Intervals part : parts) {
-      long start = part.findHead() ? part.start() : part.through();
-      others.add(part.timeline(), start);
-      hidden.addStart(part.timeline(), start);
-    }
-    hidden.findSuspects();
-    Answer follows = others.mayFollow(open.timeline(), open.end());
-    return follows == Answer.YES
-        || follows == Answer.LOST
-        || hidden.mayInclude(open.timeline(), open.through()) == Answer.LOST
-        || untracedMayCarry(open, parts) == Answer.LOST;
-  }
-
-  private Answer untracedMayCarry(Intervals part, List<? extends Intervals> parts) {
-    Answer answer = Answer.NO;
-    if (watch.origin().mayHide(part.end())) {
-      for (int i = 0; i < parts.size() && answer != Answer.LOST; i++) {
-        Answer own = untraced.mayCarry(part.end(), parts.get(i).timeline(), parts.get(i).start());
-        answer = own == Answer.NO ? answer : own;
-      }
-    }
-    return answer;
-  }
-
-  /** A prelude leaves events out, so it says what holds only at its end. */
-  private boolean isInPrelude(Intervals part) {
-    return part.through() < watch.origin().floor(part.timeline());
-  }
-
-  private boolean accept(Intervals part, Answer endPrecedesAStart, @Nullable Timeline late) {
-    if (endPrecedesAStart == Answer.LOST && !part.isOpen()) {
-      watch.skippedCandidate();
-      drop(part);
-    } else if (endPrecedesAStart != Answer.NO) {
-      awaited = endPrecedesAStart == Answer.LATE ? late : part.timeline();
-      boolean lost =
-          endPrecedesAStart != Answer.LATE && part.isSearchedWhole() && part.timeline().isSpent();
-      doubt(part, lost ? null : Objects.requireNonNullElse(awaited, part.timeline()), lost);
-    }
-    return endPrecedesAStart == Answer.NO;
-  }
-
-  private static boolean mayEnd(Intervals part) {
-    return !(part.isOpen() && part.isSearchedWhole() && part.timeline().hasEndedForGood());
+  private static boolean isCutShort(Intervals part) {
+    return part.timeline().isSpent() && part.findHead() && part.isOpen() && part.isSearchedWhole();
   }
 }

@@ -43,6 +43,16 @@ public interface Intervals {
     return through() == timeline().known();
   }
 
+  /** The head's start. With no head yet, any that comes will start after this time. */
+  default long leastStart() {
+    return findHead() ? start() : through();
+  }
+
+  /** Whether there is a head that has an ending event, or may yet get one. */
+  default boolean mayEnd() {
+    return findHead() && !(isOpen() && isSearchedWhole() && timeline().hasEndedForGood());
+  }
+
   /** The last wall time at which the head was seen to hold. */
   default long aliveWall() {
     return isOpen() && isSearchedWhole()

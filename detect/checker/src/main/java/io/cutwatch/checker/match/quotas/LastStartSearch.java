@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.quotas;
 import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Obstacle;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.elimination.WatchContext;
@@ -284,23 +285,24 @@ final class LastStartSearch {
       return;
     }
     List<TrackedIntervals> parts = candidateSources.partsOf(chosen);
-    Elimination.Doubt doubt = tools.elimination.judge(parts);
-    if (doubt == null) {
+    Obstacle obstacle = tools.elimination.judge(parts);
+    if (obstacle == null) {
       match = new Match(chosen, parts);
       finished = true;
       return;
     }
-    if (doubt.awaited() != null && !(doubt.head().isOpen() && candidateSources.isAllRead())) {
-      awaited = doubt.awaited();
+    if (obstacle.awaited() != null && !(obstacle.head().isOpen() && candidateSources.isAllRead())) {
+      awaited = obstacle.awaited();
       finished = true;
       return;
     }
-    passedOver |= doubt.awaited() != null;
-    if (doubt.lost()) {
+    passedOver |= obstacle.awaited() != null;
+    if (obstacle.isLostHistory()) {
       tools.watch.skippedCandidate();
     }
     for (Selection.Candidate each : candidates) {
-      if (each.span().timeline != doubt.head().timeline() || attempt.banned.contains(each.span())) {
+      if (each.span().timeline != obstacle.head().timeline()
+          || attempt.banned.contains(each.span())) {
         continue;
       }
       if (chosen.contains(each)) {

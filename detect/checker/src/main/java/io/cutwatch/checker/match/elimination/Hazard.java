@@ -1,0 +1,22 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.causality.Starts;
+import java.util.List;
+
+/** One way in which something unknown could undo a match that the records show. */
+interface Hazard {
+  /**
+   * One interval for each part, none of which is known to have ended too soon.
+   *
+   * @param latestStartWall as {@link WallLimits} has it, and so only if the watch compares clocks
+   */
+  record Heads(List<? extends Intervals> parts, Starts starts, long latestStartWall) {}
+
+  /** Empty if this hazard leaves the match proved. It changes no head, and names no gap. */
+  List<Obstacle> examine(Heads heads);
+
+  /** Whether to ask even if the heads must wait anyway, since a head may then go at once. */
+  default boolean isUrgent() {
+    return false;
+  }
+}

@@ -1,0 +1,53 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.index.Timeline;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a head is not known to match the others.
+ *
+ * @param tooSoon whether it ended too soon. Never NO
+ * @param awaited for LATE, the history that could prove the match
+ * @param sighting for LATE, a sighting that the match needs
+ * @param gap for LOST, names the gap. It is run only if the heads would otherwise match. Null if
+ *     the cause is lost history, which is a gap of the whole run
+ */
+public record Obstacle(
+    Intervals head,
+    Answer tooSoon,
+    @Nullable Timeline awaited,
+    Deaths.@Nullable Sighting sighting,
+    @Nullable Runnable gap) {
+
+  static Obstacle ruledOut(Intervals head) {
+    return new Obstacle(head, Answer.YES, null, null, null);
+  }
+
+  static Obstacle late(Intervals head, Timeline awaited, Deaths.@Nullable Sighting sighting) {
+    return new Obstacle(head, Answer.LATE, awaited, sighting, null);
+  }
+
+  static Obstacle undecidable(Intervals head, Runnable gap) {
+    return new Obstacle(head, Answer.LOST, null, null, gap);
+  }
+
+  /**
+   * From an answer other than NO to whether missing records put the head's end before a start. An
+   * open head waits for more of its own history, as long as any can come.
+   */
+  static Obstacle ofMissingRecords(Intervals head, Answer endPrecedes, @Nullable Timeline late) {
+    Timeline own = head.timeline();
+    if (endPrecedes == Answer.LATE) {
+      return late(head, Objects.requireNonNullElse(late, own), null);
+    }
+    boolean lost =
+        (endPrecedes == Answer.LOST && !head.isOpen()) || (head.isSearchedWhole() && own.isSpent());
+    return lost ? new Obstacle(head, Answer.LOST, null, null, null) : late(head, own, null);
+  }
+
+  public boolean isLostHistory() {
+    return tooSoon == Answer.LOST && gap == null;
+  }
+}
