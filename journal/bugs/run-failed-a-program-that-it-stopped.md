@@ -10,4 +10,4 @@ Found by the tester of the changes to the command line, a model. No release had 
 
 **Cost.** A SIGTERM or SIGHUP that goes to `run` alone reaches the program that much later.
 
-**Test.** `RunSignalsIT.anErrorThatStoppingCausesIsNoFailure`.
+**Later.** The wait is gone. [A signalled run never exits with 0](../signalled-runs.md), and its report names the signal, not the program's status.

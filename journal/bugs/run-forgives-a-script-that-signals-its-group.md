@@ -12,8 +12,6 @@ It excuses only a death by a signal that stops a program.
 
 **Cost.** A program that answers SIGTERM by exiting with an error at once has failed, whoever sent it.
 
-**Limit.** A script that dies of its own `kill 0` has the status 143, whether it had failed or not, just as under `timeout`. That counts as stopped, and so does `kill -INT 0`.
+**Later.** That fix still forgave a script that died of its own signal, or failed after the wait. Now [no signalled run exits with 0](../signalled-runs.md).
 
-**Open.** A script that goes on for longer than `run` waits is stopped and forgiven. Without the signal's sender, it is like a server that was never signalled and must be stopped.
-
-**Tests.** `LauncherIT.aProgramThatSignalsItsGroupAsItFailsHasFailed` and `aProgramThatIsStoppedHasNotFailed`; expected to fail: `RunSignalsIT.aScriptThatFailsLongAfterItsOwnSignalHasFailed`.
+**Test.** `RunSignalsIT`.

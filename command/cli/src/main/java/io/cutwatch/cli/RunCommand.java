@@ -40,7 +40,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     description =
         "Run a program on this machine under an embedded node, report on it, and exit with the"
-            + " verdicts' status, or 5 if the program failed and nothing was detected.",
+            + " verdicts' status, or 5 if the program failed and nothing was detected."
+            + " After a signal it never exits with 0.",
     showEndOfOptionsDelimiterInUsageHelp = true,
     footerHeading = "%nExamples:%n",
     footer = {
@@ -50,7 +51,6 @@ import picocli.CommandLine.Parameters;
 final class RunCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration WAIT_AFTER_SIGNAL = Duration.ofSeconds(20);
-  private static final Duration SIGNAL_DELAY = Duration.ofSeconds(1);
   private static final int MAX_ANNOUNCED = 10;
 
   @Option(names = "--watches", required = true, paramLabel = "FILE", description = "The watches.")
@@ -89,34 +89,37 @@ final class RunCommand implements Callable<Integer> {
       node.startRun(
           run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
       int programStatus = watchProgram(node, run, scratch.resolve("spool"));
-      Instant endedAt = Instant.now();
       node.finishRun(run, RunFinish.of(roster));
       List<RunError> errors = new ArrayList<>();
       if (awaitVerdicts(node, run) && roster == null) {
         errors.addAll(giveRoster(node, run, watches));
       }
-      boolean failed = programStatus != 0 && !wasStopped(programStatus, endedAt);
-      if (failed) {
-        errors.add(0, new RunError(RunError.PROGRAM, exitedWith(programStatus)));
+      String failure = failure(programStatus);
+      if (failure != null) {
+        errors.add(0, new RunError(RunError.PROGRAM, failure));
       }
       int status = new ReportWriter(report, node, run, null).with(errors).print();
+      if (errors.isEmpty() && status == ExitStatus.OK && signalledAt != null) {
+        Terminal.tell("the run was cut short, so its verdicts cover only a part of the program");
+        return ExitStatus.INCOMPLETE;
+      }
       if (errors.isEmpty() || status == ExitStatus.DETECTED) {
         return status;
       }
       // A watch may be refused only because the program failed before its process began.
-      return failed ? ExitStatus.PROGRAM_FAILED : ExitStatus.BAD_INPUT;
+      return failure != null ? ExitStatus.PROGRAM_FAILED : ExitStatus.BAD_INPUT;
     }
   }
 
   /**
-   * A signal may go to the program too, which may end of it before this process has noticed. Any
-   * but Ctrl-C may be the program's own, as of {@code kill 0}, so it excuses no chosen status.
+   * Nothing tells who sent a signal, and a failing script's own {@code kill 0} reaches this process
+   * too. So any signal but Ctrl-C counts as a failure.
    */
-  private boolean wasStopped(int status, Instant endedAt) {
-    Instant signalled = signalledAt;
-    return signalled != null
-        && signalled.isBefore(endedAt.plus(SIGNAL_DELAY))
-        && (Program.isOfBeingStopped(status) || Lifetime.isEndingOfCtrlC());
+  private @Nullable String failure(int programStatus) {
+    if (signalledAt != null) {
+      return Lifetime.isEndingOfCtrlC() ? null : "SIGTERM or SIGHUP cut the run short";
+    }
+    return programStatus == 0 ? null : exitedWith(programStatus);
   }
 
   private static String exitedWith(int status) {
@@ -145,9 +148,7 @@ final class RunCommand implements Callable<Integer> {
         }
       }
       Terminal.tell("stopping the program");
-      return signalledAt == null || Lifetime.isEndingOfCtrlC()
-          ? 0
-          : program.awaitOwnEnd().orElse(0);
+      return 0;
     }
   }
 

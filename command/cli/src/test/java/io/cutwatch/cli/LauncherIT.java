@@ -77,28 +77,6 @@ class LauncherIT {
     }
   }
 
-  @Test
-  void aProgramThatSignalsItsGroupAsItFailsHasFailed() throws Exception {
-    try (Running run = run(List.of("sh", "-c", "trap '' TERM; kill $PPID; sleep 2; exit 7"))) {
-      run.outcome().expect(5);
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"INT, exit 7", "TERM, exit 0", "TERM, -", "HUP, -"})
-  void aProgramThatIsStoppedHasNotFailed(String signal, String onTerm) throws Exception {
-    String script = "trap '" + onTerm + "' TERM; echo ready; while :; do sleep 1; done";
-    ProcessBuilder command =
-        Launcher.command("run", "--watches=" + watches, "--", "sh", "-c", script);
-    // A build that runs in the background ignores these.
-    command.command().addAll(0, List.of("env", "--default-signal=INT,HUP"));
-    try (Running run = new Running(command, directory)) {
-      run.awaitOutput("ready");
-      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + run.process.pid()).start().waitFor();
-      assertThat(run.outcome().expect(3).out()).doesNotContain("ERROR");
-    }
-  }
-
   @ParameterizedTest
   @CsvSource({
     "ignore, 5, PLAIN=1",

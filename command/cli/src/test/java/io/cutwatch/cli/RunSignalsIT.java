@@ -6,43 +6,71 @@ import io.cutwatch.launch.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Whose error it is when {@code run} gets SIGTERM. */
+/** A {@code run} that got a signal still reports, and never exits with 0, though no watch held. */
 @Timeout(120)
 class RunSignalsIT {
   @TempDir Path directory;
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "trap 'trap \"exit 1\" TERM' TERM; kill $$ $PPID; while :; do sleep 1; done",
-        "sleep 100 & trap 'wait $! || exit 1' TERM; kill $PPID; wait; exit 1"
-      })
-  void anErrorThatStoppingCausesIsNoFailure(String script) throws Exception {
-    try (Running run = run(script)) {
-      assertThat(run.outcome().expect(3).out()).doesNotContain("ERROR");
+  @Test
+  void withNoSignalItExitsWith0() throws Exception {
+    try (Running run = runAfterTheProbes("exit 0")) {
+      run.outcome().expect(0);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it cannot be told from a program that has to be stopped",
-      withExceptions = AssertionError.class)
   void aScriptThatFailsLongAfterItsOwnSignalHasFailed() throws Exception {
-    try (Running run = run("trap : TERM; kill $PPID; sleep 20; exit 7")) {
-      run.outcome().expect(5);
+    assertFailed("trap : TERM; kill $PPID; sleep 20; exit 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "trap '' TERM; kill $PPID; sleep 2; exit 7",
+        "kill $PPID $$",
+        "trap 'exit 0' TERM; kill $PPID; while :; do sleep 1; done",
+        "kill -HUP $PPID; while :; do sleep 1; done"
+      })
+  void soHasOneThatEndsInAnyOtherWay(String script) throws Exception {
+    assertFailed(script);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "trap 'exit 7' TERM; kill -INT $PPID; while :; do sleep 1; done",
+        "kill -INT $PPID $$"
+      })
+  void ctrlCIsNoFailureButLeavesTheRunIncomplete(String script) throws Exception {
+    try (Running run = runAfterTheProbes(script)) {
+      Outcome outcome = run.outcome().expect(3);
+      assertThat(outcome.out()).contains("ordered: never-held").doesNotContain("ERROR");
+      assertThat(outcome.err()).contains("cut short");
     }
   }
 
-  private Running run(String script) throws IOException {
-    Path watches = Files.writeString(directory.resolve("watches.yaml"), "w: up@a\n");
-    return new Running(
-        Launcher.command("run", "--watches=" + watches, "--", "sh", "-c", script), directory);
+  private void assertFailed(String script) throws Exception {
+    try (Running run = runAfterTheProbes(script)) {
+      assertThat(run.outcome().expect(5).out()).contains("ordered: never-held", "ERROR: SIGTERM");
+    }
+  }
+
+  private Running runAfterTheProbes(String script) throws IOException {
+    Path watches = directory.resolve("watches.yaml");
+    Files.writeString(watches, "ordered: leader@a AND leader@b\n");
+    ProcessBuilder command =
+        Launcher.command(
+            "run", "--watches=" + watches, "--", "sh", "-c", "\"$@\"; " + script, "sh");
+    command.command().addAll(TwoLeaders.command());
+    // A build that runs in the background ignores these.
+    command.command().addAll(0, List.of("env", "--default-signal=INT,HUP"));
+    return new Running(command, directory);
   }
 }
