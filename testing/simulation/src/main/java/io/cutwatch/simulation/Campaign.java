@@ -12,7 +12,7 @@ final class Campaign {
 
   private Campaign() {}
 
-  static Outcome run(long firstSeed, long seeds, PlantedBug bug) {
+  static Outcome run(long firstSeed, long seeds, Story story, PlantedBug bug) {
     LongAdder events = new LongAdder();
     List<AssertionError> failures =
         LongStream.range(firstSeed, firstSeed + seeds)
@@ -21,7 +21,7 @@ final class Campaign {
             .flatMap(
                 seed -> {
                   try {
-                    events.add(Simulation.run(seed, bug));
+                    events.add(Simulation.run(seed, story, bug));
                     return Stream.<AssertionError>empty();
                   } catch (AssertionError failure) {
                     return Stream.of(failure);

@@ -4,10 +4,10 @@ import io.cutwatch.store.disk.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,12 +17,14 @@ import java.util.TreeSet;
  * A disk with these faults. A power loss keeps, tears, garbles or drops each unsynced write, and
  * keeps or undoes each unsynced change of a name, all independently. A program can die between any
  * two operations. A full disk writes part of the bytes and throws; a failed sync throws and leaves
- * its writes unsynced. Files can be flipped, cut short or removed.
+ * its writes unsynced, or on a failing disk visible but lost. Files can be flipped, cut short or
+ * removed, and blocks can be unreadable.
  */
 final class FakeDisk implements Disk {
   private static final FakeFile DIRECTORY = new FakeFile();
 
   boolean full;
+  boolean syncsFail;
 
   private final Random random;
   private final PlantedBug bug;
@@ -56,18 +58,28 @@ final class FakeDisk implements Disk {
     return left;
   }
 
-  void corruptSomething() {
-    List<String> files = new ArrayList<>(names.keySet());
-    files.removeIf(name -> names.get(name) == DIRECTORY);
-    if (!files.isEmpty()) {
-      String name = files.get(random.nextInt(files.size()));
-      if (random.nextInt(6) == 0) {
-        names.remove(name);
-        durableNames.remove(name);
-      } else {
-        names.getOrDefault(name, DIRECTORY).corrupt(random);
-      }
+  List<String> files() {
+    return names.keySet().stream().filter(name -> names.get(name) != DIRECTORY).toList();
+  }
+
+  FakeFile.BadBlock spoilBlockOf(String file) {
+    return Objects.requireNonNull(names.get(file)).spoilBlock(random);
+  }
+
+  /** Returns what it has done. */
+  String corruptSomething() {
+    List<String> files = files();
+    if (files.isEmpty()) {
+      return "has no file to corrupt";
     }
+    String name = files.get(random.nextInt(files.size()));
+    if (random.nextInt(6) == 0) {
+      names.remove(name);
+      durableNames.remove(name);
+      return "loses " + name;
+    }
+    names.getOrDefault(name, DIRECTORY).corrupt(random);
+    return "has damage in " + name;
   }
 
   @Override
@@ -94,6 +106,9 @@ final class FakeDisk implements Disk {
     if (position + length > bytes.length) {
       throw new EOFException(file);
     }
+    if (!existing(file).isReadable((int) position, length)) {
+      throw new IOException("Input/output error");
+    }
     System.arraycopy(bytes, (int) position, into, 0, length);
   }
 
@@ -118,6 +133,10 @@ final class FakeDisk implements Disk {
     if (full && random.nextBoolean()) {
       throw new IOException("No space left on device");
     }
+    if (syncsFail && random.nextBoolean()) {
+      existing(file).failSync(random);
+      throw new IOException("Input/output error");
+    }
     existing(file).syncAllBut(bug == PlantedBug.CONFIRM_BEFORE_SYNC ? 1 : 0);
   }
 
@@ -126,6 +145,9 @@ final class FakeDisk implements Disk {
     operate();
     if (!directory.isEmpty()) {
       existing(directory);
+    }
+    if (syncsFail && random.nextInt(4) == 0) {
+      throw new IOException("Input/output error");
     }
     if (bug != PlantedBug.UNSYNCED_DIRECTORY) {
       durableNames.keySet().removeIf(name -> parentOf(name).equals(directory));

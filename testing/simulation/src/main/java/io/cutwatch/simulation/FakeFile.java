@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** A file's bytes as programs see them, and as they are on the platter. */
 final class FakeFile {
@@ -17,14 +18,48 @@ final class FakeFile {
     }
   }
 
+  /** Bytes that the disk refuses to read until they are mended or written over. */
+  static final class BadBlock {
+    private final int position;
+    private boolean mended;
+
+    private BadBlock(int position) {
+      this.position = position;
+    }
+
+    void mend() {
+      mended = true;
+    }
+  }
+
   byte[] visible = {};
 
   private byte[] durable = {};
   private final List<Write> unsynced = new ArrayList<>();
+  private @Nullable BadBlock badBlock;
 
   void write(int position, byte[] bytes) {
     visible = overlay(visible, position, bytes);
     unsynced.add(new Write(position, bytes.clone()));
+    badBlock = isReadable(position, bytes.length) ? badBlock : null;
+  }
+
+  boolean isReadable(int position, int length) {
+    return badBlock == null
+        || badBlock.mended
+        || badBlock.position < position
+        || badBlock.position >= position + length;
+  }
+
+  BadBlock spoilBlock(Random random) {
+    badBlock = new BadBlock(random.nextInt(Math.max(1, visible.length)));
+    return badBlock;
+  }
+
+  /** As on Linux, the writes stay visible, and no later sync tries them again. */
+  void failSync(Random random) {
+    durable = afterPowerLoss(random).durable;
+    unsynced.clear();
   }
 
   void sync() {
@@ -56,6 +91,7 @@ final class FakeFile {
     }
     FakeFile file = new FakeFile();
     file.replace(left);
+    file.badBlock = badBlock;
     return file;
   }
 

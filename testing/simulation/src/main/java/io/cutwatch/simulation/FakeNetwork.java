@@ -37,6 +37,7 @@ final class FakeNetwork {
   private final long silenceMillis;
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Set<Route> cuts = new HashSet<>();
+  private final Set<String> cannotDial = new HashSet<>();
   private final List<End> ends = new ArrayList<>();
 
   FakeNetwork(Timeline time, Random random) {
@@ -62,7 +63,9 @@ final class FakeNetwork {
   }
 
   private void connect(End client, @Nullable Listener listener) {
-    if (listener == null || !listener.life().isAlive()) {
+    if (listener == null
+        || !listener.life().isAlive()
+        || cannotDial.contains(client.life.machine)) {
       client.close();
     } else if (!client.closed && connects(client.life.machine, listener.life().machine)) {
       End server = new End(listener.life());
@@ -81,7 +84,17 @@ final class FakeNetwork {
     cuts.remove(new Route(from, to));
   }
 
+  /** A store that cannot dial fetches nothing, but still takes new pages and follows the ledger. */
+  void setCanDial(String machine, boolean can) {
+    if (can) {
+      cannotDial.remove(machine);
+    } else {
+      cannotDial.add(machine);
+    }
+  }
+
   void mendAll() {
+    cannotDial.clear();
     cuts.clear();
   }
 

@@ -38,8 +38,14 @@ final class Promises {
     }
   }
 
+  /** Call it just before each harm to the disk. */
   void diskDamaged(SimulatedNode node) {
+    world.custody.aboutToDamage(node);
     damagedNodes.add(node);
+  }
+
+  int damagedDisks() {
+    return damagedNodes.size();
   }
 
   boolean isDamaged(SimulatedNode node) {
@@ -52,7 +58,7 @@ final class Promises {
 
   /** How many undamaged disks must have each confirmed byte. */
   int copiesOwed() {
-    return new Placement(world.ledger.members()).quorum() - damagedNodes.size();
+    return world.custody.leastQuorum() - damagedNodes.size();
   }
 
   /** A store tells only of bytes that were written, and of times at which the process lived. */
@@ -242,11 +248,11 @@ final class Promises {
     return missed;
   }
 
-  private long confirmed(FakeSpool spool) {
+  long confirmed(FakeSpool spool) {
     return Math.max(spool.everReleased(), confirmed.getOrDefault(spool.history.id(), 0L));
   }
 
-  private long start(FakeSpool spool) {
+  long start(FakeSpool spool) {
     return world.trimming.base.cutoff(spool.history.id()).offset();
   }
 
@@ -271,7 +277,7 @@ final class Promises {
   }
 
   /** A store may lack bytes, but must never serve wrong ones. */
-  private boolean serves(Store store, FakeSpool spool, long from, long to) {
+  boolean serves(Store store, FakeSpool spool, long from, long to) {
     if (from < to) {
       byte[] bytes = new byte[(int) (to - from)];
       try {

@@ -1,29 +1,36 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.ledger.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 
 /**
  * Injects faults, each of which ends by itself or at the healing. Each seed uses its own subset.
  *
- * <p>In most seeds only one node ever loses data, so that a copy of everything survives and the
- * final verdicts can be demanded. In the rest any node may, and only safety is checked.
+ * <p>In most seeds of {@link Story#ANY_FAULT} only one node ever loses data, so that a copy of
+ * everything survives and the final verdicts can be demanded. In the rest any node may, and only
+ * safety is checked.
  */
 final class Saboteur {
+  private static final int LONG_ABSENCE_MILLIS = 10_000;
+
   private final World world;
   private final Random random;
+  private final Operator operator;
   private final SimulatedNode victim;
   private final boolean anyDiskMayFail;
   private final List<Runnable> faults = new ArrayList<>();
   private final List<String> machines = new ArrayList<>();
   private final int maxDurationMillis;
 
-  Saboteur(World world) {
+  Saboteur(World world, Story story) {
     this.world = world;
     random = world.random;
     victim = world.pick(world.ledger.memberNodes());
-    anyDiskMayFail = random.nextInt(10) == 0;
+    operator = new Operator(world);
+    anyDiskMayFail = random.nextInt(story == Story.ANY_FAULT ? 10 : 2) == 0;
     maxDurationMillis = 200 << random.nextInt(5);
     world.nodes.forEach(node -> machines.add(node.name));
     world.hosts.forEach(host -> machines.add(host.name));
@@ -37,19 +44,32 @@ final class Saboteur {
             world.network::resetSomeLink,
             this::fillDisk,
             this::slowDisk,
+            this::failSyncs,
+            this::makeHole,
             this::killShipper,
             this::replaceHost,
             this::moveChecking));
     if (world.ledger.members().size() > 1 || anyDiskMayFail) {
-      faults.addAll(List.of(this::wipe, this::rollBack, this::corrupt));
+      faults.addAll(List.of(this::wipe, this::rollBack, this::corrupt, this::spoilBlock));
     }
-    if (world.ledger.members().size() > 1) {
+    if (world.ledger.members().size() > 1 && story == Story.ANY_FAULT) {
       faults.add(this::changeMembers);
     }
     if (random.nextInt(5) == 0) {
       faults.add(this::rebootHost);
     }
     faults.removeIf(fault -> random.nextInt(3) == 0);
+    if (story == Story.CHANGING_MEMBERS) {
+      faults.addAll(
+          List.of(
+              operator::join,
+              () -> operator.leave(member()),
+              this::silenceAndDismiss,
+              this::loseMachine));
+      if (random.nextInt(4) == 0) {
+        faults.add(this::loseHost);
+      }
+    }
   }
 
   void schedule(long millis) {
@@ -60,10 +80,12 @@ final class Saboteur {
 
   /** Ends every fault. Data that was lost stays lost. */
   void heal() {
+    world.note("the faults end");
     world.faulty = false;
     world.network.mendAll();
     for (SimulatedNode node : world.nodes) {
       node.disk.full = false;
+      node.disk.syncsFail = false;
       node.disk.dieAfter(0);
       node.slowDisk = false;
       node.life.setPaused(false);
@@ -80,6 +102,16 @@ final class Saboteur {
 
   private SimulatedNode member() {
     return world.pick(world.ledger.memberNodes());
+  }
+
+  private void forAWhile(String fault, Consumer<Boolean> setFaulty) {
+    world.note("from now, " + fault);
+    setFaulty.accept(true);
+    later(
+        () -> {
+          world.note("no longer, " + fault);
+          setFaulty.accept(false);
+        });
   }
 
   private void later(Runnable undo) {
@@ -101,8 +133,7 @@ final class Saboteur {
 
   private void pauseSomething() {
     Life life = random.nextBoolean() ? member().life : world.pick(world.hosts).life;
-    life.setPaused(true);
-    later(() -> life.setPaused(false));
+    forAWhile(life.machine + " is paused", life::setPaused);
   }
 
   /** Cuts a machine from one or all others, in one or both directions. */
@@ -121,20 +152,39 @@ final class Saboteur {
   }
 
   private void cutForAWhile(String from, String to) {
+    world.note(from + " is cut from " + to + " for a while");
     world.network.cut(from, to);
     later(() -> world.network.mend(from, to));
   }
 
   private void fillDisk() {
-    FakeDisk disk = member().disk;
-    disk.full = true;
-    later(() -> disk.full = false);
+    SimulatedNode node = member();
+    FakeDisk disk = node.disk;
+    forAWhile(node.name + " is full", faulty -> disk.full = faulty);
   }
 
   private void slowDisk() {
     SimulatedNode node = member();
-    node.slowDisk = true;
-    later(() -> node.slowDisk = false);
+    forAWhile(node.name + " is slow", faulty -> node.slowDisk = faulty);
+  }
+
+  private void failSyncs() {
+    SimulatedNode node = member();
+    FakeDisk disk = node.disk;
+    forAWhile(node.name + " fails to sync", faulty -> disk.syncsFail = faulty);
+  }
+
+  /** A store misses some pages, and gets later ones long before it can fetch those. */
+  private void makeHole() {
+    SimulatedNode node = member();
+    node.kill();
+    world.note(node.name + " will have a hole");
+    world.network.setCanDial(node.name, false);
+    later(
+        () -> {
+          node.start();
+          later(() -> world.network.setCanDial(node.name, true));
+        });
   }
 
   private void killShipper() {
@@ -175,24 +225,69 @@ final class Saboteur {
     return node;
   }
 
+  private void spoilBlock() {
+    SimulatedNode node = loser();
+    List<String> files = node.disk.files();
+    if (!files.isEmpty()) {
+      String file = world.pick(files);
+      FakeFile.BadBlock block = node.disk.spoilBlockOf(file);
+      world.note(node.name + " cannot read a block of " + file);
+      if (random.nextBoolean()) {
+        later(block::mend);
+      }
+    }
+  }
+
+  /** The operator takes a node for dead, which is only away for long. */
+  private void silenceAndDismiss() {
+    SimulatedNode node = member();
+    node.kill();
+    operator.leaveSoon(node);
+    world.time.after(random.nextInt(LONG_ABSENCE_MILLIS), node::start);
+  }
+
+  private void loseMachine() {
+    SimulatedNode node = loser();
+    if (operator.canLose(node)) {
+      world.note(node.name + " is gone for good");
+      node.gone = true;
+      node.losePower();
+      node.replaceDisk(new FakeDisk(random, world.bug));
+      operator.leaveSoon(node);
+    }
+  }
+
+  private void loseHost() {
+    SimulatedHost host = world.pick(world.hosts);
+    if (!host.gone
+        && world.ledger.hasRun()
+        && host.isRegistered()
+        && host.spools.values().stream().allMatch(FakeSpool::hasStarted)) {
+      world.promises.hostRebooted();
+      host.gone = true;
+      host.losePower();
+      later(() -> operator.abandon(host));
+    }
+  }
+
   private void wipe() {
     SimulatedNode node = loser();
     stopForAWhile(node, true);
     node.replaceDisk(new FakeDisk(random, world.bug));
-    if (random.nextBoolean()) {
-      node.id += "'";
-      world.ledger.membersChanged();
-    }
+    world.note(node.name + " has an empty disk");
   }
 
   private void rollBack() {
     SimulatedNode node = loser();
     FakeDisk backup = node.disk.afterPowerLoss();
+    long takenMillis = world.time.millis();
     later(
         () -> {
-          if (world.faulty) {
+          if (world.faulty && !node.gone) {
+            world.promises.diskDamaged(node);
             stopForAWhile(node, true);
             node.replaceDisk(backup);
+            world.note(node.name + " has its disk of " + takenMillis + " ms");
           }
         });
   }
@@ -200,8 +295,9 @@ final class Saboteur {
   private void corrupt() {
     SimulatedNode node = loser();
     for (int count = random.nextInt(4); count >= 0; count--) {
-      node.disk.corruptSomething();
+      world.note(node.name + " " + node.disk.corruptSomething());
     }
+    world.handover.forget(node);
     if (random.nextBoolean()) {
       stopForAWhile(node, false);
     }
@@ -212,13 +308,13 @@ final class Saboteur {
     List<SimulatedNode> members = world.ledger.memberNodes();
     SimulatedNode spare = world.nodes.get(world.nodes.size() - 1);
     if (!members.contains(spare)) {
-      members.add(spare);
+      world.ledger.enrol(List.of(spare));
       spare.start();
-    } else if (members.remove(victim)) {
+    } else if (members.contains(victim)) {
       world.promises.diskDamaged(victim);
+      world.ledger.apply(new Command.RemoveMember(victim.id));
       victim.checks = false;
       victim.kill();
     }
-    world.ledger.membersChanged();
   }
 }

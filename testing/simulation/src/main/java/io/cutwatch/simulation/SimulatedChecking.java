@@ -29,7 +29,7 @@ final class SimulatedChecking {
             histories,
             new Keeper(world, node, histories),
             new MemoryAccount(4L << 20),
-            NodeContext::noCensus);
+            run -> world.handover.census(node, run));
     var host =
         new CheckerHost(
             checkers,
@@ -99,9 +99,7 @@ final class SimulatedChecking {
     private boolean readsFrom(
         SimulatedNode peer, long history, long offset, byte[] into, int length) {
       Store other = peer.store();
-      if (other == null
-          || !peer.life.isRunning()
-          || !world.network.connects(node.name, peer.name)) {
+      if (other == null || !node.reaches(peer)) {
         return false;
       }
       try {

@@ -3,6 +3,7 @@ package io.cutwatch.simulation;
 import io.cutwatch.shipper.Dispatcher;
 import io.cutwatch.shipper.OneRunSpools;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,6 +17,9 @@ final class SimulatedHost extends OneRunSpools {
   final Map<Long, FakeSpool> spools = new LinkedHashMap<>();
   Life life;
 
+  /** Its machine will never run again. */
+  boolean gone;
+
   private final World world;
   private final List<Long> ids = new ArrayList<>();
 
@@ -28,9 +32,10 @@ final class SimulatedHost extends OneRunSpools {
   }
 
   void startShipper() {
-    if (life.isAlive()) {
+    if (life.isAlive() || gone) {
       return;
     }
+    world.note(name + " starts its shipper");
     life = new Life(name, world.time, () -> {});
     List<Address> seeds = world.ledger.members().stream().map(member -> member.store()).toList();
     var environment =
@@ -50,12 +55,14 @@ final class SimulatedHost extends OneRunSpools {
   }
 
   void killShipper() {
+    world.note(name + " loses its shipper");
     life.end();
     world.network.closeLinksOf(life);
   }
 
   /** Its processes end for good. */
   void losePower() {
+    world.note(name + " loses power");
     life.end();
     for (FakeSpool spool : spools.values()) {
       spool.reboot(world.random.nextBoolean());
@@ -64,7 +71,11 @@ final class SimulatedHost extends OneRunSpools {
 
   /** Whether the ledger has ever heard of this very spool. */
   boolean isRegistered() {
-    return world.ledger.hosts().stream().anyMatch(host -> ids.contains(host.spool()));
+    return world.ledger.hosts().stream().anyMatch(this::has);
+  }
+
+  boolean has(HostId id) {
+    return ids.contains(id.spool());
   }
 
   @Override

@@ -2,13 +2,16 @@ package io.cutwatch.simulation;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.DataPath;
+import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Detection;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,8 +25,8 @@ final class SimulatedLedger {
   private final World world;
   private final List<Entry> log = new ArrayList<>();
   private final LocalLedger ledger = LocalLedger.inMemory();
-  private final List<SimulatedNode> memberNodes = new ArrayList<>();
   private final int maxDelayMillis;
+  private List<SimulatedNode> memberNodes = List.of();
   private List<ClusterView.Member> members = List.of();
   private long version;
 
@@ -62,10 +65,30 @@ final class SimulatedLedger {
     return memberNodes;
   }
 
-  /** Call after changing {@link #memberNodes} or a node's id. */
-  void membersChanged() {
-    members = memberNodes.stream().map(n -> new ClusterView.Member(n.id, n.address)).toList();
-    viewChanged();
+  /** The state of the leader. */
+  LedgerView state() {
+    return ledger.view();
+  }
+
+  boolean isLeaving(SimulatedNode node) {
+    return ledger.view().leaving().contains(node.id);
+  }
+
+  List<SimulatedNode> stayingNodes() {
+    return memberNodes.stream().filter(node -> !isLeaving(node)).toList();
+  }
+
+  void enrol(List<SimulatedNode> nodes) {
+    apply(new Command.PutMembers(nodes.stream().map(n -> new Member(n.id, Map.of())).toList()));
+  }
+
+  private void readMembers() {
+    List<String> names = ledger.view().members().stream().map(Member::name).toList();
+    memberNodes = world.nodes.stream().filter(node -> names.contains(node.id)).toList();
+    members =
+        memberNodes.stream()
+            .map(node -> new ClusterView.Member(node.id, node.address.store(), isLeaving(node)))
+            .toList();
   }
 
   void viewChanged() {
@@ -90,6 +113,10 @@ final class SimulatedLedger {
     var entry = new Entry(new UUID(1, ++version), command);
     ledger.submit(entry.request(), command).join();
     log.add(entry);
+    readMembers();
+    if (!(command instanceof Command.RecordDetections || command instanceof Command.Conclude)) {
+      world.note("the ledger commits " + command);
+    }
     world.promises.checkVerdicts();
   }
 

@@ -21,7 +21,7 @@ final class SimulatedNode {
 
   final String name;
   final Address address;
-  String id;
+  final String id;
   Life life;
   FakeDisk disk;
 
@@ -34,6 +34,9 @@ final class SimulatedNode {
   boolean checks;
   boolean slowDisk;
 
+  /** Its machine will never run again. */
+  boolean gone;
+
   private final World world;
   private @Nullable Store store;
   private Checkers checkers = new Checkers();
@@ -42,8 +45,8 @@ final class SimulatedNode {
 
   SimulatedNode(String name, World world) {
     this.name = name;
-    this.id = name;
-    this.address = new Address(name, 1);
+    address = new Address(name, 1);
+    id = address.toString();
     this.world = world;
     disk = new FakeDisk(world.random, world.bug);
     life = new Life(name, world.time, () -> {});
@@ -56,9 +59,10 @@ final class SimulatedNode {
   }
 
   void start() {
-    if (life.isAlive()) {
+    if (life.isAlive() || gone || !world.ledger.memberNodes().contains(this)) {
       return;
     }
+    world.note(name + " starts");
     life = new Life(name, world.time, this::dieAndRestart);
     store = null;
     checkers = new Checkers();
@@ -87,8 +91,9 @@ final class SimulatedNode {
               new Witness(),
               request -> world.ledger.commit(this, () -> serve(request)));
       store = opened;
-      world.network.listen(address, current, opened::accept);
+      world.network.listen(address.store(), current, opened::accept);
       current.every(Store.TICK_MILLIS, opened::tick);
+      world.handover.started(this, opened);
       var replica = new SimulatedReplica(world, this);
       current.every(FOLLOW_MILLIS, () -> followLedger(opened, replica));
     } catch (IOException diskIsFull) {
@@ -145,19 +150,30 @@ final class SimulatedNode {
     }
   }
 
+  /** Whether this node gets an answer from the other just now. */
+  boolean reaches(SimulatedNode other) {
+    return other.store() != null
+        && other.life.isRunning()
+        && world.network.connects(name, other.name);
+  }
+
   void kill() {
+    world.note(name + " is killed");
     life.end();
     world.network.closeLinksOf(life);
   }
 
   void losePower() {
+    world.note(name + " loses power");
     life.end();
+    world.handover.forget(this);
     disk = disk.afterPowerLoss();
     workspace.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
   }
 
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */
   void replaceDisk(FakeDisk replacement) {
+    world.handover.forget(this);
     disk = replacement;
     workspace = new SimulatedResumption.Workspace();
   }

@@ -12,23 +12,32 @@ final class Simulation {
   private Simulation() {}
 
   /** Returns the number of events. A broken promise throws an {@link AssertionError}. */
-  static long run(long seed, PlantedBug bug) {
+  static long run(long seed, Story story, PlantedBug bug) {
     World world = new World(seed, bug);
     try {
-      Saboteur saboteur = new Saboteur(world);
-      runUnderFaults(world, saboteur);
+      Saboteur saboteur = new Saboteur(world, story);
+      if (story == Story.CHANGING_MEMBERS) {
+        world.time.afterEachEvent(world.custody::check);
+      }
+      runUnderFaults(world, story, saboteur);
       saboteur.heal();
-      demandAnEnd(world);
+      if (story == Story.ANY_FAULT) {
+        demandAnEnd(world);
+      }
       return world.time.eventCount();
     } catch (AssertionError | RuntimeException e) {
-      throw new AssertionError(
-          "seed " + seed + " (" + world + ") at " + world.time.millis() + " ms: " + e, e);
+      var failure =
+          new AssertionError(
+              "seed " + seed + " (" + world + ") at " + world.time.millis() + " ms: " + e, e);
+      failure.addSuppressed(new Exception("what had happened:\n" + world.diary()));
+      throw failure;
     }
   }
 
-  private static void runUnderFaults(World world, Saboteur saboteur) {
+  private static void runUnderFaults(World world, Story story, Saboteur saboteur) {
     long applicationMillis = 500L + world.random.nextInt(4_000);
-    long faultMillis = applicationMillis + world.random.nextInt(2_000);
+    long faultMillis =
+        applicationMillis + world.random.nextInt(story == Story.ANY_FAULT ? 2_000 : 12_000);
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
     new Application(world).schedule(applicationMillis);

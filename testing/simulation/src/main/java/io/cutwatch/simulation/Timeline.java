@@ -20,6 +20,7 @@ final class Timeline implements Clock {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long nowMillis;
   private long scheduled;
+  private Runnable afterEachEvent = () -> {};
 
   @Override
   public long millis() {
@@ -35,14 +36,19 @@ final class Timeline implements Clock {
     events.add(new Event(nowMillis + delayMillis, scheduled++, task));
   }
 
+  void afterEachEvent(Runnable check) {
+    afterEachEvent = check;
+  }
+
   void runFor(long millis) {
     long end = nowMillis + millis;
     while (!events.isEmpty() && events.element().atMillis() <= end) {
       Event event = events.remove();
       nowMillis = event.atMillis();
       event.task().run();
+      afterEachEvent.run();
     }
-    nowMillis = end;
+    nowMillis = Math.max(nowMillis, end);
   }
 
   /** Returns false if the condition did not come true in time. */

@@ -19,10 +19,12 @@ final class World {
   static final String RUN = "scenario";
 
   private static final List<Integer> CLUSTER_SIZES = List.of(1, 3, 3, 3, 3, 4, 5);
+  private static final int SPARES = 2;
 
   final Random random;
   final PlantedBug bug;
   final Timeline time = new Timeline();
+  private final List<String> diary = new ArrayList<>();
   final FakeNetwork network;
   final Scenario scenario;
   final StampKind stamps;
@@ -30,10 +32,12 @@ final class World {
   final int ticksPerCheckpoint;
   final SimulatedLedger ledger;
   final Promises promises;
+  final Custody custody;
+  final SimulatedHandover handover = new SimulatedHandover(this);
   final Neighbour neighbour;
   final SimulatedTrimming trimming;
 
-  /** Members, former members and a spare. */
+  /** Members, former members and spares. */
   final List<SimulatedNode> nodes = new ArrayList<>();
 
   final List<SimulatedHost> hosts = new ArrayList<>();
@@ -65,15 +69,15 @@ final class World {
     ticksPerCheckpoint = 2 << random.nextInt(6);
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);
+    custody = new Custody(this);
     neighbour = new Neighbour(this);
     trimming = new SimulatedTrimming(this, seed);
 
     int size = pick(CLUSTER_SIZES);
-    for (int i = 0; i <= size; i++) {
+    for (int i = 0; i < size + SPARES; i++) {
       nodes.add(new SimulatedNode("node-" + i, this));
     }
-    ledger.memberNodes().addAll(nodes.subList(0, size));
-    ledger.membersChanged();
+    ledger.enrol(nodes.subList(0, size));
     pick(ledger.memberNodes()).checks = true;
     pick(ledger.memberNodes()).checks = true;
     for (int i = random.nextInt(3); i >= 0; i--) {
@@ -84,6 +88,15 @@ final class World {
       spools.put(history.id(), spool);
       pick(hosts).spools.put(history.id(), spool);
     }
+  }
+
+  /** Adds to the story that a failure tells. */
+  void note(String event) {
+    diary.add(time.millis() + " ms: " + event);
+  }
+
+  String diary() {
+    return String.join("\n", diary);
   }
 
   <T> T pick(List<T> choices) {

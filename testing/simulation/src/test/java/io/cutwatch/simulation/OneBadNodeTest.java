@@ -72,8 +72,7 @@ class OneBadNodeTest {
       if (world.ledger.members().size() >= 3
           && world.spools.values().stream().allMatch(spool -> spool.everReleased() > 0)) {
         clusters++;
-        world.ledger.memberNodes().add(world.nodes.get(world.nodes.size() - 1));
-        world.ledger.membersChanged();
+        world.ledger.enrol(List.of(world.nodes.get(world.ledger.members().size())));
         world.time.runFor(300);
         world.nodes.get(0).losePower();
 

@@ -6,6 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dsimulation.first=S -Dsimulation.seeds=N} runs other seeds, or replays one. */
 class SimulationTest {
@@ -13,10 +15,22 @@ class SimulationTest {
 
   @Test
   void promisesHoldUnderFaultsAndVerdictsFollowTheHealing() {
+    runSeeds(Story.ANY_FAULT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a leave infers what was confirmed, and reads nothing back",
+      withExceptions = AssertionError.class)
+  void noChangeOfMembersLosesConfirmedHistory() {
+    runSeeds(Story.CHANGING_MEMBERS);
+  }
+
+  private static void runSeeds(Story story) {
     long first = Long.getLong("simulation.first", 0);
     long seeds = Long.getLong("simulation.seeds", 400);
 
-    Campaign.Outcome outcome = Campaign.run(first, seeds, PlantedBug.NONE);
+    Campaign.Outcome outcome = Campaign.run(first, seeds, story, PlantedBug.NONE);
 
     List<AssertionError> failures = outcome.failures();
     System.out.printf("%d seeds, %d events, %d failed%n", seeds, outcome.events(), failures.size());
@@ -26,12 +40,16 @@ class SimulationTest {
     }
   }
 
-  @Test
-  void aSeedReplaysExactly() {
+  @ParameterizedTest
+  @EnumSource
+  void aSeedReplaysExactly(Story story) {
     for (long seed = 0; seed < 10; seed++) {
-      assertThat(Simulation.run(seed, PlantedBug.NONE))
-          .isEqualTo(Simulation.run(seed, PlantedBug.NONE));
+      assertThat(outcome(seed, story)).isEqualTo(outcome(seed, story));
     }
+  }
+
+  private static String outcome(long seed, Story story) {
+    return Campaign.run(seed, 1, story, PlantedBug.NONE).toString();
   }
 
   @ParameterizedTest
@@ -43,7 +61,8 @@ class SimulationTest {
     "SPOOL_KNOWN_BY_NAME, every host is confirmed, but none has listed"
   })
   void catchesAPlantedBug(PlantedBug bug, String symptom) {
-    List<AssertionError> failures = Campaign.run(0, SEEDS_FOR_A_PLANTED_BUG, bug).failures();
+    List<AssertionError> failures =
+        Campaign.run(0, SEEDS_FOR_A_PLANTED_BUG, Story.ANY_FAULT, bug).failures();
 
     System.out.printf("%s failed %d of %d seeds%n", bug, failures.size(), SEEDS_FOR_A_PLANTED_BUG);
     assertThat(failures).anyMatch(failure -> String.valueOf(failure).contains(symptom));

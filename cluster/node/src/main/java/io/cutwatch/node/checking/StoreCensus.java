@@ -21,7 +21,7 @@ public final class StoreCensus {
 
   private StoreCensus() {}
 
-  record Answer(NodeHealth.Store store, List<Peer.Held> histories) {}
+  public record Answer(NodeHealth.Store store, List<Peer.Held> histories) {}
 
   public static CompletableFuture<StoredLengths> take(Peers peers, LedgerView ledger, String run) {
     return CompletableFuture.supplyAsync(
@@ -39,7 +39,7 @@ public final class StoreCensus {
   /**
    * Any node counts as a holder: it may have a history that no other knows, or one that has moved.
    */
-  static StoredLengths of(
+  public static StoredLengths of(
       Map<Address, Answer> answers, List<Address> nodes, Predicate<String> wasAlone) {
     if (2 * answers.size() <= nodes.size()) {
       return StoredLengths.UNKNOWN;

@@ -38,17 +38,36 @@ public final class CopyHandover {
   private static final int CALLS_TO_BE_DEAD = 3;
 
   private final LedgerView ledger;
-  private final Peers peers;
+  private final Cluster cluster;
   private final Supplier<Placement> placements;
   private final Address leaver;
   private final Set<String> runsDone = new HashSet<>();
   private boolean leaverHasAnswered;
-  private long movedNanos = System.nanoTime();
+  private long movedNanos;
+
+  /** The other nodes and the clock, for which the simulator has its own. */
+  public interface Cluster {
+    List<Address> addresses();
+
+    Map<Address, NodeHealth> healths(Set<Address> nodes);
+
+    Map<Address, List<Copy>> copies(Set<Address> nodes, String run);
+
+    long nanos();
+
+    void sleep(Duration duration);
+  }
 
   public CopyHandover(
       LedgerView ledger, Peers peers, Supplier<Placement> placements, Address leaver) {
+    this(ledger, new RealCluster(peers), placements, leaver);
+  }
+
+  public CopyHandover(
+      LedgerView ledger, Cluster cluster, Supplier<Placement> placements, Address leaver) {
     this.ledger = ledger;
-    this.peers = peers;
+    this.cluster = cluster;
+    movedNanos = cluster.nanos();
     this.placements = placements;
     this.leaver = leaver;
   }
@@ -65,10 +84,10 @@ public final class CopyHandover {
   }
 
   private void pause(String obstacle) {
-    if (System.nanoTime() - movedNanos > STANDSTILL.toNanos()) {
+    if (cluster.nanos() - movedNanos > STANDSTILL.toNanos()) {
       throw refusal("nothing has moved for " + STANDSTILL.toSeconds() + " s: " + obstacle);
     }
-    Threads.sleep(LOOK);
+    cluster.sleep(LOOK);
   }
 
   private BadInputException refusal(String cause) {
@@ -79,11 +98,11 @@ public final class CopyHandover {
   }
 
   private Map<Address, NodeHealth> liveNodes() {
-    Set<Address> silent = new HashSet<>(peers.addresses());
+    Set<Address> silent = new HashSet<>(cluster.addresses());
     Map<Address, NodeHealth> live = new HashMap<>();
     for (int call = 0; call < CALLS_TO_BE_DEAD && !silent.isEmpty(); call++) {
-      Threads.sleep(LOOK.multipliedBy(call));
-      live.putAll(peers.ask(silent, Peer::health, ANSWER_PATIENCE));
+      cluster.sleep(LOOK.multipliedBy(call));
+      live.putAll(cluster.healths(silent));
       silent.removeAll(live.keySet());
     }
     // Whoever asked for the leave has not said that this node is gone for good.
@@ -92,6 +111,33 @@ public final class CopyHandover {
     }
     leaverHasAnswered = live.containsKey(leaver);
     return live;
+  }
+
+  private record RealCluster(Peers peers) implements Cluster {
+    @Override
+    public List<Address> addresses() {
+      return peers.addresses();
+    }
+
+    @Override
+    public Map<Address, NodeHealth> healths(Set<Address> nodes) {
+      return peers.ask(nodes, Peer::health, ANSWER_PATIENCE);
+    }
+
+    @Override
+    public Map<Address, List<Copy>> copies(Set<Address> nodes, String run) {
+      return peers.ask(nodes, peer -> peer.copies(run), ANSWER_PATIENCE);
+    }
+
+    @Override
+    public long nanos() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+      Threads.sleep(duration);
+    }
   }
 
   /** A proof that holds only while the members, and those of them that answer, stay the same. */
@@ -108,7 +154,7 @@ public final class CopyHandover {
         if (!handsOver(run.name())) {
           return false;
         }
-        movedNanos = runsDone.add(run.name()) ? System.nanoTime() : movedNanos;
+        movedNanos = runsDone.add(run.name()) ? cluster.nanos() : movedNanos;
       }
       return heirsCanWrite();
     }
@@ -122,7 +168,7 @@ public final class CopyHandover {
       List<RunFacts.Listed> owed = live.contains(leaver) ? List.of() : owed(run);
       long leastLacking = Long.MAX_VALUE;
       while (stands() && !ledger.deletedRuns().contains(run)) {
-        var copies = peers.ask(live, peer -> peer.copies(run), ANSWER_PATIENCE);
+        var copies = cluster.copies(live, run);
         if (copies.size() < live.size()) {
           return false;
         }
@@ -130,7 +176,7 @@ public final class CopyHandover {
         if (targets == null) {
           Map<Long, Long> joint = jointLengths(copies);
           // A store may have lost bytes since the start, and these lengths would then lack them.
-          var healthNow = peers.ask(live, Peer::health, ANSWER_PATIENCE);
+          var healthNow = cluster.healths(live);
           if (healthNow.size() < live.size()) {
             return false;
           }
@@ -151,7 +197,7 @@ public final class CopyHandover {
         }
         long bytes = lacking.values().stream().mapToLong(Long::longValue).sum();
         if (bytes < leastLacking && leastLacking != Long.MAX_VALUE) {
-          movedNanos = System.nanoTime();
+          movedNanos = cluster.nanos();
         }
         leastLacking = Math.min(leastLacking, bytes);
         pause("of run " + run + ", these nodes lack so many bytes: " + lacking);
@@ -179,7 +225,7 @@ public final class CopyHandover {
       Map<String, NodeHealth.Store> stores = new HashMap<>();
       healths.forEach((node, health) -> stores.put(node.toString(), health.store()));
       var witnesses = new Witnesses(stores, node -> ledger.wasAloneWith(node, name));
-      List<String> nodes = peers.addresses().stream().map(Address::toString).toList();
+      List<String> nodes = cluster.addresses().stream().map(Address::toString).toList();
       Run run = ledger.findRun(name).orElse(null);
       if (run == null
           || witnesses.vouches(leaver.toString())
@@ -279,7 +325,7 @@ public final class CopyHandover {
     /** A store that cannot write has its latest bytes only in memory. */
     private boolean heirsCanWrite() {
       while (stands()) {
-        var healths = peers.ask(heirs, Peer::health, ANSWER_PATIENCE);
+        var healths = cluster.healths(heirs);
         List<String> problems =
             healths.entrySet().stream()
                 .filter(each -> each.getValue().store().problem() != null)

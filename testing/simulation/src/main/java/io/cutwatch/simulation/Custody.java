@@ -1,0 +1,174 @@
+package io.cutwatch.simulation;
+
+import static java.util.function.Predicate.not;
+
+import io.cutwatch.store.Store;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Placement;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/**
+ * The invariant of a change of members, checked after every event. When a member is removed, each
+ * untrimmed byte that a spool has given up can be read from a quorum of the disks that stay, or the
+ * ledger names its loss. So can each byte that a spool gives up later.
+ *
+ * <p>It asks no store what it has: it cuts the power of a copy of each disk, and reads that. A disk
+ * that is harmed after the leave began counts for what it had, since no leave can prevent that.
+ */
+final class Custody {
+  private record Copy(SimulatedNode node, FakeSpool spool) {}
+
+  private final World world;
+
+  /** By leaver, what disks had just before they were harmed during its leave. */
+  private final Map<SimulatedNode, Map<Copy, BitSet>> harmedDuring = new LinkedHashMap<>();
+
+  private final Map<FakeSpool, Long> checkedUpTo = new HashMap<>();
+  private List<ClusterView.Member> members = List.of();
+  private List<SimulatedNode> memberNodes = List.of();
+  private int leastQuorum = Placement.PROMPT_COPIES;
+  private boolean anyRemoved;
+
+  Custody(World world) {
+    this.world = world;
+  }
+
+  /** The fewest copies at which a byte may have been confirmed or handed over. */
+  int leastQuorum() {
+    return Math.min(leastQuorum, quorum());
+  }
+
+  void aboutToDamage(SimulatedNode node) {
+    harmedDuring.values().forEach(credit -> addTo(credit, readBack(List.of(node))));
+  }
+
+  void check() {
+    if (!members.equals(world.ledger.members())) {
+      membersChanged();
+    }
+    if (anyRemoved && world.spools.values().stream().anyMatch(this::hasReleasedMore)) {
+      checkReleases();
+    }
+  }
+
+  private boolean hasReleasedMore(FakeSpool spool) {
+    return spool.everReleased() > checkedUpTo.getOrDefault(spool, 0L);
+  }
+
+  private void membersChanged() {
+    List<SimulatedNode> before = memberNodes;
+    members = world.ledger.members();
+    memberNodes = world.ledger.memberNodes();
+    leastQuorum = leastQuorum();
+    for (SimulatedNode node : before) {
+      if (!memberNodes.contains(node)) {
+        anyRemoved = true;
+        checkRemoval(node);
+      }
+    }
+    harmedDuring.keySet().removeIf(node -> !world.ledger.isLeaving(node));
+    memberNodes.stream()
+        .filter(world.ledger::isLeaving)
+        .forEach(leaver -> harmedDuring.putIfAbsent(leaver, new HashMap<>()));
+  }
+
+  private void checkRemoval(SimulatedNode removed) {
+    Map<Copy, BitSet> held = readBack(memberNodes);
+    addTo(held, harmedDuring.getOrDefault(removed, Map.of()));
+    for (FakeSpool spool : world.spools.values()) {
+      for (long at : owed(spool, 0)) {
+        List<String> holders = holders(held, spool, at);
+        if (holders.size() < leastQuorum) {
+          boolean hadIt = has(readBack(List.of(removed)), removed, spool, at);
+          throw new AssertionError(
+              "%s was removed %s a copy, but byte %d of %s stays only on %s"
+                  .formatted(
+                      removed.name, hadIt ? "with" : "without", at, spool.process(), holders));
+        }
+      }
+    }
+  }
+
+  /** Pages that were in flight must not have counted the removed member's copy. */
+  private void checkReleases() {
+    List<SimulatedNode> sound =
+        memberNodes.stream().filter(not(world.promises::isDamaged)).toList();
+    int owedCopies = leastQuorum - world.promises.damagedDisks();
+    Map<Copy, BitSet> held = readBack(owedCopies > 0 ? sound : List.of());
+    for (FakeSpool spool : world.spools.values()) {
+      for (long at : owed(spool, checkedUpTo.getOrDefault(spool, 0L))) {
+        List<String> holders = holders(held, spool, at);
+        if (holders.size() < owedCopies) {
+          throw new AssertionError(
+              "after a removal, a spool gave up byte %d of %s, which is only on %s"
+                  .formatted(at, spool.process(), holders));
+        }
+      }
+    }
+  }
+
+  /** The offsets to check, which then count as checked. */
+  private long[] owed(FakeSpool spool, long from) {
+    checkedUpTo.put(spool, spool.everReleased());
+    return LongStream.range(
+            Math.max(from, world.promises.start(spool)),
+            Math.min(spool.everReleased(), world.handover.namedLostFrom(spool)))
+        .toArray();
+  }
+
+  private static boolean has(Map<Copy, BitSet> held, SimulatedNode node, FakeSpool spool, long at) {
+    BitSet bytes = held.get(new Copy(node, spool));
+    return bytes != null && bytes.get((int) at);
+  }
+
+  private List<String> holders(Map<Copy, BitSet> held, FakeSpool spool, long at) {
+    return memberNodes.stream()
+        .filter(node -> has(held, node, spool, at))
+        .map(node -> node.name)
+        .toList();
+  }
+
+  /** The first untrimmed byte that no member's disk has. */
+  long firstMissing(FakeSpool spool) {
+    BitSet any = new BitSet();
+    readBack(world.ledger.memberNodes())
+        .forEach((copy, bytes) -> any.or(copy.spool() == spool ? bytes : new BitSet()));
+    return any.nextClearBit((int) world.promises.start(spool));
+  }
+
+  private Map<Copy, BitSet> readBack(List<SimulatedNode> nodes) {
+    Map<Copy, BitSet> held = new LinkedHashMap<>();
+    for (SimulatedNode node : nodes) {
+      Store store = Autopsy.recover(node.disk.afterPowerLoss(), world);
+      for (FakeSpool spool : world.spools.values()) {
+        BitSet bytes = new BitSet();
+        read(store, spool, (int) world.promises.start(spool), (int) spool.length(), bytes);
+        held.put(new Copy(node, spool), bytes);
+      }
+    }
+    return held;
+  }
+
+  private void read(Store store, FakeSpool spool, int from, int to, BitSet into) {
+    if (from < to && world.promises.serves(store, spool, from, to)) {
+      into.set(from, to);
+    } else if (to - from > 1) {
+      int middle = (from + to) >>> 1;
+      read(store, spool, from, middle, into);
+      read(store, spool, middle, to, into);
+    }
+  }
+
+  private static void addTo(Map<Copy, BitSet> all, Map<Copy, BitSet> more) {
+    more.forEach((copy, bytes) -> all.computeIfAbsent(copy, none -> new BitSet()).or(bytes));
+  }
+
+  private int quorum() {
+    return new Placement(world.ledger.members()).quorum();
+  }
+}

@@ -1,0 +1,10 @@
+package io.cutwatch.simulation;
+
+/** What a seed's faults are about. */
+enum Story {
+  /** Faults of every kind, of which few destroy data. At most one node joins, and one leaves. */
+  ANY_FAULT,
+
+  /** Members keep joining and leaving, dead or alive, while disks fail and hosts are lost. */
+  CHANGING_MEMBERS
+}
