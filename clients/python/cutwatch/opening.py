@@ -196,7 +196,11 @@ class _Opener:
             if file.is_empty():
                 recorder.open()
             else:
-                recorder.restart(inherits or file.was_heard_late())
+                try:
+                    recorder.restart(inherits or file.was_heard_late())
+                except NoRoom:
+                    file.give_up()  # No RESTART ends its open intervals, so a gap must.
+                    raise
                 if file.was_heard_late():
                     recorder.accept(UNREADABLE, None)
                     file.set_heard_late(False)

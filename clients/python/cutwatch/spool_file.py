@@ -4,6 +4,7 @@ import _thread
 import os
 import struct
 import time
+import zlib
 from functools import partial
 from operator import setitem
 from pathlib import Path
@@ -32,7 +33,8 @@ from .spool_layout import (
 )
 from .writer_lock import WriterLock
 
-_OVERFLOW_FILE = 1 << 20
+_BLOCKS_IN_A_FILE = (1 << 20) // BLOCK
+_CHECKSUM = struct.Struct("<II")
 _PRESENT = 1 << 48
 _GAP_BYTES = 16
 _RESERVED_BYTES = 256
@@ -61,6 +63,8 @@ class SpoolFile:
 
     def mark_opened(self) -> None:
         """Tells the shipper that a successor would know to look in the archive, and children that this one runs."""
+        if self._map[spool_layout.VERSION_AT] < spool_layout.FIRST_VERSION_WITH_CHECKSUMS:
+            self._store_now(spool_layout.FIRST_CHECKED, self._load(SPILLED) // BLOCK)
         self._map[spool_layout.VERSION_AT] = spool_layout.VERSION
         self._words[ARCHIVABLE // 8] = 1
         self._store_now(ENDING, 0)
@@ -221,18 +225,26 @@ class SpoolFile:
                 at = SLOTS_AT + self._slot(block) * BLOCK
                 content = bytes(self._map[at : at + BLOCK])
                 if block >= self._first_kept(self._load(SPILLED)):  # Otherwise its slot may have been reused.
-                    number, within = divmod(block * BLOCK, _OVERFLOW_FILE)
+                    number, before = divmod(block, _BLOCKS_IN_A_FILE)
                     with open(os.open(f"{self._path}.{number}", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                        if file.seek(0, os.SEEK_END) < within and self._load(RELEASED) < block * BLOCK:
-                            return False  # It has been truncated, and a hole would be read as records.
-                        file.seek(within)
-                        file.write(content)
+                        is_short = file.seek(0, os.SEEK_END) < before * self._spilled_size(block - 1)
+                        if is_short and self._load(RELEASED) < block * BLOCK:
+                            return False  # It has been truncated, and nothing behind a hole can be shipped.
+                        file.seek(before * self._spilled_size(block))
+                        file.write((content + self._checksum(block, content))[: self._spilled_size(block)])
                 state.spilled = (block + 1) * BLOCK
             return True
         except OSError as error:
             if not is_own(error):
                 raise
             return False
+
+    def _spilled_size(self, block: int) -> int:
+        has_any = self._map[spool_layout.VERSION_AT] >= spool_layout.FIRST_VERSION_WITH_CHECKSUMS
+        return BLOCK + _CHECKSUM.size if has_any and block >= self._load(spool_layout.FIRST_CHECKED) else BLOCK
+
+    def _checksum(self, block: int, content: bytes) -> bytes:
+        return _CHECKSUM.pack(zlib.crc32(struct.pack("<QQ", self._load(spool_layout.HISTORY), block) + content), 1)
 
     def _length(self) -> int:
         return self._load(COMMIT) >> 1

@@ -76,7 +76,7 @@ class ProbeTest(unittest.TestCase):
             flag.set(change % 2 == 0, "n" * 900)
         self.assertEqual(backlog.stat().st_size, 0)
 
-    def test_a_restart_with_no_room_starts_a_history_in_doubt(self) -> None:
+    def test_a_restart_with_no_room_leaves_a_gap_and_starts_a_tainted_history(self) -> None:
         def work() -> None:
             with self.open("a") as probe:
                 for change in range(500):
@@ -90,6 +90,7 @@ class ProbeTest(unittest.TestCase):
             work()
         self.assertTrue(is_tainted(self.open("a")))
         self.assertEqual(len(self.histories()), 2)
+        self.assertEqual(history.read_bytes()[UNRECORDED], 1)
 
     def test_with_no_run_it_does_nothing(self) -> None:
         with open_probe("a", run="", spool=self.root) as probe:

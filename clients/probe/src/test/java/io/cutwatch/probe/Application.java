@@ -18,7 +18,7 @@ enum Application {
   JAVA,
   PYTHON;
 
-  private static final int CHANGES = 100_000;
+  static final int CHANGES = 100_000;
 
   private static final String SCRIPT =
       """

@@ -283,7 +283,7 @@ class SpoolTest {
 
   @ParameterizedTest
   @EnumSource
-  void aSpoolOfVersionOneIsShippedAndBecomesVersionTwoAtARestart(Application restart)
+  void aSpoolOfVersionOneIsShippedAndBecomesVersionThreeAtARestart(Application restart)
       throws Exception {
     Shipment.probe(root, "a", DIRECT).open().close();
     SpoolEntry old = Shipment.histories(root).get(0);
@@ -294,7 +294,7 @@ class SpoolTest {
       restart.start(root).destroyForcibly().waitFor();
       assertThat(shipment.shipAll().count("restart")).isOne();
     }
-    assertThat(Files.readAllBytes(old.file())[VERSION_AT]).isEqualTo((byte) 2);
+    assertThat(Files.readAllBytes(old.file())[VERSION_AT]).isEqualTo((byte) 3);
   }
 
   @Test

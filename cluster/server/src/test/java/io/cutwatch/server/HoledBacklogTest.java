@@ -3,18 +3,24 @@ package io.cutwatch.server;
 import static io.cutwatch.api.Verdict.INCOMPLETE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.RunStart;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A backlog's file loses its bytes before it is full. Zeros in their place read as receives. */
+/** A backlog's file loses its bytes. Zeros in their place must not read as receives. */
 class HoledBacklogTest extends HostFixture {
   private static final int BEYOND_THE_SLOTS = 400_000;
   private static final int BEYOND_THE_RESERVE = 40;
@@ -50,9 +56,67 @@ class HoledBacklogTest extends HostFixture {
         .anyMatch(gap -> gap.reason().contains("before the history was stored in full"));
   }
 
+  /** As when the file is truncated just before the probe writes its next block. */
+  @Test
+  void zerosInPlaceOfAMatchAreANamedGap() throws IOException, InterruptedException {
+    start(RUN);
+    Path file;
+    try (Probe a = open(RUN, "spool", "a");
+        Probe b = open(RUN, "spool", "b")) {
+      file = Path.of(spoolOfA() + ".1");
+      a.accept(b.stamp());
+      b.flag("leader").set(true);
+      workUntil(a, file, 1);
+      work(a, BEYOND_THE_SLOTS / 2);
+      a.flag("leader").set(true);
+      a.flag("leader").set(false);
+      workUntil(a, Path.of(spoolOfA() + ".2"), 1);
+    }
+    Files.write(file, new byte[(int) Files.size(file)]);
+    ship("h", "spool");
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).gaps())
+        .anyMatch(gap -> gap.process().equals("a") && gap.reason().contains("spool was damaged"));
+  }
+
+  /** The first history ends with its flag down, and no RESTART ever ends that interval. */
+  @ParameterizedTest
+  @EnumSource
+  void aHistoryThatIsPassedOverMatchesNothingLater(StampKind kind) throws Exception {
+    var early = new WatchSpec("early", "NOT up@a AND x@b", null);
+    cluster.client.startRun(RUN, new RunStart(List.of("a", "b"), List.of(), List.of(early)));
+    Supplier<Probe> openA =
+        () -> Probe.builder("a").run(RUN).spool(root.resolve("spool")).stamps(kind).open();
+    try (Probe b = Probe.builder("b").run(RUN).spool(root.resolve("spool")).stamps(kind).open()) {
+      Path blocked;
+      try (Probe a = openA.get()) {
+        blocked = Files.createDirectory(Path.of(spoolOfA() + ".0")); // As a full disk does.
+        a.flag("up").set(true);
+        b.accept(a.stamp());
+        work(a, BEYOND_THE_SLOTS);
+      }
+      while (new Spool(root.resolve("spool")).run(RUN).histories().size() == 2) {
+        try (Probe a = openA.get()) {
+          if (new Spool(root.resolve("spool")).run(RUN).histories().size() > 2) {
+            a.flag("up").set(true);
+            b.accept(a.stamp());
+            b.flag("x").set(true);
+            b.flag("x").set(false);
+          }
+        }
+      }
+      Files.delete(blocked);
+    }
+    ship("h", "spool");
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).verdict()).as("%s", finalWatch(RUN)).isEqualTo(INCOMPLETE);
+  }
+
   /** Only the lost bytes show that a's last life leads after b has stopped. */
   @Test
-  void aRestartWithNoRoomStartsAHistoryInDoubt() throws IOException, InterruptedException {
+  void aRestartWithNoRoomStartsATaintedHistory() throws IOException, InterruptedException {
     start(RUN);
     Path file;
     try (Probe a = open(RUN, "spool", "a");

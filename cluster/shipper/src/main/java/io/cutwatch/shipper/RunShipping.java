@@ -20,6 +20,7 @@ final class RunShipping {
   static final String REBOOT = "its host restarted before the history was stored in full";
   static final String DELETED = "its spool was deleted before the history was stored in full";
   static final String TRUNCATED = "its spool was truncated before the history was stored in full";
+  static final String DAMAGED = "its spool was damaged before the history was stored in full";
 
   /** After this long a history is listed though unconfirmed, so that the gap can name it. */
   static final long CONFIRMATION_PATIENCE_MILLIS = 5_000;
@@ -177,7 +178,7 @@ final class RunShipping {
       if (shipment.isCutShort()) {
         dispatcher.streams.remove(shipment);
         shipment.giveUp();
-        reportLoss(shipment, shipment.isTruncated() ? TRUNCATED : DELETED);
+        reportLoss(shipment, shipment.causeOfLoss());
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.probe.spool.DamagedBacklogException;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import io.cutwatch.wire.PageBuilder;
 import java.io.EOFException;
@@ -153,7 +154,7 @@ final class Shipment {
     lackOfBytes = null;
     try {
       spool.read(paged, page.room(count), page.position(), count);
-    } catch (NoSuchFileException | EOFException e) {
+    } catch (NoSuchFileException | EOFException | DamagedBacklogException e) {
       lackOfBytes = e;
       throw e;
     }
@@ -190,13 +191,17 @@ final class Shipment {
     return state != State.EARLIER_BOOT && !lost;
   }
 
-  /** Whether its process is gone, and the rest cannot be sent since a file is gone or truncated. */
+  /** Whether its process is gone, and the rest cannot be sent since a file is gone or damaged. */
   boolean isCutShort() {
     return !lost && confirmed >= paged && (sealLackedFile || (lackOfBytes != null && isOver()));
   }
 
-  boolean isTruncated() {
-    return lackOfBytes instanceof EOFException;
+  /** Why it {@link #isCutShort}. */
+  String causeOfLoss() {
+    if (lackOfBytes instanceof DamagedBacklogException) {
+      return RunShipping.DAMAGED;
+    }
+    return lackOfBytes instanceof EOFException ? RunShipping.TRUNCATED : RunShipping.DELETED;
   }
 
   /** Gives up the rest. Its length stays, since its latest sighting holds for no shorter one. */

@@ -23,7 +23,7 @@ public final class LittleEndian {
     BUFFER_WORDS.set(bytes, at, word);
   }
 
-  static long word(byte[] bytes, int at) {
+  public static long word(byte[] bytes, int at) {
     return (long) WORDS.get(bytes, at);
   }
 

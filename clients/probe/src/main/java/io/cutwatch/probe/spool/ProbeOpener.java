@@ -76,29 +76,30 @@ final class ProbeOpener {
     }
     NameIndex index = NameIndex.of(run);
     List<Predecessor> earlier = predecessorsLastAliveFirst(index);
-    boolean inDoubt = false;
+    boolean passedOver = false;
     Probe probe = null;
     for (Predecessor predecessor : earlier) {
       if (probe == null && !predecessor.forked()) {
         Acquisition turn = takeOver(predecessor.entry(), true);
         List<Predecessor> doubles = doublesOf(predecessor, earlier);
         try {
-          probe = writeTo(predecessor.entry(), turn, true, Life.of(inDoubt || !doubles.isEmpty()));
+          probe =
+              writeTo(predecessor.entry(), turn, true, Life.of(passedOver || !doubles.isEmpty()));
         } catch (NoRoomException full) {
           // Room may never return, as after the loss of a backlog's file.
           Warnings.warn("not continuing a history of " + process + ": " + full.getMessage());
-          inDoubt = true;
+          passedOver = true;
         }
         if (probe != null) {
           end(doubles, probe);
         }
-        inDoubt |= mayHaveDied(predecessor, turn);
+        passedOver |= mayHaveDied(predecessor, turn);
       }
     }
     if (probe == null) {
-      probe = create(index, inDoubt);
+      probe = create(index, passedOver);
     }
-    if (inDoubt) {
+    if (passedOver) {
       // If that process has died, this one follows all that it had heard.
       probe.accept(IdleProbe.TOO_LATE.stamp());
     }
@@ -177,9 +178,9 @@ final class ProbeOpener {
     return file.isEndedAsDouble() && file.commitWord() == commit ? stamp : null;
   }
 
-  private boolean mayHaveDied(Predecessor passedOver, Acquisition turn) throws IOException {
+  private boolean mayHaveDied(Predecessor other, Acquisition turn) throws IOException {
     return turn.owner() == Owner.UNKNOWN
-        && openWhereverItIs(passedOver.entry()).lastAliveMicros() <= passedOver.lastAliveMicros();
+        && openWhereverItIs(other.entry()).lastAliveMicros() <= other.lastAliveMicros();
   }
 
   private static Acquisition takeOver(SpoolEntry entry, boolean showAlive) throws IOException {
@@ -288,6 +289,8 @@ final class ProbeOpener {
       }
       file.syncHeader(); // Or a power loss could bring back a header that says "ended".
     } else {
+      // No RESTART ends its open intervals, so a gap must. The mark for that needs no room.
+      file.setUnrecorded(true);
       throw new NoRoomException(entry);
     }
     if (life == Life.DOUBLE) {

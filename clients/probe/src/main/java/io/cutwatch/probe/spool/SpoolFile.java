@@ -42,6 +42,7 @@ import java.nio.file.StandardOpenOption;
  *   88  1 while a receive after a close is missing and no DAMAGE says so
  *   96  while the latest life is unborn: 1 + when the history was last alive before it
  *  104  the time at which a namesake's restart last ended it
+ *  112  the first block whose spilled copy has a checksum
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
  *  208  hash of a boot id, under which a reader found the process alive
@@ -62,8 +63,10 @@ class SpoolFile {
 
   private static final long MAGIC = 0x6c6f6f7073747563L;
 
-  /** Version 1 reads the same, and has 0 in the later fields. */
-  private static final int VERSION = 2;
+  /** Earlier versions read the same, and have 0 in the later fields. */
+  private static final int VERSION = 3;
+
+  private static final int FIRST_VERSION_WITH_CHECKSUMS = 3;
 
   private static final int VERSION_AT = 8;
   private static final int KIND_AT = 12;
@@ -77,6 +80,7 @@ class SpoolFile {
   private static final int HEARD_LATE_AT = 88;
   private static final int UNBORN_AFTER_AT = 96;
   private static final int ENDED_AS_DOUBLE_AT = 104;
+  private static final int FIRST_CHECKED_AT = 112;
   static final int RELEASED_AT = 192;
   static final int LAST_SEEN_AT = 200;
   private static final int SEEN_IN_BOOT_AT = 208;
@@ -173,6 +177,11 @@ class SpoolFile {
     return map.getLong(OPENED_AT);
   }
 
+  /** The wall clock less the monotonic one, when the file was created. It is 0 in version 1. */
+  long bootStartMillis() {
+    return map.getLong(BOOT_START_AT);
+  }
+
   /** An older probe could not find it in the {@link Archive}, nor bear its being moved there. */
   boolean isArchivable() {
     return map.getLong(ARCHIVABLE_AT) == 1;
@@ -180,8 +189,18 @@ class SpoolFile {
 
   /** From now on the file may have this version's marks, which an older reader must not miss. */
   void markOpened() {
+    if (map.getInt(VERSION_AT) < FIRST_VERSION_WITH_CHECKSUMS) {
+      release(FIRST_CHECKED_AT, spilled() / BLOCK_BYTES);
+    }
     map.putInt(VERSION_AT, VERSION);
     release(ARCHIVABLE_AT, 1);
+  }
+
+  /** A reader asks only about a block that it has seen to be {@link #spilled}. */
+  boolean hasChecksum(long block) {
+    boolean hasAny = map.getInt(VERSION_AT) >= FIRST_VERSION_WITH_CHECKSUMS;
+    VarHandle.acquireFence(); // An upgrade stores the version last.
+    return hasAny && block >= acquire(FIRST_CHECKED_AT);
   }
 
   /** Either this sees a child's report, or that child sees this mark and fails. */
@@ -234,7 +253,7 @@ class SpoolFile {
       return true;
     }
     return (map.getLong(OWN_BOOT_ID_AT) != 0 || Host.hasOwnBootId())
-        && Math.abs(map.getLong(BOOT_START_AT) - Host.bootStartMillis()) <= SAME_START_MILLIS;
+        && Math.abs(bootStartMillis() - Host.bootStartMillis()) <= SAME_START_MILLIS;
   }
 
   void markSeenInThisBoot() throws IOException {

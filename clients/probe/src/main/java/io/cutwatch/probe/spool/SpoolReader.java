@@ -109,6 +109,7 @@ public final class SpoolReader implements AutoCloseable {
    *
    * @throws java.nio.file.NoSuchFileException if a file that had them has been deleted
    * @throws java.io.EOFException if it has been truncated
+   * @throws DamagedBacklogException if it has other bytes than were written
    */
   public void read(long offset, byte[] into, int at, int count) throws IOException {
     if (offset < released() || count < 0 || isPastEnd(offset + count)) {
