@@ -22,6 +22,21 @@ class SoakIT extends SoakFixture {
   }
 
   @Test
+  void aFleetOfManyHostsSharesThreeJvms() throws Exception {
+    JsonNode figures = rightAnswers("--shape fleet --shippers 7 --nodes 3 --seconds 5 --pairs 0");
+    assertThat(figures.get("hosts").asInt()).isEqualTo(7);
+    assertThat(figures.get("os_processes").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void severalRunsAtOnceAreEachChecked() throws Exception {
+    JsonNode figures = rightAnswers("--transport memory --runs 3 --seconds 3 --alternate 1");
+    assertThat(figures.get("runs").asInt()).isEqualTo(3);
+    assertThat(figures.get("offered_per_s").asInt()).isEqualTo(18_000);
+    assertThat(figures.get("os_processes").asInt()).isEqualTo(3);
+  }
+
+  @Test
   void killedSoakLeavesNoProcessAndNoData() throws Exception {
     try (Running soak = soak("--seconds 600 --pairs 0 --series " + directory.resolve("s.csv"))) {
       soak.awaitOutput("plants found");
@@ -41,6 +56,8 @@ class SoakIT extends SoakFixture {
     "--alternate,0,--alternate must be",
     "--spread,1025,--spread must be",
     "--spread,-1,--spread must be",
+    "--runs,0,--runs must be",
+    "--nodes,0,--nodes must be",
     "--retain,-1,--retain must be",
     "--agents,127.0.0.1:1,needs --cluster"
   })

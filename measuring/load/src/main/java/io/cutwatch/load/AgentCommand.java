@@ -3,6 +3,7 @@ package io.cutwatch.load;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.load.rig.Agent;
 import io.cutwatch.load.rig.ClusterAccess;
+import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Workspace;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -47,17 +48,24 @@ public final class AgentCommand implements Callable<Integer> {
       description = "Run nothing; only measure the nodes on this machine.")
   private boolean measureOnly;
 
+  @Option(
+      names = "--shippers",
+      paramLabel = "N",
+      description = "Stand for N hosts, each with its own spool and shipper (default: 1).")
+  private int shippers = 1;
+
   @Mixin private ProductOption product = new ProductOption();
 
   @Mixin private ScratchOption scratch = new ScratchOption();
 
   @Override
   public Integer call() throws IOException {
+    WorkloadOptions.requireWithin("--shippers", shippers, 1, Rig.MAX_SHIPPERS);
     product.apply();
     Address address = Address.parse(listen);
     ClusterAccess access = new ClusterAccess(Address.parseList(cluster), credential);
     try (Workspace workspace = scratch.open();
-        Agent agent = new Agent(workspace, address, access, measureOnly)) {
+        Agent agent = new Agent(workspace, address, access, measureOnly ? 0 : shippers)) {
       System.out.println("agent listening on " + address);
       agent.serve();
     }

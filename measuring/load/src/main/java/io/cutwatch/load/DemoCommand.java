@@ -7,6 +7,7 @@ import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Workspace;
 import io.cutwatch.load.soak.Delay;
+import io.cutwatch.load.soak.Setup;
 import io.cutwatch.load.soak.Trial;
 import io.cutwatch.load.soak.Window;
 import io.cutwatch.load.tidewater.Counter;
@@ -43,7 +44,7 @@ public final class DemoCommand implements Callable<Integer> {
     Trial.Outcome outcome;
     heading("1. Starting the debugger");
     try (Workspace workspace = scratch.open();
-        Rig rig = Rig.local(workspace, 1)) {
+        Rig rig = Rig.local(workspace, 3, List.of(1))) {
       say(
           "Three nodes, each with its own disk: "
               + String.join(", ", rig.nodes().stream().map(Object::toString).toList()));
@@ -52,7 +53,8 @@ public final class DemoCommand implements Callable<Integer> {
       heading("3. Running a settlement service of " + processes + " processes, on real sockets");
       say("Leadership and locks change hands all the time. One handoff has a bug.");
       System.out.println();
-      outcome = new Trial(rig, WORKLOAD, StampKind.DEFAULT, 1, 1, null).run(new Narrator());
+      outcome =
+          new Trial(rig, WORKLOAD, new Setup(StampKind.DEFAULT, 1, 1, null, 1)).run(new Narrator());
       showVerdicts(outcome);
     }
     heading("5. Cleaned up");

@@ -6,13 +6,16 @@ import io.cutwatch.load.rig.Rig;
 import io.cutwatch.load.rig.Workspace;
 import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.soak.Figures;
+import io.cutwatch.load.soak.Setup;
 import io.cutwatch.load.soak.Soak;
 import io.cutwatch.load.soak.TimeSeries;
+import io.cutwatch.load.tidewater.Shape;
 import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Spread;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.report.Units;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,8 +51,17 @@ public final class SoakCommand implements Callable<Integer> {
   private static final int ALTERNATE_SECONDS = 20;
   private static final int MAX_PER_JVM = 100_000;
 
+  private static final int MAX_NODES = 100;
+  private static final int MAX_RUNS = 100;
+
   /** So 10,000 processes have three hosts on one machine, as they would on agents. */
   private static final double PROCESSES_PER_SHIPPER = 3_500;
+
+  /** In memory, further shippers share these JVMs, since each would compile the service again. */
+  private static final int LEAST_SHARED_JVMS = 3;
+
+  private static final double FLEET_SHIPPERS = 300;
+  private static final int FLEET_NODES = 6;
 
   /** What can be made to fail. */
   enum Faults {
@@ -113,8 +126,21 @@ public final class SoakCommand implements Callable<Integer> {
       names = "--shippers",
       paramLabel = "N",
       description =
-          "Divide the service on this machine among N spools and shippers (default: 1; in memory, one for every 3,500 processes).")
+          "Divide the service on this machine among N spools and shippers (default: 1; in memory, one for every 3,500 processes; 300 for a fleet).")
   private @Nullable Integer givenShippers;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "How many nodes to start (default: 3; for a fleet, 6).")
+  private @Nullable Integer givenNodes;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      description =
+          "Play N copies of the service at once on the same hosts, each a run with its own seed (default: 1).")
+  private int runs = 1;
 
   @Option(names = "--json", description = "Print the figures as one JSON object.")
   private boolean json;
@@ -133,7 +159,7 @@ public final class SoakCommand implements Callable<Integer> {
   @Option(
       names = "--cluster",
       paramLabel = "HOST:PORT[,...]",
-      description = "Use this running cluster, in place of three new nodes.")
+      description = "Use this running cluster, in place of new nodes.")
   private @Nullable String cluster;
 
   @Option(
@@ -159,17 +185,29 @@ public final class SoakCommand implements Callable<Integer> {
       throw new BadInputException(
           "--faults breaks only nodes that soak starts, so not with --cluster");
     }
+    if (cluster != null && givenNodes != null) {
+      throw new BadInputException("--nodes counts nodes that soak starts, so not with --cluster");
+    }
+    WorkloadOptions.requireWithin("--runs", runs, 1, MAX_RUNS);
+    if (agents != null && runs > 1) {
+      throw new BadInputException(
+          "an agent plays one run at a time, so --runs is not for --agents");
+    }
     Workload load = workload.toWorkload();
     if (agents != null && product.isGiven()) {
       throw new BadInputException("with --agents, give --product to each soak-agent");
     }
     product.apply();
     Soak.Plan plan = plan(load);
-    int shippers = shippers(load);
+    List<Integer> shippers = shippersByHost(load);
+    int nodes =
+        Objects.requireNonNullElse(givenNodes, load.shape() == Shape.FLEET ? FLEET_NODES : 3);
+    WorkloadOptions.requireWithin("--nodes", nodes, faults == Faults.NODES ? 3 : 1, MAX_NODES);
     Figures figures;
-    try (TimeSeries series = seriesFile == null ? null : new TimeSeries(seriesFile, load.rate());
+    try (TimeSeries series =
+            seriesFile == null ? null : new TimeSeries(seriesFile, load.rate() * runs);
         Workspace workspace = scratch.open();
-        Rig rig = openRig(workspace, shippers)) {
+        Rig rig = openRig(workspace, nodes, shippers)) {
       figures = new Soak(rig, plan, series, SoakCommand::log).run();
     }
     System.out.print(json ? figures.toJson() : figures.toText());
@@ -196,10 +234,7 @@ public final class SoakCommand implements Callable<Integer> {
     WorkloadOptions.requireWithin("--retain", retainSeconds, 0, Integer.MAX_VALUE);
     return new Soak.Plan(
         load,
-        stamps,
-        perJvm,
-        spread,
-        retention(),
+        new Setup(stamps, perJvm, spread, retention(), runs),
         pairs,
         alternateSeconds,
         faults == Faults.NODES,
@@ -223,22 +258,30 @@ public final class SoakCommand implements Callable<Integer> {
     return new Soak.Pause(from, from + pauseSeconds);
   }
 
-  private int shippers(Workload load) {
-    if (givenShippers == null) {
-      double wanted = Layouts.of(load).processes() / PROCESSES_PER_SHIPPER;
-      return load.transport() == Transport.MEMORY ? (int) Math.ceil(wanted) : 1;
+  /** How many shippers each host on this machine has. */
+  private List<Integer> shippersByHost(Workload load) {
+    if (givenShippers != null && agents != null) {
+      throw new BadInputException("with --agents, give --shippers to each soak-agent");
     }
-    if (agents != null) {
-      throw new BadInputException("each agent has one shipper, so --shippers is not for --agents");
-    }
-    WorkloadOptions.requireWithin("--shippers", givenShippers, 1, 100);
-    return givenShippers;
+    boolean inMemory = load.transport() == Transport.MEMORY;
+    int needed =
+        inMemory ? (int) Math.ceil(Layouts.of(load).processes() / PROCESSES_PER_SHIPPER) : 1;
+    int usual =
+        load.shape() == Shape.FLEET
+            ? (int) Math.min(Rig.MAX_SHIPPERS, Math.ceil(FLEET_SHIPPERS * load.scale()))
+            : needed;
+    int shippers = Objects.requireNonNullElse(givenShippers, usual);
+    WorkloadOptions.requireWithin("--shippers", shippers, 1, Rig.MAX_SHIPPERS);
+    int hosts = inMemory ? Math.min(shippers, Math.max(LEAST_SHARED_JVMS, needed)) : shippers;
+    return IntStream.range(0, hosts).mapToObj(host -> (shippers + host) / hosts).toList();
   }
 
-  private Rig openRig(Workspace workspace, int shippers) throws IOException, InterruptedException {
+  private Rig openRig(Workspace workspace, int nodes, List<Integer> shippers)
+      throws IOException, InterruptedException {
     if (cluster == null) {
-      log("starting three nodes and " + (shippers == 1 ? "a shipper" : shippers + " shippers"));
-      return Rig.local(workspace, shippers);
+      int count = shippers.stream().mapToInt(each -> each).sum();
+      log("starting " + Units.count(nodes, "node") + " and " + Units.count(count, "shipper"));
+      return Rig.local(workspace, nodes, shippers);
     }
     List<Address> hosts = agents == null ? List.of() : Address.parseList(agents);
     if (Set.copyOf(hosts).size() < hosts.size()) {

@@ -18,6 +18,7 @@ final class WorkloadOptions {
   private static final int WEEK_SECONDS = 7 * 24 * 3600;
   private static final int STANDARD_WATCHES = 20;
   private static final int WATCHES_PER_SCALE = 12;
+  private static final int FLEET_WATCHES = 1_000;
   private static final int PLANTS = 1_200;
   private static final int PLANTS_PER_SECOND = 10;
 
@@ -59,7 +60,7 @@ final class WorkloadOptions {
       names = "--shape",
       paramLabel = "SHAPE",
       description =
-          "standard (the default), mesh, groups or lagging; in memory only: queued, brokered, quorums, churning, buggy or cells.")
+          "standard (the default), mesh, groups or lagging; in memory only: queued, brokered, quorums, churning, buggy, cells or fleet.")
   private Shape shape = Shape.STANDARD;
 
   @Option(
@@ -87,7 +88,7 @@ final class WorkloadOptions {
       names = "--watch-count",
       paramLabel = "N",
       description =
-          "How many watches (default: 12 times the scale, and at least 20). Further ones are narrow.")
+          "How many watches (default: 12 times the scale, and at least 20; 1,000 for a fleet). Further ones are narrow.")
   private @Nullable Integer watchCount;
 
   @Option(
@@ -107,10 +108,11 @@ final class WorkloadOptions {
     requireWithin("--seconds", seconds, 1, WEEK_SECONDS);
     requireWithin("--warm-up", warmUp, 0, 3600);
     requireWithin("--lag", lagSeconds, 1, 300);
+    double usualWatches =
+        shape == Shape.FLEET ? FLEET_WATCHES * Math.min(1, scale) : WATCHES_PER_SCALE * scale;
     int watches =
-        watchCount != null
-            ? watchCount
-            : Math.max(STANDARD_WATCHES, (int) Math.round(WATCHES_PER_SCALE * scale));
+        Objects.requireNonNullElse(
+            watchCount, Math.max(STANDARD_WATCHES, (int) Math.round(usualWatches)));
     int otherWatches = Layouts.broadWatches(scale, shape);
     requireWithin("--watch-count", watches, otherWatches + 1, 2000);
     long lagMillis = LAGGED.contains(shape) ? lagSeconds * 1000L : 0;

@@ -14,7 +14,7 @@ import javax.net.ssl.SSLServerSocket;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lends this machine to one soak at a time. It runs the service and a shipper, and nothing else: a
+ * Lends this machine to one soak at a time. It runs the service and shippers, and nothing else: a
  * request holds only numbers and names, never a command or a path.
  */
 public final class Agent implements AutoCloseable {
@@ -23,14 +23,12 @@ public final class Agent implements AutoCloseable {
   private final ServerSocket listener;
   private final LocalHost host;
 
-  /** With {@code measureOnly} it runs nothing, and only measures the nodes on this machine. */
-  public Agent(Workspace workspace, Address listen, ClusterAccess cluster, boolean measureOnly)
+  /** With no shippers it runs nothing, and only measures the nodes on this machine. */
+  public Agent(Workspace workspace, Address listen, ClusterAccess cluster, int shippers)
       throws IOException {
     listener = listen(listen, cluster.credential());
     host = new LocalHost(workspace, listen.host());
-    if (!measureOnly) {
-      host.startShipper(cluster, true);
-    }
+    host.startShippers(shippers, cluster, true);
   }
 
   private static ServerSocket listen(Address address, @Nullable Credential credential)
@@ -98,7 +96,7 @@ public final class Agent implements AutoCloseable {
     }
     return switch (request.call()) {
       case MEASURE -> host.measure(request.nodes().stream().map(Address::parse).toList());
-      case SHIPPER -> host.shipper();
+      case SHIPPERS -> host.shippers();
       case LAUNCH -> host.launch(Objects.requireNonNull(request.share()));
       case CONNECT -> {
         host.connect(request.peers());

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection between a soak and an agent: calls of {@link Host}, as a length and then JSON. */
 final class AgentWire implements AutoCloseable {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   private static final int MAX_BYTES = 32 << 20;
 
   /** All that an agent can be asked to do. */
   enum Call {
     MEASURE,
-    SHIPPER,
+    SHIPPERS,
     LAUNCH,
     CONNECT,
     BEGIN,

@@ -9,20 +9,27 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A machine that runs some of the service's processes, one run after another, and a shipper. */
+/**
+ * A machine that runs some of the service's processes, one run after another, and their shippers.
+ */
 interface Host extends AutoCloseable {
   /**
    * A host's share of a run.
    *
    * @param run null to run without the library
    * @param perJvm how many of the processes share an OS process
+   * @param byShipper the processes of each of its shippers
    */
   record Share(
       Workload workload,
       @Nullable String run,
       StampKind stamps,
       int perJvm,
-      List<Integer> processes) {}
+      List<List<Integer>> byShipper) {
+    List<Integer> processes() {
+      return byShipper.stream().flatMap(List::stream).toList();
+    }
+  }
 
   /**
    * The processes of a share, once they listen.
@@ -35,8 +42,8 @@ interface Host extends AutoCloseable {
   /** From now on, measures the cluster's nodes that are on this machine. Returns how many. */
   int measure(List<Address> members) throws IOException;
 
-  /** The name of its shipper, or null if it runs no processes and only measures nodes. */
-  @Nullable String shipper() throws IOException;
+  /** The names of its shippers. It has none if it runs no processes and only measures nodes. */
+  List<String> shippers() throws IOException;
 
   Launched launch(Share share) throws IOException;
 

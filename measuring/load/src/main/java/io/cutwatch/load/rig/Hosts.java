@@ -13,11 +13,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Calls many hosts at once. */
-final class Hosts {
+public final class Hosts {
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Daemons.named("host-call"));
 
-  interface Call<H, T> {
+  public interface Call<H, T> {
     T on(H host) throws IOException;
   }
 
@@ -37,7 +37,7 @@ final class Hosts {
   }
 
   /** Fails as soon as one host does, since the others may be waiting for that one. */
-  static <H, T> List<T> onEach(List<H> hosts, Call<H, T> call) throws IOException {
+  public static <H, T> List<T> onEach(List<H> hosts, Call<H, T> call) throws IOException {
     CompletionService<T> done = new ExecutorCompletionService<>(THREADS);
     List<Future<T>> calls = hosts.stream().map(host -> done.submit(() -> call.on(host))).toList();
     try {

@@ -1,55 +1,50 @@
 package io.cutwatch.load.rig;
 
-import io.cutwatch.launch.Launcher;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
-/** This machine as a host: worker JVMs, a shipper, and meters on whichever nodes are here. */
+/** This machine as a host: worker JVMs, shippers, and meters on whichever nodes are here. */
 final class LocalHost implements Host {
   private static final int HEAP_MEBIBYTES_PER_PROCESS = 384;
 
-  /** A shipper that leaves a lasting cluster must retire, or later runs would wait for it. */
-  private static final int RETIRE_SECONDS = 15;
-
   private final Workspace workspace;
   private final String address;
-  private final String name = "load-" + UUID.randomUUID().toString().substring(0, 8);
+  private final LocalShippers shippers;
   private final Map<String, NodeMeter> nodes = new TreeMap<>();
-  private final ProcessMeter shipperMeter = new ProcessMeter();
-  private @Nullable String shipper;
   private List<WorkerProcess> workers = List.of();
   private CompletableFuture<?> allKilled = CompletableFuture.completedFuture(true);
 
   /** The service's processes will listen on {@code address}. */
   LocalHost(Workspace workspace, String address) {
-    this.workspace = workspace;
-    this.address = address;
+    this(workspace, address, new LocalShippers(workspace));
   }
 
-  void startShipper(ClusterAccess cluster, boolean clusterLasts) throws IOException {
-    shipper = name;
-    List<String> arguments = new ArrayList<>(List.of("ship", "--host", shipper));
-    arguments.addAll(List.of("--spool", workspace.resolve(name + ".spool").toString()));
-    arguments.addAll(cluster.toArguments());
-    ProcessBuilder command =
-        Launcher.command(arguments.toArray(String[]::new)).redirectOutput(Redirect.DISCARD);
-    shipperMeter.follow(
-        workspace.start(command, name + ".log", clusterLasts ? RETIRE_SECONDS : 0).toHandle());
+  private LocalHost(Workspace workspace, String address, LocalShippers shippers) {
+    this.workspace = workspace;
+    this.address = address;
+    this.shippers = shippers;
+  }
+
+  void startShippers(int count, ClusterAccess cluster, boolean clusterLasts) throws IOException {
+    shippers.start(count, cluster, clusterLasts);
+  }
+
+  /** The same shippers, for the processes of another run at the same time. */
+  LocalHost forAnotherRun() {
+    return new LocalHost(workspace, address, shippers);
   }
 
   @Override
@@ -64,11 +59,8 @@ final class LocalHost implements Host {
   }
 
   @Override
-  public @Nullable String shipper() throws IOException {
-    if (shipper != null && !shipperMeter.following()) {
-      throw new IOException("the shipper has stopped: " + workspace.tailOf(name + ".log"));
-    }
-    return shipper;
+  public List<String> shippers() throws IOException {
+    return shippers.names();
   }
 
   @Override
@@ -78,12 +70,18 @@ final class LocalHost implements Host {
     workers = started;
     ProcessBuilder command = workerCommand(share);
     List<Integer> processes = share.processes();
+    Map<Integer, Integer> shipperByProcess = new HashMap<>();
+    for (int shipper = 0; shipper < share.byShipper().size(); shipper++) {
+      for (int process : share.byShipper().get(shipper)) {
+        shipperByProcess.put(process, shipper);
+      }
+    }
     for (int from = 0; from < processes.size(); from += share.perJvm()) {
       List<Integer> own =
           processes.subList(from, Math.min(processes.size(), from + share.perJvm()));
       WorkerProcess worker = new WorkerProcess(workspace, command, share.workload(), own);
       started.add(worker);
-      worker.listen(address, share.run() != null);
+      worker.listen(address, share.run() != null, shipperByProcess);
     }
     // The peers of one that dies might wait for it for ever.
     allKilled =
@@ -112,7 +110,7 @@ final class LocalHost implements Host {
     environment.keySet().removeIf(name -> name.startsWith("CUTWATCH_"));
     if (share.run() != null) {
       environment.put(ProbeBuilder.RUN_VARIABLE, share.run());
-      environment.put(ProbeBuilder.SPOOL_VARIABLE, workspace.resolve(name + ".spool").toString());
+      environment.put(ProbeBuilder.SPOOL_VARIABLE, shippers.firstSpool().toString());
       environment.put(ProbeBuilder.STAMPS_VARIABLE, share.stamps().toString());
     }
     return command;
@@ -159,13 +157,10 @@ final class LocalHost implements Host {
     for (Map.Entry<String, NodeMeter> node : nodes.entrySet()) {
       parts.put(node.getKey(), node.getValue().read());
     }
-    return new Usage(
-        Mark.nowMicros(),
-        parts,
-        shipper() == null ? Map.of() : Map.of(name, shipperMeter.read(Map.of())));
+    return new Usage(Mark.nowMicros(), parts, shippers.usage());
   }
 
-  /** Ends the current run's processes. The shipper lasts as long as the workspace. */
+  /** Ends the current run's processes. The shippers last as long as the workspace. */
   @Override
   public void close() {
     workers.forEach(WorkerProcess::kill);

@@ -32,7 +32,7 @@ public record Progress(
         rest.stream().filter(word -> !word.contains(",")).map(Long::valueOf).toList());
   }
 
-  static Progress sum(List<Progress> parts) {
+  public static Progress sum(List<Progress> parts) {
     int jvms = parts.stream().mapToInt(Progress::jvms).sum();
     long origin = parts.get(0).micros;
     long offsets = parts.stream().mapToLong(part -> (part.micros - origin) * part.jvms).sum();

@@ -52,8 +52,8 @@ final class RemoteHost implements Host {
   }
 
   @Override
-  public @Nullable String shipper() throws IOException {
-    return call(request(Call.SHIPPER), String.class);
+  public List<String> shippers() throws IOException {
+    return List.of(Objects.requireNonNull(call(request(Call.SHIPPERS), String[].class)));
   }
 
   @Override

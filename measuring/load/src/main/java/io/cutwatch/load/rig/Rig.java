@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A cluster and the hosts that load it, ready for one run after another. */
 public final class Rig implements AutoCloseable {
-  private static final int NODES = 3;
+  public static final int MAX_SHIPPERS = 1_000;
+
   private static final Duration SHIPPER_TIMEOUT = Duration.ofMinutes(2);
   private static final long POLL_MS = 100;
 
@@ -34,7 +34,8 @@ public final class Rig implements AutoCloseable {
   private final List<Host> running = new ArrayList<>();
   private final List<Lookout> lookouts = new ArrayList<>();
   private final List<String> shippers = new ArrayList<>();
-  private final Service service = new Service(running);
+  private final List<Service> services = new ArrayList<>(List.of(new Service(running)));
+  private final List<Host> ofOtherRuns = new ArrayList<>();
   private List<Host> withNodes = List.of();
 
   private Rig(Workspace workspace, ClusterAccess cluster, @Nullable LocalCluster ownCluster) {
@@ -45,11 +46,11 @@ public final class Rig implements AutoCloseable {
     members = ownCluster == null ? cluster.members() : ownCluster.addresses();
   }
 
-  /** Starts three nodes and the shippers on this machine. They end with the workspace. */
-  public static Rig local(Workspace workspace, int shippers)
+  /** Starts the nodes and the shippers on this machine. They end with the workspace. */
+  public static Rig local(Workspace workspace, int count, List<Integer> shippers)
       throws IOException, InterruptedException {
-    LocalCluster nodes = LocalCluster.start(workspace.resolve("cluster"), NODES);
-    for (int node = 0; node < NODES; node++) {
+    LocalCluster nodes = LocalCluster.start(workspace.resolve("cluster"), count);
+    for (int node = 0; node < count; node++) {
       workspace.adopt(nodes.pid(node), 0);
     }
     var access = new ClusterAccess(nodes.addresses(), Launcher.inheritedCredential());
@@ -59,30 +60,30 @@ public final class Rig implements AutoCloseable {
   }
 
   /**
-   * Uses a running cluster. The service runs at the agents, or here, with so many shippers, if
-   * there are none.
+   * Uses a running cluster. The service runs at the agents, or here, on hosts with so many shippers
+   * each, if there are none.
    */
   public static Rig against(
-      Workspace workspace, ClusterAccess cluster, List<Address> agents, int shippers)
+      Workspace workspace, ClusterAccess cluster, List<Address> agents, List<Integer> shippers)
       throws IOException, InterruptedException {
     Rig rig = new Rig(workspace, cluster, null);
     rig.addHosts(agents, shippers);
     return rig;
   }
 
-  private void addHosts(List<Address> agents, int shippersHere)
+  private void addHosts(List<Address> agents, List<Integer> shippersHere)
       throws IOException, InterruptedException {
-    for (int host = 0; host < (agents.isEmpty() ? shippersHere : 1); host++) {
+    for (int count : agents.isEmpty() ? shippersHere : List.of(0)) {
       LocalHost here = new LocalHost(workspace, Address.LOOPBACK);
       all.add(here);
-      if (agents.isEmpty()) {
-        here.startShipper(cluster, ownCluster == null);
+      if (count > 0) {
+        here.startShippers(count, cluster, ownCluster == null);
         running.add(here);
       }
     }
     var credential = cluster.credential();
     List<RemoteHost> remote = Hosts.onEach(agents, agent -> new RemoteHost(agent, credential));
-    List<Boolean> ships = Hosts.onEach(remote, host -> host.shipper() != null);
+    List<Boolean> ships = Hosts.onEach(remote, host -> !host.shippers().isEmpty());
     for (int at = 0; at < agents.size(); at++) {
       if (ships.get(at)) {
         all.add(remote.get(at));
@@ -92,7 +93,7 @@ public final class Rig implements AutoCloseable {
         lookouts.add(new Lookout(agents.get(at), credential, members));
       }
     }
-    shippers.addAll(Hosts.onEach(running, host -> Objects.requireNonNull(host.shipper())));
+    Hosts.onEach(running, Host::shippers).forEach(shippers::addAll);
     if (running.isEmpty()) {
       throw new BadInputException("every agent only measures, so none can run the service");
     }
@@ -121,7 +122,7 @@ public final class Rig implements AutoCloseable {
         throw new DebuggerException("these shippers have not reached the cluster: " + awaited);
       }
       // Throws with the shipper's own words if it has stopped.
-      Hosts.tellEach(running, Host::shipper);
+      Hosts.tellEach(running, Host::shippers);
       Thread.sleep(POLL_MS);
     }
   }
@@ -148,8 +149,15 @@ public final class Rig implements AutoCloseable {
     return Optional.ofNullable(ownCluster).map(nodes -> new Saboteur(this, nodes, workspace));
   }
 
-  public Service service() {
-    return service;
+  /** The service of one of several runs at once, counted from 0. Agents have only the first. */
+  public Service service(int run) {
+    while (services.size() <= run) {
+      List<Host> hosts =
+          running.stream().<Host>map(host -> ((LocalHost) host).forAnotherRun()).toList();
+      ofOtherRuns.addAll(hosts);
+      services.add(new Service(hosts));
+    }
+    return services.get(run);
   }
 
   /** Thread-safe. It lacks the nodes that are on no host. */
@@ -169,6 +177,7 @@ public final class Rig implements AutoCloseable {
   public void close() throws IOException {
     debugger.close();
     lookouts.forEach(Lookout::close);
+    all.addAll(ofOtherRuns);
     for (Host host : all) {
       host.close();
     }

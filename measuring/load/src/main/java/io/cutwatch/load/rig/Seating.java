@@ -1,6 +1,7 @@
 package io.cutwatch.load.rig;
 
 import io.cutwatch.load.tidewater.Layout;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +13,18 @@ import java.util.stream.IntStream;
  */
 final class Seating {
   private Seating() {}
+
+  /** The processes of each shipper of each machine, given how many shippers each has. */
+  static List<List<List<Integer>>> byHost(Layout layout, List<Integer> shippers) {
+    List<List<Integer>> shares = of(layout, shippers.stream().mapToInt(count -> count).sum());
+    List<List<List<Integer>>> byHost = new ArrayList<>();
+    for (int from = 0; from < shares.size(); ) {
+      int until = Math.min(shares.size(), from + shippers.get(byHost.size()));
+      byHost.add(shares.subList(from, until));
+      from = until;
+    }
+    return byHost;
+  }
 
   /** Each host's processes. There are fewer lists than hosts only if processes run out. */
   static List<List<Integer>> of(Layout layout, int available) {

@@ -2,7 +2,6 @@ package io.cutwatch.load.rig;
 
 import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.tidewater.Layout;
-import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Transport;
 import io.cutwatch.load.tidewater.Workload;
 import io.cutwatch.probe.StampKind;
@@ -28,27 +27,26 @@ public final class Service {
   }
 
   /**
-   * Starts and connects the processes, and returns the wall time at which they begin to work.
+   * Starts and connects the processes. Returns how long before they begin they must be told to.
    *
    * @param run null to run without the library
    */
-  public long start(Workload workload, @Nullable String run, StampKind stamps, int perJvm)
+  public long launch(Workload workload, @Nullable String run, StampKind stamps, int perJvm)
       throws IOException {
     Layout layout = Layouts.of(workload);
-    List<List<Integer>> shares = Seating.of(layout, available.size());
+    List<Integer> seats = Hosts.onEach(available, host -> Math.max(1, host.shippers().size()));
+    List<Host.Share> shares =
+        Seating.byHost(layout, seats).stream()
+            .map(byShipper -> new Host.Share(workload, run, stamps, perJvm, byShipper))
+            .toList();
     hosts = available.subList(0, shares.size());
     List<Integer> places = IntStream.range(0, hosts.size()).boxed().toList();
-    List<Host.Launched> launched =
-        Hosts.onEach(
-            places,
-            at ->
-                hosts
-                    .get(at)
-                    .launch(new Host.Share(workload, run, stamps, perJvm, shares.get(at))));
+    List<Host.Launched> launched = Hosts.onEach(places, at -> hosts.get(at).launch(shares.get(at)));
     String[] addresses = new String[layout.processes()];
     for (int at : places) {
-      for (int seat = 0; seat < shares.get(at).size(); seat++) {
-        addresses[shares.get(at).get(seat)] = launched.get(at).listening().get(seat);
+      List<Integer> processes = shares.get(at).processes();
+      for (int seat = 0; seat < processes.size(); seat++) {
+        addresses[processes.get(seat)] = launched.get(at).listening().get(seat);
       }
     }
     Hosts.onEach(
@@ -60,11 +58,13 @@ public final class Service {
               .connect(dialled.stream().collect(Collectors.toMap(p -> p, p -> addresses[p])));
           return at;
         });
-    int receivers = shares.get(0).size() / (workload.transport() == Transport.MEMORY ? perJvm : 1);
-    long beginMicros =
-        Mark.nowMicros() + NOTICE_MICROS + NOTICE_MICROS_PER_RECEIVER * (hosts.size() + receivers);
-    Hosts.tellEach(hosts, host -> host.begin(beginMicros));
-    return beginMicros;
+    int receivers =
+        shares.get(0).processes().size() / (workload.transport() == Transport.MEMORY ? perJvm : 1);
+    return NOTICE_MICROS + NOTICE_MICROS_PER_RECEIVER * (hosts.size() + receivers);
+  }
+
+  public void begin(long wallMicros) throws IOException {
+    Hosts.tellEach(hosts, host -> host.begin(wallMicros));
   }
 
   /** Stops or wakes the OS process that holds this process. */

@@ -57,8 +57,12 @@ final class WorkerProcess {
         .collect(Collectors.toSet());
   }
 
-  void listen(String address, boolean probed) throws IOException {
-    String own = members.stream().map(Object::toString).collect(Collectors.joining(" "));
+  void listen(String address, boolean probed, Map<Integer, Integer> shipperByProcess)
+      throws IOException {
+    String own =
+        members.stream()
+            .map(member -> member + ":" + shipperByProcess.get(member))
+            .collect(Collectors.joining(" "));
     tell("listen " + address + " " + probed + " " + own);
   }
 

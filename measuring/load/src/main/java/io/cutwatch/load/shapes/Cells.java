@@ -3,10 +3,12 @@ package io.cutwatch.load.shapes;
 import io.cutwatch.load.tidewater.Shape;
 import io.cutwatch.load.tidewater.Workload;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Who is where. Each cell has managers of locks, then relays, then holders of locks, then clients.
- * In {@link Shape#QUORUMS} every process is a holder, and belongs to some groups.
+ * In {@link Shape#QUORUMS} every process is a holder, and belongs to some groups. In {@link
+ * Shape#FLEET} a cell is a zone, and the holders of all zones form teams.
  */
 final class Cells {
   static final int GROUP_SIZE = 5;
@@ -21,20 +23,28 @@ final class Cells {
   final Parameters parameters;
   final int managersPerCell;
   final int holdersPerCell;
+  final int teams;
 
   private final Workload workload;
   private final int firstHolder;
 
   Cells(Workload workload) {
     this.workload = workload;
-    long wanted = Math.max(LEAST_SIZE, Math.round(STANDARD_SIZE * workload.scale()));
-    int most = workload.shape() == Shape.CELLS ? SMALL_SIZE : STANDARD_SIZE;
-    count = (int) ((wanted + most - 1) / most);
-    size = (int) (wanted / count);
+    if (workload.shape() == Shape.FLEET) {
+      count = Fleet.ZONES;
+      size = Math.max(LEAST_SIZE, (int) Math.ceil(Fleet.PROCESSES * workload.scale() / count));
+    } else {
+      long wanted = Math.max(LEAST_SIZE, Math.round(STANDARD_SIZE * workload.scale()));
+      int most = workload.shape() == Shape.CELLS ? SMALL_SIZE : STANDARD_SIZE;
+      count = (int) ((wanted + most - 1) / most);
+      size = (int) (wanted / count);
+    }
     parameters = new Parameters(workload, size);
     managersPerCell = size / PROCESSES_PER_MANAGER;
     holdersPerCell = size * parameters.holderPercent / 100;
     firstHolder = holdersPerCell == size ? 0 : managersPerCell + parameters.relaysPerCell;
+    teams =
+        parameters.teamSize == 0 ? 0 : Math.max(1, count * holdersPerCell / parameters.teamSize);
   }
 
   int processes() {
@@ -85,6 +95,16 @@ final class Cells {
     return cell * size + firstHolder + ordinal;
   }
 
+  int[] team(int team) {
+    return IntStream.iterate(team, at -> at < count * holdersPerCell, at -> at + teams)
+        .map(at -> holder(at / holdersPerCell, at % holdersPerCell))
+        .toArray();
+  }
+
+  static String teamGlob(int team) {
+    return "team-" + team + "-*";
+  }
+
   int anyRelay(int cell, SplittableRandom random) {
     return cell * size + managersPerCell + random.nextInt(parameters.relaysPerCell);
   }
@@ -98,6 +118,10 @@ final class Cells {
   String name(int process, int generation) {
     if (isJob(process)) {
       return "job-" + process + "." + generation;
+    }
+    if (teams > 0 && isHolder(process)) {
+      int ordinal = cell(process) * holdersPerCell + place(process) - firstHolder;
+      return "team-" + ordinal % teams + "-" + process;
     }
     String relay = isHub(process) ? "hub-" : "relay-";
     String other = isClient(process) ? "client-" : isManager(process) ? "manager-" : "worker-";

@@ -96,8 +96,7 @@ final class Holder implements Program {
         LockWatches.isPlantable(grant.subject()) ? intervals.merge(keyOf(grant), 1L, Long::sum) : 0;
     if (grant.kind() == Kind.LOCK) {
       change(grant, true);
-      long holdMicros = mail.random().nextLong(service.parameters.maxHoldMillis * 1000L);
-      held.add(new Held(nowMicros + holdMicros, grant));
+      held.add(new Held(service.releaseMicros(grant.flag(), nowMicros, mail.random()), grant));
       return;
     }
     Key key = keyOf(grant);

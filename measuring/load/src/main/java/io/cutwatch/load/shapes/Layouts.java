@@ -19,6 +19,6 @@ public final class Layouts {
   public static int broadWatches(double scale, Shape shape) {
     return shape.isTidewater()
         ? Watches.others(new Topology(scale, shape)).size()
-        : LockWatches.broad(shape).size();
+        : (shape == Shape.FLEET ? FleetWatches.broad() : LockWatches.broad(shape)).size();
   }
 }

@@ -31,11 +31,15 @@ final class LockProcess implements Program {
     } else if (!hub) {
       all.add(new Requests(service, mail));
     }
-    if (cells.isManager(self)) {
-      all.add(new Manager(service, mail));
+    if (service.fleet != null) {
+      all.add(service.fleet.keysOf(service, mail));
+    } else if (cells.isManager(self)) {
+      double share =
+          (1 - service.parameters.permitPercent / 100.0) / (cells.count * cells.managersPerCell);
+      all.add(new Manager(service, mail, share, share));
     }
     if (cells.leadsGroup(self)) {
-      all.add(new Permits(service, mail));
+      all.add(Permits.ofQuorum(service, mail));
     }
     if (cells.isHolder(self)) {
       all.add(new Holder(service, mail));

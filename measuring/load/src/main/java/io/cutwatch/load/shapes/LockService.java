@@ -9,6 +9,7 @@ import io.cutwatch.load.tidewater.Shape;
 import io.cutwatch.load.tidewater.Workload;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A service of requests and locks, which takes the shapes that the standard one cannot. A lock
@@ -21,11 +22,14 @@ final class LockService implements Layout {
   /** A leg of a queued hand-off passes 1 to 3 relays, so a whole one takes 4 to 8 hops. */
   private static final int MAX_RELAYS = 3;
 
+  private static final long BETWEEN_ZONES_MICROS = 1_000;
+
   final Workload workload;
   final Cells cells;
   final Parameters parameters;
   final LockWatches watches;
 
+  final @Nullable Fleet fleet;
   private final long[] lagMicros;
 
   LockService(Workload workload) {
@@ -33,6 +37,7 @@ final class LockService implements Layout {
     cells = new Cells(workload);
     parameters = cells.parameters;
     watches = new LockWatches(workload, cells);
+    fleet = workload.shape() == Shape.FLEET ? new Fleet(workload, cells) : null;
     lagMicros = new long[cells.processes()];
     if (workload.shape() == Shape.BROKERED) {
       SplittableRandom random = workload.randomOf(-1);
@@ -57,7 +62,26 @@ final class LockService implements Layout {
           case BROKERED -> 4;
           default -> 2;
         };
-    return workload.rate() - messagesPerGrant * grantsPerSecond();
+    double otherGrants = fleet == null ? 0 : fleet.otherGrantsPerSecond();
+    return workload.rate() - messagesPerGrant * (grantsPerSecond() + otherGrants);
+  }
+
+  Pace pace(double meanPerSecond, SplittableRandom random) {
+    return fleet == null
+        ? new Pace(meanPerSecond, random)
+        : new Pace(meanPerSecond, fleet.bursts, random);
+  }
+
+  /** When an ordinary grant is given back. */
+  long releaseMicros(int flag, long nowMicros, SplittableRandom random) {
+    return fleet != null && Fleet.isHeldLong(flag)
+        ? fleet.releaseMicros(flag, nowMicros, random)
+        : nowMicros + random.nextLong(parameters.maxHoldMillis * 1000L);
+  }
+
+  @Override
+  public int burstFactor() {
+    return fleet == null ? 1 : Bursts.FACTOR;
   }
 
   /** How many relays a message is to pass. */
@@ -96,7 +120,7 @@ final class LockService implements Layout {
 
   @Override
   public Map<String, String> watches() {
-    return watches.all();
+    return fleet == null ? watches.all() : new FleetWatches(workload, cells, fleet, watches).all();
   }
 
   @Override
@@ -106,12 +130,12 @@ final class LockService implements Layout {
 
   @Override
   public Plants plants() {
-    return watches;
+    return fleet == null ? watches : new FleetWatches(workload, cells, fleet, watches);
   }
 
   @Override
   public long lagMicros(int from, int to) {
-    return lagMicros[to];
+    return fleet != null && region(from) != region(to) ? BETWEEN_ZONES_MICROS : lagMicros[to];
   }
 
   @Override

@@ -20,6 +20,8 @@ final class LockWatches implements Plants {
   static final int READING = 1;
   static final int DRAINING = 2;
 
+  static final String DIRTY_READ = "writing[$key]@$writer AND reading[$key]@$reader";
+
   private static final int CELL_FLAGS = 9;
   private static final int PLANT_BITS = 23;
   private static final int RANK_BITS = 24;
@@ -42,6 +44,7 @@ final class LockWatches implements Plants {
     return switch (shape) {
       case QUORUMS -> List.of("writing", "reading", "draining");
       case CELLS -> IntStream.range(0, CELL_FLAGS).mapToObj(flag -> "lock-" + flag).toList();
+      case FLEET -> Fleet.FLAGS;
       default -> List.of("lock");
     };
   }
@@ -50,7 +53,7 @@ final class LockWatches implements Plants {
     Map<String, String> watches = new LinkedHashMap<>();
     if (shape == Shape.QUORUMS) {
       watches.put("double-writing", "writing[$key]@$a AND writing[$key]@$b");
-      watches.put("dirty-read", "writing[$key]@$writer AND reading[$key]@$reader");
+      watches.put("dirty-read", DIRTY_READ);
       watches.put("lost-quorum", "draining[$key]@$a AND draining[$key]@$b AND draining[$key]@$c");
       watches.put(
           "write-over-two-reads",
@@ -61,23 +64,38 @@ final class LockWatches implements Plants {
       }
     }
     if (shape != Shape.CELLS) {
-      String glob = shape == Shape.CHURNING ? "client-*" : "*";
-      watches.put("all-idle", "ALL idle@" + glob);
-      watches.put("all-flushing", "ALL flushing@" + glob);
+      watches.putAll(onPulses(shape == Shape.CHURNING ? "client-*" : "*"));
     }
     return watches;
   }
 
-  /** Narrow watches name two holders of a hot key that is never planted. Jobs cannot be named. */
+  static Map<String, String> onPulses(String glob) {
+    Map<String, String> watches = new LinkedHashMap<>();
+    watches.put("all-idle", "ALL idle@" + glob);
+    watches.put("all-flushing", "ALL flushing@" + glob);
+    return watches;
+  }
+
+  /** Jobs cannot be named, so they have no narrow watches. */
   Map<String, String> all() {
     Shape shape = workload.shape();
     Map<String, String> watches = broad(shape);
-    int narrow = shape == Shape.CELLS || shape == Shape.CHURNING ? 0 : workload.narrowWatches();
-    for (int watch = 0; watch < narrow; watch++) {
+    if (shape != Shape.CELLS && shape != Shape.CHURNING) {
+      watches.putAll(narrow(workload.narrowWatches(), cells.managersPerCell));
+    }
+    return watches;
+  }
+
+  /**
+   * Each names two holders of a hot key that is never planted, of one of a cell's first managers.
+   */
+  Map<String, String> narrow(int count, int managers) {
+    Map<String, String> watches = new LinkedHashMap<>();
+    for (int watch = 0; watch < count; watch++) {
       int cell = watch % cells.count;
       int ordinal = watch / cells.count;
-      int manager = cell * cells.size + ordinal % cells.managersPerCell;
-      String term = flags(shape).get(0) + "[" + keyText(key(manager, 1)) + "]@";
+      int manager = cell * cells.size + ordinal % managers;
+      String term = flags(workload.shape()).get(0) + "[" + keyText(key(manager, 1)) + "]@";
       List<String> names =
           IntStream.range(ordinal, ordinal + 3)
               .mapToObj(at -> cells.name(cells.holder(cell, at % cells.holdersPerCell), 0))
@@ -97,6 +115,15 @@ final class LockWatches implements Plants {
 
   static boolean isPlantable(int rank) {
     return rank % KEYS_PER_PLANTABLE == 0;
+  }
+
+  static int plantableRank(int ordinal) {
+    return ordinal * KEYS_PER_PLANTABLE;
+  }
+
+  /** They repeat only after 14 million. */
+  static int unplantableRank(long ordinal) {
+    return (int) ((ordinal + ordinal / (KEYS_PER_PLANTABLE - 1) + 1) % (1 << RANK_BITS));
   }
 
   /** A key is known by its manager, and its rank there. */
@@ -142,11 +169,16 @@ final class LockWatches implements Plants {
       watch = "dirty-read";
       variables = List.of("writer", "reader");
     }
+    return List.of(plant(watch, variables.subList(0, marks.size()), marks));
+  }
+
+  /** The variables are those of the first marks' processes. */
+  Plant plant(String watch, List<String> variables, List<Mark> marks) {
     Map<String, String> bindings = new HashMap<>();
     bindings.put("key", keyText(marks.get(0).subject() >>> PLANT_BITS));
-    for (int at = 0; at < marks.size(); at++) {
+    for (int at = 0; at < variables.size(); at++) {
       bindings.put(variables.get(at), marks.get(at).process());
     }
-    return List.of(new Plant(watch, bindings, marks));
+    return new Plant(watch, bindings, marks);
   }
 }

@@ -40,6 +40,12 @@ final class Mail implements Sender {
     return random().nextInt(100) < service.parameters.anywherePercent;
   }
 
+  int anyHolder() {
+    Cells cells = service.cells;
+    int cell = goesAnywhere() ? random().nextInt(cells.count) : cells.cell(self());
+    return cells.holder(cell, random().nextInt(cells.holdersPerCell));
+  }
+
   @Override
   public void send(int to, Kind kind, int subject) {
     send(to, kind, subject, 0, 0);

@@ -40,7 +40,8 @@ final class Manager implements Program {
   private int nextResting;
   private long nextBatchMicros;
 
-  Manager(LockService service, Mail mail) {
+  /** It makes these shares of the grants and of the plants. */
+  Manager(LockService service, Mail mail, double share, double plantShare) {
     this.service = service;
     this.mail = mail;
     cells = service.cells;
@@ -52,13 +53,12 @@ final class Manager implements Program {
             ? cells.managerOrdinal(mail.self()) % LockWatches.flags(shape).size()
             : 0;
     zipf = new Zipf(parameters.keysPerManager);
-    double share = (1 - parameters.permitPercent / 100.0) / (cells.count * cells.managersPerCell);
     double perSecond = service.grantsPerSecond() * share;
     double resting =
         perSecond * parameters.restingPercent / 100 * service.workload.lagMillis() / 1000;
     restingKeys = (int) Math.min(MAX_RESTING_KEYS, resting + 1);
-    pace = new Pace(perSecond, random);
-    planter = new Planter(service.workload, mail, share);
+    pace = service.pace(perSecond, random);
+    planter = new Planter(service.workload, mail, plantShare);
     nextBatchMicros = random.nextLong(parameters.batchMillis * 1000L + 1);
   }
 
@@ -116,11 +116,11 @@ final class Manager implements Program {
   /** Returns how many it has granted the key to. */
   private int grant(int rank) {
     if (random.nextInt(100) < parameters.writerPercent) {
-      mail.send(anyHolder(), Kind.LOCK, rank, flag, 0);
+      mail.send(mail.anyHolder(), Kind.LOCK, rank, flag, 0);
       return 1;
     }
     int count = Math.min(cells.holdersPerCell, random.nextInt(2, parameters.maxReaders + 1));
-    int[] readers = IntStream.generate(this::anyHolder).distinct().limit(count).toArray();
+    int[] readers = IntStream.generate(mail::anyHolder).distinct().limit(count).toArray();
     for (int reader : readers) {
       mail.send(reader, Kind.LOCK, rank, LockWatches.READING, 0);
     }
@@ -139,16 +139,12 @@ final class Manager implements Program {
             && !planter.isSilencing()
             && random.nextBoolean();
     int ownPair = cells.holder(cells.cell(mail.self()), 2 * cells.place(mail.self()));
-    int first = silent ? ownPair : anyHolder();
-    int second = silent ? ownPair + 1 : anyHolder();
-    int secondFlag = shape == Shape.QUORUMS && random.nextBoolean() ? LockWatches.READING : flag;
+    int first = silent ? ownPair : mail.anyHolder();
+    int second = silent ? ownPair + 1 : mail.anyHolder();
+    boolean reads = shape == Shape.FLEET || (shape == Shape.QUORUMS && random.nextBoolean());
+    int secondFlag = reads ? LockWatches.READING : flag;
     List<Planter.Grant> grants =
         List.of(new Planter.Grant(first, flag), new Planter.Grant(second, secondFlag));
     return first != second && planter.plant(rank, grants, silent);
-  }
-
-  private int anyHolder() {
-    int cell = mail.goesAnywhere() ? random.nextInt(cells.count) : cells.cell(mail.self());
-    return cells.holder(cell, random.nextInt(cells.holdersPerCell));
   }
 }

@@ -1,17 +1,29 @@
 package io.cutwatch.load.shapes;
 
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 
-/** Things to do at a fixed rate, whatever became of earlier ones. */
+/** Things to do at a given rate, whatever became of earlier ones. */
 final class Pace {
   private final double perMicro;
   private final long maxBacklog;
   private final double phase;
+  private final LongUnaryOperator steadyMicros;
   private long done;
 
   Pace(double perSecond, SplittableRandom random) {
+    this(perSecond, 1, LongUnaryOperator.identity(), random);
+  }
+
+  Pace(double meanPerSecond, Bursts bursts, SplittableRandom random) {
+    this(meanPerSecond, Bursts.FACTOR, bursts::steadyMicros, random);
+  }
+
+  private Pace(
+      double perSecond, int peak, LongUnaryOperator steadyMicros, SplittableRandom random) {
+    this.steadyMicros = steadyMicros;
     perMicro = perSecond / 1e6;
-    maxBacklog = (long) perSecond + 100;
+    maxBacklog = (long) (peak * perSecond) + 100;
     phase = random.nextDouble();
   }
 
@@ -31,6 +43,6 @@ final class Pace {
   }
 
   private long due(long nowMicros) {
-    return (long) (nowMicros * perMicro + phase);
+    return (long) (steadyMicros.applyAsLong(nowMicros) * perMicro + phase);
   }
 }

@@ -38,6 +38,18 @@ final class Parameters {
   /** The share of grants that are a group's permits. */
   final int permitPercent;
 
+  final int teamSize;
+
+  /** Which second of every ten is the burst. */
+  final int burstSecond;
+
+  final int leasesPerManager;
+  final int maxLeaseSeconds;
+  final int stormSeconds;
+
+  /** The share of a new key's grants that are followed by another. */
+  final int retryPercent;
+
   private final SplittableRandom random;
   private final Map<String, Integer> drawn = new LinkedHashMap<>();
 
@@ -48,13 +60,21 @@ final class Parameters {
     boolean brokered = shape == Shape.BROKERED;
     boolean quorums = shape == Shape.QUORUMS;
     boolean cells = shape == Shape.CELLS;
+    boolean fleet = shape == Shape.FLEET;
     peers = quorums ? 0 : cells ? cellSize : draw("peers", 20, 60);
     requestHops = quorums ? 0 : brokered ? 2 : draw("request_hops", 3, 6);
-    anywherePercent = cells ? 20 : workload.scale() > 1 ? draw("anywhere_percent", 2, 5) : 0;
+    anywherePercent =
+        cells ? 20 : fleet || workload.scale() > 1 ? draw("anywhere_percent", 2, 5) : 0;
     keysPerManager = (brokered ? 5 : 1) * draw("keys_per_manager", 2_000, 5_000);
     drawn.put("keys_per_manager", keysPerManager);
     maxHoldMillis = draw("max_hold_ms", 10, 40);
-    holderPercent = quorums ? 100 : shape == Shape.CHURNING ? 50 : draw("holder_percent", 30, 50);
+    holderPercent =
+        switch (shape) {
+          case QUORUMS -> 100;
+          case CHURNING -> 50;
+          case FLEET -> 60;
+          default -> draw("holder_percent", 30, 50);
+        };
     int relays = brokered ? draw("hubs", 3, 6) : queued ? draw("relays", 60, 150) : 0;
     relaysPerCell = brokered ? relays : relays * cellSize / 600;
     drawn.replace("relays", relaysPerCell);
@@ -63,9 +83,15 @@ final class Parameters {
     keyChars = queued ? draw("key_chars", 60, 120) : 0;
     restingPercent = queued ? draw("resting_percent", 20, 40) : 0;
     groupsPerCell = quorums ? draw("groups", cellSize / 3, 2 * cellSize / 3) : 0;
-    maxReaders = quorums ? draw("max_readers", 12, 40) : 0;
-    writerPercent = quorums ? draw("writer_percent", 30, 50) : 100;
+    maxReaders = quorums ? draw("max_readers", 12, 40) : fleet ? draw("max_readers", 2, 4) : 0;
+    writerPercent = quorums || fleet ? draw("writer_percent", 30, 50) : 100;
     permitPercent = quorums ? draw("permit_percent", 10, 15) : 0;
+    teamSize = fleet ? draw("team_size", 42, 46) : 0;
+    burstSecond = fleet ? draw("burst_second", 0, Bursts.PERIOD_SECONDS - 1) : 0;
+    leasesPerManager = fleet ? draw("leases_per_manager", 200, 500) : 0;
+    maxLeaseSeconds = fleet ? draw("max_lease_s", 4, 10) : 0;
+    stormSeconds = fleet ? draw("storm_s", 7, 15) : 0;
+    retryPercent = fleet ? draw("retry_percent", 5, 20) : 0;
   }
 
   private int draw(String name, int least, int most) {

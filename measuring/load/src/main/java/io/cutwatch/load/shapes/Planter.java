@@ -81,6 +81,13 @@ final class Planter {
     return true;
   }
 
+  /** Plants on two holders at random, unless they are the same or have had their match. */
+  boolean plantAnyTwo(int rank, int flag) {
+    Grant first = new Grant(mail.anyHolder(), flag);
+    Grant second = new Grant(mail.anyHolder(), flag);
+    return !first.equals(second) && plant(rank, List.of(first, second), false);
+  }
+
   void locked(int rank) {
     Plant plant = Objects.requireNonNull(underWay.get(rank));
     if (++plant.locked == plant.grants.size()) {

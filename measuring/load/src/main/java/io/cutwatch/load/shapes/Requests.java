@@ -27,7 +27,7 @@ final class Requests implements Program {
             .toArray();
     int messages = cells.parameters.requestHops * (hubs(service) > 0 ? 2 : 1);
     int starters = cells.count * (cells.size - hubs(service));
-    pace = new Pace(service.requestMessagesPerSecond() / messages / starters, mail.random());
+    pace = service.pace(service.requestMessagesPerSecond() / messages / starters, mail.random());
   }
 
   private static int hubs(LockService service) {

@@ -28,10 +28,18 @@ public record Answers(
     return missed + falseAlarms + wrongVerdicts + retracted == 0;
   }
 
+  Answers plus(Answers other) {
+    return with(planted + other.planted, other);
+  }
+
   /** Adds the mistakes of another run, but not its plants. */
   Answers withMistakesOf(Answers other) {
+    return with(planted, other);
+  }
+
+  private Answers with(long plants, Answers other) {
     return new Answers(
-        planted,
+        plants,
         missed + other.missed,
         foundLate + other.foundLate,
         falseAlarms + other.falseAlarms,

@@ -42,9 +42,9 @@ public final class Figures {
       notes.add("some nodes are on machines with no agent, so CPU and traffic lack their totals");
     }
     addSetting(plan, rig, main);
-    addLoad(plan.workload(), main.window());
+    addLoad(plan.workload().rate() * plan.setup().runs(), main.window());
     addAnswers(main, faults);
-    put("clock_error_ms", rig.service().clockErrorMicros() / 1e3);
+    put("clock_error_ms", rig.service(0).clockErrorMicros() / 1e3);
     addCpu(main.window(), rise, allMeasured);
     put("stamp_bytes", main.window().perMessage(Counter.STAMP_BYTES));
     put("traffic_share", allMeasured ? main.window().trafficShare() : null);
@@ -69,11 +69,12 @@ public final class Figures {
   private void addSetting(Soak.Plan plan, Rig rig, Trial.Outcome main) {
     Workload workload = plan.workload();
     Layout layout = Layouts.of(workload);
-    fields.put("run", main.run());
+    fields.put("run", main.runs().get(0));
+    fields.put("runs", main.runs().size());
     fields.put("scale", workload.scale());
     fields.put("seconds", workload.windowMillis() / 1000);
     fields.put("seed", workload.seed());
-    fields.put("stamps", plan.stamps().toString());
+    fields.put("stamps", plan.setup().stamps().toString());
     fields.put("shape", workload.shape().name().toLowerCase(Locale.ROOT));
     fields.put("shape_parameters", layout.parameters());
     fields.put("transport", workload.transport().name().toLowerCase(Locale.ROOT));
@@ -86,9 +87,9 @@ public final class Figures {
     fields.put("accounts_locked", main.accountsLocked());
   }
 
-  private void addLoad(Workload workload, Window window) {
+  private void addLoad(double offered, Window window) {
     double delivered = window.perSecond(Counter.DELIVERED);
-    fields.put("offered_per_s", Math.round(workload.rate()));
+    fields.put("offered_per_s", Math.round(offered));
     fields.put("messages_per_s", Math.round(delivered));
     fields.put("shed_per_s", Math.round(window.perSecond(Counter.SHED)));
     put("payload_bytes", window.perMessage(Counter.PAYLOAD_BYTES));
@@ -98,7 +99,7 @@ public final class Figures {
     if (!window.isAligned()) {
       notes.add("the machine was too busy to be measured on time, so CPU and traffic are rough");
     }
-    if (delivered < workload.rate() * RATE_TOLERANCE) {
+    if (delivered < offered * RATE_TOLERANCE) {
       notes.add("the service delivered less than was offered");
     }
   }

@@ -5,9 +5,7 @@ import io.cutwatch.load.tidewater.Counter;
 import io.cutwatch.load.tidewater.Topology;
 import io.cutwatch.load.tidewater.Watches;
 import io.cutwatch.load.tidewater.Workload;
-import io.cutwatch.probe.StampKind;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,10 +27,7 @@ public final class Soak {
    */
   public record Plan(
       Workload workload,
-      StampKind stamps,
-      int perJvm,
-      int spread,
-      @Nullable Duration retention,
+      Setup setup,
       int pairs,
       int alternatingSeconds,
       boolean faults,
@@ -68,7 +63,7 @@ public final class Soak {
         rises.add(Rise.of(without, with.window()));
         earlier = earlier.withMistakesOf(with.answers());
         if (rig.saboteur().isEmpty() && with.answers().allRight()) {
-          rig.debugger().deleteRun(with.run());
+          with.runs().forEach(rig.debugger()::deleteRun);
         }
       }
     }
@@ -101,7 +96,7 @@ public final class Soak {
   }
 
   private Trial trial(Workload workload) {
-    return new Trial(rig, workload, plan.stamps(), plan.perJvm(), plan.spread(), plan.retention());
+    return new Trial(rig, workload, plan.setup());
   }
 
   /** Adds the faults, the time series and news of progress. */
@@ -134,7 +129,7 @@ public final class Soak {
         Topology topology = new Topology(plan.workload().scale(), plan.workload().shape());
         int process = Watches.pausable(topology);
         boolean pausing = second == pause.fromSecond();
-        rig.service().setPaused(process, pausing);
+        rig.service(0).setPaused(process, pausing);
         log.accept((pausing ? "paused " : "woke ") + topology.name(process));
       }
     }

@@ -1,39 +1,29 @@
 package io.cutwatch.load.soak;
 
-import io.cutwatch.api.Debugger;
-import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
-import io.cutwatch.api.RunFinish;
-import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
-import io.cutwatch.api.StoredHistory;
-import io.cutwatch.api.Subscription;
 import io.cutwatch.api.Timing;
-import io.cutwatch.load.rig.Product;
+import io.cutwatch.load.rig.Hosts;
 import io.cutwatch.load.rig.Progress;
 import io.cutwatch.load.rig.Rig;
-import io.cutwatch.load.rig.Service;
 import io.cutwatch.load.rig.Usage;
-import io.cutwatch.load.shapes.Layouts;
 import io.cutwatch.load.tidewater.Counter;
-import io.cutwatch.load.tidewater.Layout;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Workload;
-import io.cutwatch.model.WatchSpec;
-import io.cutwatch.probe.StampKind;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of the service: warm-up, the measured window, the finish, and the check of its answers.
+ * One play of the service, or of several copies at once: warm-up, the measured window, the finish,
+ * and the check of its answers.
  */
 public final class Trial {
   private static final long SECOND_MICROS = 1_000_000;
@@ -41,10 +31,6 @@ public final class Trial {
 
   /** How long the load goes on after the window, at most, for the last plants to be found live. */
   private static final Duration LIVE_GRACE = Duration.ofSeconds(30);
-
-  private static final Duration VERDICT_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration STREAM_TIMEOUT = Duration.ofSeconds(30);
-  private static final int PAGE = 2_000;
 
   /** Told what happens in a trial. */
   public interface Observer {
@@ -78,13 +64,14 @@ public final class Trial {
    *
    * @param opening the start of the window, as long as the whole of a short run's
    * @param stages how long each stage of the latest detections took
+   * @param report that of a run which has not settled, or else of the first
    * @param messages all that were delivered, outside the window too
    * @param historyBytes the length of all histories
    * @param diskBytes how much the nodes' disks grew in all
    * @param nodesDown those that were down at the end, and so could not be asked for detections
    */
   public record Outcome(
-      String run,
+      List<String> runs,
       Window window,
       Window opening,
       Answers answers,
@@ -101,38 +88,23 @@ public final class Trial {
 
   private final Rig rig;
   private final Workload workload;
-  private final StampKind stamps;
-  private final int perJvm;
-  private final int spread;
-  private final @Nullable Duration retention;
-  private final Service service;
-  private final Layout layout;
-  private final Scorecard scorecard;
-  private final Stages stages = new Stages();
+  private final Setup setup;
+  private final List<WatchedRun> runs = new ArrayList<>();
   private @Nullable Window opening;
 
-  public Trial(
-      Rig rig,
-      Workload workload,
-      StampKind stamps,
-      int perJvm,
-      int spread,
-      @Nullable Duration retention) {
-    this.retention = retention;
-    this.spread = spread;
+  public Trial(Rig rig, Workload workload, Setup setup) {
     this.rig = rig;
     this.workload = workload;
-    this.stamps = stamps;
-    this.perJvm = perJvm;
-    service = rig.service();
-    layout = Layouts.of(workload);
-    scorecard = new Scorecard(layout.plants());
+    this.setup = setup;
+    for (int run = 0; run < setup.runs(); run++) {
+      runs.add(new WatchedRun(rig, rig.service(run), workload.withSeed(workload.seed() + run)));
+    }
   }
 
   /** Runs the same service, and reads the same meters, with no probe. */
   Window runWithoutLibrary() throws IOException, InterruptedException {
-    Window window = measure(service.start(workload, null, stamps, perJvm), new Observer() {});
-    service.stop();
+    Window window = measure(startServices(false), new Observer() {});
+    stopServices();
     return window;
   }
 
@@ -141,90 +113,108 @@ public final class Trial {
    * spools as ever, but it has no watches, since half of its causes go unrecorded.
    */
   List<Long> runInPhases() throws IOException, InterruptedException {
-    String run = newRunName();
-    Debugger debugger = rig.debugger();
-    debugger.startRun(run, new RunStart(null, rig.shippers(), List.of(), true));
-    sleepUntil(service.start(workload, run, stamps, perJvm) + workload.windowEndMicros());
-    Progress last = service.stop();
-    scorecard.record(last.marks());
-    debugger.finishRun(run, RunFinish.of(wholeRoster()));
-    debugger.awaitVerdicts(run, VERDICT_TIMEOUT);
-    debugger.deleteRun(run);
+    runs.forEach(WatchedRun::startWithNoWatches);
+    sleepUntil(startServices(true) + workload.windowEndMicros());
+    Progress last = stopServices();
+    finishRuns();
+    runs.forEach(run -> rig.debugger().deleteRun(run.name));
     return last.phases();
   }
 
-  private static String newRunName() {
-    return "soak-" + UUID.randomUUID().toString().substring(0, 13);
-  }
-
-  private List<String> wholeRoster() {
-    List<String> roster = new ArrayList<>(layout.roster());
-    roster.addAll(scorecard.latecomers());
-    return roster;
-  }
-
   public Outcome run(Observer observer) throws IOException, InterruptedException {
-    String run = newRunName();
-    Debugger debugger = rig.debugger();
-    Map<String, String> watches = layout.watches();
-    List<WatchSpec> specs = new ArrayList<>();
-    watches.forEach((name, condition) -> specs.add(new WatchSpec(name, condition, null)));
-    List<String> roster = layout.grows() ? null : layout.roster();
-    long diskBefore = diskBytes(debugger.status());
-    debugger.startRun(
-        run,
-        new RunStart(roster, rig.shippers(), specs, true).withSpread(spread).retaining(retention));
-
-    try (Subscription live = debugger.follow(run, 0, detection -> receive(detection, observer))) {
-      Window window = measure(service.start(workload, run, stamps, perJvm), observer);
+    long diskBefore = diskBytes(rig.debugger().status());
+    try {
+      runs.forEach(run -> run.start(setup, observer::detected));
+      Window window = measure(startServices(true), observer);
       awaitLastPlants();
-      List<Timing> timings = timings(run);
-      Progress last = service.stop();
-      scorecard.record(last.marks());
-
-      long finishMicros = Mark.nowMicros();
-      debugger.finishRun(run, RunFinish.of(layout.grows() ? wholeRoster() : null));
-      debugger.awaitVerdicts(run, VERDICT_TIMEOUT);
-      double finishSeconds = (Mark.nowMicros() - finishMicros) / 1e6;
-      Report report = debugger.report(run, 1);
-      awaitStream(live, report);
-      Status status = debugger.status();
-      List<Status.Node> up = status.nodes().stream().filter(Status.Node::up).toList();
-      long lastSequence = report.settled() ? Long.MAX_VALUE : live.lastSequence();
-      up.parallelStream()
-          .forEach(node -> compare(Address.parse(node.address()), run, lastSequence));
-      return new Outcome(
-          run,
-          window,
-          opening == null ? window : opening,
-          scorecard.finish(watches.keySet(), report),
-          scorecard.delays(),
-          stages.of(timings),
-          report,
-          finishSeconds,
-          last.count(Counter.DELIVERED),
-          debugger.histories(run).stream().mapToLong(StoredHistory::length).sum(),
-          diskBytes(status) - diskBefore,
-          status.nodes().size() - up.size(),
-          last.count(Counter.ACCOUNTS_LOCKED),
-          rig.usage());
+      return conclude(window, diskBefore);
+    } finally {
+      runs.forEach(WatchedRun::close);
     }
+  }
+
+  private Outcome conclude(Window window, long diskBefore)
+      throws IOException, InterruptedException {
+    List<List<Timing>> timings = runs.stream().map(WatchedRun::timings).toList();
+    Progress last = stopServices();
+    long finishMicros = Mark.nowMicros();
+    finishRuns();
+    double finishSeconds = (Mark.nowMicros() - finishMicros) / 1e6;
+    List<Report> reports = new ArrayList<>();
+    for (WatchedRun run : runs) {
+      reports.add(run.finalReport());
+    }
+    Status status = rig.debugger().status();
+    List<Address> up =
+        status.nodes().stream()
+            .filter(Status.Node::up)
+            .map(node -> Address.parse(node.address()))
+            .toList();
+    Answers answers = Answers.NONE;
+    Map<String, List<Delay>> stages = new LinkedHashMap<>();
+    for (int at = 0; at < runs.size(); at++) {
+      answers = answers.plus(runs.get(at).answers(reports.get(at), up));
+      runs.get(at)
+          .stagesOf(timings.get(at))
+          .forEach(
+              (stage, spans) ->
+                  stages.computeIfAbsent(stage, name -> new ArrayList<>()).addAll(spans));
+    }
+    return new Outcome(
+        runs.stream().map(run -> run.name).toList(),
+        window,
+        opening == null ? window : opening,
+        answers,
+        delays(),
+        stages,
+        reports.stream().filter(report -> !report.settled()).findFirst().orElse(reports.get(0)),
+        finishSeconds,
+        last.count(Counter.DELIVERED),
+        runs.stream().mapToLong(WatchedRun::historyBytes).sum(),
+        diskBytes(status) - diskBefore,
+        status.nodes().size() - up.size(),
+        last.count(Counter.ACCOUNTS_LOCKED),
+        rig.usage());
+  }
+
+  /** Returns the wall time at which all of them begin to work. */
+  private long startServices(boolean probed) throws IOException {
+    long noticeMicros = 0;
+    for (WatchedRun run : runs) {
+      noticeMicros +=
+          run.service.launch(
+              run.workload, probed ? run.name : null, setup.stamps(), setup.perJvm());
+    }
+    long beginMicros = Mark.nowMicros() + noticeMicros;
+    for (WatchedRun run : runs) {
+      run.service.begin(beginMicros);
+    }
+    return beginMicros;
+  }
+
+  private Progress sample() throws IOException {
+    return Progress.sum(Hosts.onEach(runs, WatchedRun::sample));
+  }
+
+  private Progress stopServices() throws IOException {
+    return Progress.sum(Hosts.onEach(runs, WatchedRun::stop));
+  }
+
+  private void finishRuns() {
+    runs.forEach(WatchedRun::finish);
+    runs.forEach(WatchedRun::awaitVerdicts);
+  }
+
+  private List<Delay> delays() {
+    return runs.stream().flatMap(run -> run.scorecard.delays().stream()).toList();
+  }
+
+  private int unreported() {
+    return runs.stream().mapToInt(run -> run.scorecard.unreported()).sum();
   }
 
   static long diskBytes(Status status) {
     return status.nodes().stream().mapToLong(Status.Node::diskUsedBytes).sum();
-  }
-
-  private void receive(Reported detection, Observer observer) {
-    long arrivalMicros = Mark.nowMicros();
-    scorecard.reported(detection, arrivalMicros);
-    stages.arrived(detection.detection(), arrivalMicros);
-    observer.detected(detection);
-  }
-
-  /** Another build may have none to give. */
-  private List<Timing> timings(String run) {
-    return Product.chosen().isPresent() ? List.of() : rig.debugger().timings(run);
   }
 
   private Window measure(long beginMicros, Observer observer)
@@ -233,7 +223,7 @@ public final class Trial {
     long closeMicros = openMicros + workload.windowMillis() * 1000;
     // A worker's first answer loads and compiles code, which must not fall in the window.
     sleepUntil((beginMicros + openMicros) / 2);
-    scorecard.record(service.sample().marks());
+    sample();
     sleepUntil(openMicros);
     Snapshot first = snapshot();
     observer.windowOpened(first);
@@ -247,7 +237,7 @@ public final class Trial {
       }
       if (period > 0 && second % period == 0) {
         Snapshot next = snapshot();
-        observer.progressed(new Window(previous, next), scorecard.delays(), scorecard.unreported());
+        observer.progressed(new Window(previous, next), delays(), unreported());
         previous = next;
       } else if (Mark.nowMicros() < closeMicros) {
         rig.readNodeMeters();
@@ -255,50 +245,23 @@ public final class Trial {
     }
     sleepUntil(closeMicros);
     Snapshot last = snapshot();
-    observer.progressed(new Window(previous, last), scorecard.delays(), scorecard.unreported());
+    observer.progressed(new Window(previous, last), delays(), unreported());
     observer.windowClosed();
     return new Window(first, last);
   }
 
   private Snapshot snapshot() throws IOException {
-    Progress progress = service.sample();
-    scorecard.record(progress.marks());
-    return new Snapshot(progress, rig.usage());
+    return new Snapshot(sample(), rig.usage());
   }
 
   private void awaitLastPlants() throws IOException, InterruptedException {
     long deadline = System.nanoTime() + LIVE_GRACE.toNanos();
     do {
-      scorecard.record(service.sample().marks());
+      sample();
       Thread.sleep(POLL_MS);
-    } while (!scorecard.caughtUp() && System.nanoTime() - deadline < 0);
-    scorecard.endLive();
-  }
-
-  private static void awaitStream(Subscription live, Report report) throws InterruptedException {
-    long deadline = System.nanoTime() + STREAM_TIMEOUT.toNanos();
-    while (live.lastSequence() < report.lastSequence()) {
-      if (live.ended().isDone() || System.nanoTime() - deadline > 0) {
-        throw new DebuggerException(
-            "the subscriber got %d of %d detections"
-                .formatted(live.lastSequence(), report.lastSequence()));
-      }
-      Thread.sleep(POLL_MS);
-    }
-    live.close();
-  }
-
-  private void compare(Address node, String run, long lastSequence) {
-    try (Debugger one = rig.debuggerAt(node)) {
-      List<Reported> kept = new ArrayList<>();
-      for (List<Reported> page = one.detections(run, null, 0, PAGE);
-          !page.isEmpty();
-          page = one.detections(run, null, kept.get(kept.size() - 1).sequence(), PAGE)) {
-        kept.addAll(page);
-      }
-      kept.removeIf(detection -> detection.sequence() > lastSequence);
-      scorecard.compareWithFinal(kept);
-    }
+    } while (!runs.stream().allMatch(run -> run.scorecard.caughtUp())
+        && System.nanoTime() - deadline < 0);
+    runs.forEach(run -> run.scorecard.endLive());
   }
 
   private static void sleepUntil(long wallMicros) throws InterruptedException {

@@ -20,6 +20,11 @@ public interface Layout {
     return false;
   }
 
+  /** The rate of its busiest second, over the mean. */
+  default int burstFactor() {
+    return 1;
+  }
+
   /** A region's processes talk mostly to each other. */
   int regions();
 

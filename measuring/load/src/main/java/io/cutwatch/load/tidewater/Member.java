@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One process on sockets. Every 10 ms it reads what has come, acts, and writes. */
 public final class Member {
@@ -16,11 +17,11 @@ public final class Member {
   private final Duties duties;
   private volatile boolean stopping;
 
-  public Member(int self, Workload workload, Topology topology, boolean probed, Queue<Mark> marks)
+  public Member(
+      int self, Workload workload, Topology topology, @Nullable Probe probe, Queue<Mark> marks)
       throws IOException {
     Tally tally = new Tally();
-    Instruments instruments =
-        new Instruments(probed ? Probe.open(topology.name(self)) : null, tally);
+    Instruments instruments = new Instruments(probe, tally);
     SplittableRandom random = workload.randomOf(self);
     network = new Network(self, workload, topology, instruments, tally, random);
     Accounts accounts = new Accounts(workload, topology, topology.region(self));

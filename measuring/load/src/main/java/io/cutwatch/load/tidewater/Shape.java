@@ -21,7 +21,9 @@ public enum Shape {
   /** A fiftieth of all grants of a lock are wrong. */
   BUGGY,
   /** Cells of 100 processes, where a fifth of all messages go anywhere. */
-  CELLS;
+  CELLS,
+  /** Teams in three zones, with bursts, a thousand watches, and keys that never repeat. */
+  FLEET;
 
   /** Whether the standard service has this shape. The others run only in memory. */
   public boolean isTidewater() {

@@ -72,19 +72,23 @@ public record Workload(
   public Workload cutTo(long millis) {
     long window = Math.min(millis, windowMillis);
     int fewer = (int) (plants * window / windowMillis);
-    return with(window, fewer, alternating);
+    return with(seed, window, fewer, alternating);
   }
 
   /** The same load in {@link Phases} without and with the library, and with no plants. */
   public Workload alternatingFor(long millis) {
-    return with(millis, 0, true);
+    return with(seed, millis, 0, true);
   }
 
-  private Workload with(long window, int planted, boolean alternates) {
+  public Workload withSeed(long other) {
+    return with(other, windowMillis, plants, alternating);
+  }
+
+  private Workload with(long newSeed, long window, int planted, boolean alternates) {
     return new Workload(
         scale,
         rate,
-        seed,
+        newSeed,
         shape,
         payload,
         lagMillis,

@@ -25,14 +25,14 @@ final class Loop {
   private final long[] nextTickMicros;
   private volatile boolean stopping;
 
-  Loop(Workload workload, Layout layout, List<Integer> own, boolean probed, Queue<Mark> marks) {
+  Loop(Workload workload, Layout layout, List<Integer> own, Probes probes, Queue<Mark> marks) {
     this.own = own;
     outboxOf = new Outbox[layout.processes()];
     byNumber = new LoopProcess[layout.processes()];
     processes = new LoopProcess[own.size()];
     nextTickMicros = new long[own.size()];
     shared =
-        new LoopProcess.Shared(workload, layout, probed, new Tally(), marks, to -> outboxOf[to]);
+        new LoopProcess.Shared(workload, layout, probes, new Tally(), marks, to -> outboxOf[to]);
   }
 
   int size() {

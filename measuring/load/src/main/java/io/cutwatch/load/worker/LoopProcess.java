@@ -10,7 +10,6 @@ import io.cutwatch.load.tidewater.Phases;
 import io.cutwatch.load.tidewater.Program;
 import io.cutwatch.load.tidewater.Tally;
 import io.cutwatch.load.tidewater.Workload;
-import io.cutwatch.probe.Probe;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -32,7 +31,7 @@ final class LoopProcess implements Endpoint {
   record Shared(
       Workload workload,
       Layout layout,
-      boolean probed,
+      Probes probes,
       Tally tally,
       Queue<Mark> marks,
       IntFunction<Outbox> outboxOf) {}
@@ -56,14 +55,14 @@ final class LoopProcess implements Endpoint {
     this.self = self;
     this.shared = shared;
     random = shared.workload().randomOf(self);
-    instruments = open(shared, shared.layout().name(self));
+    instruments = open(shared, self, shared.layout().name(self));
     program = shared.layout().program(this);
     tickMicros = program.tickMicros();
     phaseMicros = random.nextLong(tickMicros);
   }
 
-  private static Instruments open(Shared shared, String name) {
-    return new Instruments(shared.probed() ? Probe.open(name) : null, shared.tally());
+  private static Instruments open(Shared shared, int self, String name) {
+    return new Instruments(shared.probes().open(self, name), shared.tally());
   }
 
   void arrive(ByteBuffer batch, int at) {
@@ -147,7 +146,7 @@ final class LoopProcess implements Endpoint {
   public void replaceBy(String name) {
     if (usesLibrary(nowMicros)) {
       instruments.close();
-      instruments = open(shared, name);
+      instruments = open(shared, self, name);
       record(new Mark(Mark.STARTED, name, 0, Mark.nowMicros()));
     }
   }

@@ -26,17 +26,19 @@ final class MemoryProcesses implements Processes {
   private final Layout layout;
   private final List<Loop> loops = new ArrayList<>();
   private final Map<InetSocketAddress, BatchQueue> queues = new HashMap<>();
+  private final Bridge bridge = new Bridge();
   private Threads running = Threads.none();
 
-  MemoryProcesses(Workload workload, List<Integer> own, boolean probed, Queue<Mark> marks) {
+  MemoryProcesses(Workload workload, List<Integer> own, Probes probes, Queue<Mark> marks)
+      throws IOException {
     layout = Layouts.of(workload);
-    double rate = workload.rate() * own.size() / layout.processes();
+    double rate = workload.rate() * layout.burstFactor() * own.size() / layout.processes();
     double wanted = Math.max(rate / MESSAGES_PER_LOOP_SECOND, own.size() / PROCESSES_PER_LOOP);
     int most = Math.min(own.size(), Runtime.getRuntime().availableProcessors());
     int count = Math.min(most, (int) Math.ceil(wanted));
     for (int loop = 0; loop < count; loop++) {
       List<Integer> part = own.subList(loop * own.size() / count, (loop + 1) * own.size() / count);
-      loops.add(new Loop(workload, layout, part, probed, marks));
+      loops.add(new Loop(workload, layout, part, probes, marks));
     }
   }
 
@@ -44,7 +46,7 @@ final class MemoryProcesses implements Processes {
   public List<Integer> listen(InetAddress address) throws IOException {
     List<Integer> ports = new ArrayList<>();
     for (Loop loop : loops) {
-      int port = Bridge.listen(address, loop.arrivals());
+      int port = bridge.listen(address, loop.arrivals());
       queues.put(new InetSocketAddress(address, port), loop.arrivals());
       ports.addAll(Collections.nCopies(loop.size(), port));
     }
@@ -58,10 +60,11 @@ final class MemoryProcesses implements Processes {
     for (int process = 0; process < queueOf.length; process++) {
       InetSocketAddress address = Objects.requireNonNull(addresses.get(process));
       if (!queues.containsKey(address)) {
-        queues.put(address, Bridge.dial(address));
+        queues.put(address, bridge.dial(address));
       }
       queueOf[process] = queues.get(address);
     }
+    bridge.start();
     Threads.start(loops, loop -> loop.open(queueOf)).join();
   }
 

@@ -5,6 +5,7 @@ import io.cutwatch.load.tidewater.Member;
 import io.cutwatch.load.tidewater.Tally;
 import io.cutwatch.load.tidewater.Topology;
 import io.cutwatch.load.tidewater.Workload;
+import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,11 +20,12 @@ final class SocketProcesses implements Processes {
   private final List<Member> members = new ArrayList<>();
   private Threads running = Threads.none();
 
-  SocketProcesses(Workload workload, List<Integer> own, boolean probed, Queue<Mark> marks)
+  SocketProcesses(Workload workload, List<Integer> own, Probes probes, Queue<Mark> marks)
       throws IOException {
     Topology topology = new Topology(workload.scale(), workload.shape());
     for (int process : own) {
-      members.add(new Member(process, workload, topology, probed, marks));
+      Probe probe = probes.open(process, topology.name(process));
+      members.add(new Member(process, workload, topology, probe, marks));
     }
   }
 

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * answers each line of its standard input with one line, and dies when that input ends.
  *
  * <pre>
- * listen ADDRESS PROBED PROCESS...    their ports
+ * listen ADDRESS PROBED PROCESS...    their ports; PROCESS:N has the host's shipper N, not 0
  * connect PROCESS HOST PORT...        ok, once connected; it lists the peers to be dialled
  * begin WALL_MICROS                   ok
  * sample                              wall time, each {@link Counter}, each new {@link Mark}
@@ -93,12 +94,18 @@ public final class Worker {
 
   private String listen(String[] words) throws IOException {
     InetAddress address = InetAddress.getByName(words[1]);
-    boolean probed = Boolean.parseBoolean(words[2]);
-    List<Integer> own = Arrays.stream(words).skip(3).map(Integer::valueOf).toList();
+    Map<Integer, Integer> shipperByProcess = new LinkedHashMap<>();
+    for (String seat : Arrays.asList(words).subList(3, words.length)) {
+      String[] parts = seat.split(":", -1);
+      shipperByProcess.put(
+          Integer.valueOf(parts[0]), parts.length > 1 ? Integer.parseInt(parts[1]) : 0);
+    }
+    List<Integer> own = List.copyOf(shipperByProcess.keySet());
+    Probes probes = new Probes(Boolean.parseBoolean(words[2]), shipperByProcess);
     processes =
         workload.transport() == Transport.MEMORY
-            ? new MemoryProcesses(workload, own, probed, marks)
-            : new SocketProcesses(workload, own, probed, marks);
+            ? new MemoryProcesses(workload, own, probes, marks)
+            : new SocketProcesses(workload, own, probes, marks);
     return processes.listen(address).stream()
         .map(Object::toString)
         .collect(Collectors.joining(" "));

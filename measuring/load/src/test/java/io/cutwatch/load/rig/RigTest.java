@@ -74,7 +74,7 @@ class RigTest {
     Credential other = Credential.load(Path.of("../../testing/credentials/theirs.p12"));
     Address anyPort = new Address(Address.LOOPBACK, 0);
     try (Workspace workspace = new Workspace(directory);
-        Agent agent = new Agent(workspace, anyPort, new ClusterAccess(List.of(), file), true)) {
+        Agent agent = new Agent(workspace, anyPort, new ClusterAccess(List.of(), file), 0)) {
       new Thread(agent::serve).start();
       Address address = new Address(Address.LOOPBACK, agent.port());
       try (Host stranger = new RemoteHost(address, other)) {
@@ -83,7 +83,8 @@ class RigTest {
       try (Host here = new LocalHost(workspace, Address.LOOPBACK);
           Host there = new RemoteHost(address, credential)) {
         Service service = new Service(List.of(here, there));
-        service.start(TINY, null, StampKind.DIRECT, 2);
+        long noticeMicros = service.launch(TINY, null, StampKind.DIRECT, 2);
+        service.begin(Mark.nowMicros() + noticeMicros);
         // Both hosts answer while a process of each is stopped.
         service.setPaused(0, true);
         service.setPaused(1, true);
@@ -117,6 +118,13 @@ class RigTest {
   }
 
   @Test
+  void eachMachineGetsAShareForEachOfItsShippersUntilProcessesRunOut() {
+    Layout eight = new Tidewater(TINY);
+    assertThat(Seating.byHost(eight, List.of(3, 1, 6, 2)).stream().map(List::size))
+        .containsExactly(3, 1, 4);
+  }
+
+  @Test
   void clockOffsetTrustsTheQuickestRoundTripUntilTheClockIsSet() {
     ClockOffset clock = new ClockOffset();
     clock.add(0, 5_100, 200);
@@ -138,7 +146,8 @@ class RigTest {
   void deathOfAWorkerFailsTheRun() throws IOException {
     try (Workspace workspace = new Workspace(directory);
         Host here = new LocalHost(workspace, Address.LOOPBACK)) {
-      Host.Share noSuchProcess = new Host.Share(TINY, null, StampKind.DIRECT, 1, List.of(0, 99));
+      Host.Share noSuchProcess =
+          new Host.Share(TINY, null, StampKind.DIRECT, 1, List.of(List.of(0, 99)));
       assertThatThrownBy(() -> here.launch(noSuchProcess))
           .hasMessageContaining("there is no process 99");
     }

@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Steps the shapes in simulated time, with no probe, to hold them to their stated rates. */
@@ -36,6 +37,8 @@ class LockServiceTest {
   private final Tally tally = new Tally();
   private final List<Mark> marks = new ArrayList<>();
   private List<Sent> inFlight = new ArrayList<>();
+  private final long[] messagesBySecond = new long[SECONDS + 1];
+  private int second;
   private long messages;
   private long crossings;
   private long replacements;
@@ -75,6 +78,34 @@ class LockServiceTest {
         .isCloseTo(shape == Shape.CHURNING ? 30L * SECONDS : 0, withinPercentage(15));
   }
 
+  @Test
+  @SuppressWarnings("EnumOrdinal") // Counts are in the order of the counters.
+  void fleetKeepsItsMeanRateThroughABurstAndPlantsEveryKind() {
+    Layout layout = run(workload(Shape.FLEET, 0.1, 1));
+    long[] counts = new long[Counter.values().length];
+    tally.publish();
+    tally.addPublishedTo(counts);
+    assertThat(messages / SECONDS).isCloseTo(RATE, withinPercentage(3));
+    assertThat(messagesBySecond[layout.parameters().get("burst_second")])
+        .isCloseTo(5L * RATE, withinPercentage(10));
+    assertThat(counts[Counter.SHED.ordinal()]).isZero();
+    assertThat(counts[Counter.ACCOUNTS_LOCKED.ordinal()]).isGreaterThan(messages / 40);
+    assertThat(marks.stream().map(Mark::flag).distinct()).hasSameSizeAs(Fleet.FLAGS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"13, 1, 1", "993, 676, 784"})
+  void fleetHasAsManyWatchesAsAskedAndDividesOneByTeamsIfThereIsRoom(
+      int further, int leastPairs, int mostPairs) {
+    Layout layout =
+        Layouts.of(new Workload(1, RATE, 4, Shape.FLEET, Payload.SMALL, 0, 0, 1, 0, further));
+    assertThat(layout.roster()).hasSize(2_001).doesNotHaveDuplicates();
+    assertThat(layout.watches()).hasSize(further + Layouts.broadWatches(1, Shape.FLEET));
+    assertThat(layout.watches().keySet())
+        .filteredOn(name -> name.startsWith("dirty-read"))
+        .hasSizeBetween(leastPairs, mostPairs);
+  }
+
   /** The first plant's release would end the second one's silence, and so undo its match. */
   @Test
   void silentPlantNeverOvertakesTheReleaseOfTheOneBefore() {
@@ -102,7 +133,7 @@ class LockServiceTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"QUEUED", "BROKERED", "QUORUMS", "CHURNING", "BUGGY", "CELLS"})
+  @EnumSource(names = {"QUEUED", "BROKERED", "QUORUMS", "CHURNING", "BUGGY", "CELLS", "FLEET"})
   void seedsDifferAndEveryScaleHasValidWatches(Shape shape) {
     assertThat(Layouts.of(workload(shape, 1, 1)).parameters())
         .isEqualTo(Layouts.of(workload(shape, 1, 1)).parameters())
@@ -124,6 +155,7 @@ class LockServiceTest {
             .mapToObj(self -> layout.program(new Fake(self, layout, workload.randomOf(self))))
             .toList();
     for (long now = 0; now <= workload.windowEndMicros(); now += 10_000) {
+      second = (int) (now / 1_000_000);
       List<Sent> arriving = inFlight;
       inFlight = new ArrayList<>();
       arriving.forEach(sent -> programs.get(sent.to()).receive(sent.message()));
@@ -169,6 +201,7 @@ class LockServiceTest {
     @Override
     public void send(int to, Message message) {
       messages++;
+      messagesBySecond[second]++;
       crossings += layout.region(to) == layout.region(self) ? 0 : 1;
       inFlight.add(new Sent(to, message));
     }

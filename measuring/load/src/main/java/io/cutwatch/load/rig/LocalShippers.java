@@ -1,0 +1,64 @@
+package io.cutwatch.load.rig;
+
+import io.cutwatch.launch.Launcher;
+import io.cutwatch.load.worker.Probes;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** A {@link LocalHost}'s shippers, each a process with a spool. They end with the workspace. */
+final class LocalShippers {
+  /** A shipper that leaves a lasting cluster must retire, or later runs would wait for it. */
+  private static final int RETIRE_SECONDS = 15;
+
+  private final Workspace workspace;
+  private final String firstName = "load-" + UUID.randomUUID().toString().substring(0, 8);
+  private final Map<String, ProcessMeter> meters = new LinkedHashMap<>();
+
+  LocalShippers(Workspace workspace) {
+    this.workspace = workspace;
+  }
+
+  synchronized void start(int count, ClusterAccess cluster, boolean clusterLasts)
+      throws IOException {
+    for (int shipper = 0; shipper < count; shipper++) {
+      String name = shipper == 0 ? firstName : firstName + "-" + shipper;
+      List<String> arguments = new ArrayList<>(List.of("ship", "--host", name));
+      arguments.addAll(List.of("--spool", Probes.spoolOf(shipper, firstSpool()).toString()));
+      arguments.addAll(cluster.toArguments());
+      ProcessBuilder command =
+          Launcher.command(arguments.toArray(String[]::new)).redirectOutput(Redirect.DISCARD);
+      ProcessMeter meter = new ProcessMeter();
+      meter.follow(
+          workspace.start(command, name + ".log", clusterLasts ? RETIRE_SECONDS : 0).toHandle());
+      meters.put(name, meter);
+    }
+  }
+
+  Path firstSpool() {
+    return workspace.resolve(firstName + ".spool");
+  }
+
+  /** Throws, with its own words, if one has stopped. */
+  synchronized List<String> names() throws IOException {
+    for (Map.Entry<String, ProcessMeter> shipper : meters.entrySet()) {
+      if (!shipper.getValue().following()) {
+        throw new IOException(
+            "the shipper has stopped: " + workspace.tailOf(shipper.getKey() + ".log"));
+      }
+    }
+    return List.copyOf(meters.keySet());
+  }
+
+  synchronized Map<String, Usage.Part> usage() throws IOException {
+    Map<String, Usage.Part> parts = new LinkedHashMap<>();
+    names();
+    meters.forEach((name, meter) -> parts.put(name, meter.read(Map.of())));
+    return parts;
+  }
+}
