@@ -106,6 +106,14 @@ public interface Probe extends AutoCloseable {
   }
 
   /**
+   * For adapters: this host's board. The first call may create its file, of 3 MiB, so make that
+   * call while setting up.
+   */
+  default StampBoard board() {
+    return StampBoard.NONE;
+  }
+
+  /**
    * Ends the history. Close after the last change and the last receive. A later change is a gap,
    * and the stamps that follow either become gaps at their receivers. A process that exits without
    * closing loses nothing.

@@ -26,6 +26,7 @@ public final class Handover {
           // Always detected, and so shows how many unstamped messages the taker had by its end.
           new WatchSpec("end", "end@taker", null));
 
+  private final TestRun run;
   private final Probe giver;
   private final Probe taker;
   private final boolean stamped;
@@ -41,9 +42,10 @@ public final class Handover {
    */
   public record Outcome(Verdict verdict, long unstamped) {}
 
-  private Handover(Probe giver, Probe taker, boolean stamped) {
-    this.giver = giver;
-    this.taker = taker;
+  private Handover(TestRun run, boolean stamped) {
+    this.run = run;
+    this.giver = run.probe("giver");
+    this.taker = run.probe("taker");
     this.stamped = stamped;
   }
 
@@ -92,7 +94,7 @@ public final class Handover {
 
   private static Report report(Program program, StampKind kind, boolean stamped) throws Exception {
     try (TestRun run = TestRun.start(WATCHES, kind)) {
-      Handover handover = new Handover(run.probe("giver"), run.probe("taker"), stamped);
+      Handover handover = new Handover(run, stamped);
       handover.giver.flag("token").set(true);
       program.run(handover);
       handover.awaitTaken();
@@ -118,6 +120,11 @@ public final class Handover {
   /** The taker's probe for its transport, or null if it is to go without the adapter. */
   public @Nullable Probe taker() {
     return stamped ? taker : null;
+  }
+
+  /** The probe of a third process, which never has the token. */
+  public Probe bystander() {
+    return run.probe("bystander");
   }
 
   public void release() {

@@ -1,5 +1,6 @@
 package io.cutwatch.probe.internal;
 
+import io.cutwatch.probe.StampBoard;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BooleanSupplier;
@@ -54,6 +55,11 @@ public interface HistorySink {
 
   /** Whether any has. Any thread may ask. */
   boolean wasStampLost();
+
+  /** The board that the processes of this spool share. Any thread may ask. */
+  default StampBoard board() {
+    return StampBoard.NONE;
+  }
 
   /** Lets the next writer take its turn. */
   void close();

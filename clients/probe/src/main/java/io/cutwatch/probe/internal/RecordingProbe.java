@@ -13,6 +13,7 @@ import io.cutwatch.history.Origin;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampBoard;
 import io.cutwatch.probe.StampKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -230,6 +231,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
       change.accept(actions);
       actionsBeforeUse = actions.isEmpty() ? null : actions;
     }
+  }
+
+  @Override
+  public final StampBoard board() {
+    return sink.board();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutwatch.probe.spool;
 
+import io.cutwatch.probe.StampBoard;
 import io.cutwatch.probe.internal.Backoff;
 import io.cutwatch.probe.internal.HistorySink;
 import io.cutwatch.probe.internal.LittleEndian;
@@ -74,6 +75,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private boolean ending;
 
   private final File lostStampMark;
+  private volatile @Nullable StampBoard board;
   private volatile boolean closed;
 
   SpoolSink(SpoolEntry entry, SpoolFile file, WriterLock turn, long limitBytes) {
@@ -195,6 +197,17 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   @Override
   public boolean wasStampLost() {
     return lostStampMark.exists();
+  }
+
+  /** Threads that race here each map the same file. */
+  @Override
+  public StampBoard board() {
+    StampBoard opened = board;
+    if (opened == null) {
+      opened = BoardFile.openOrCreate(entry.file().resolveSibling(BoardFile.NAME));
+      board = opened;
+    }
+    return opened;
   }
 
   Tail tail() {
