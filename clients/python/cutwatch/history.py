@@ -16,6 +16,9 @@ OPEN_UNBORN, OPEN_ORIGIN = 4, 8
 DAMAGE_DOUBT = 1
 GAP_NO_SPACE, GAP_UNRECORDED = 0, 1
 
+_RAISED_TWICE = 1
+"""An extended type, less 16."""
+
 
 class Record(IntEnum):
     OPEN = 0
@@ -190,6 +193,9 @@ class Writer:
         self.state.unwritten_unstamped += count
         if self._append(Record.UNSTAMPED.head(self.state.unwritten_unstamped)):
             self.state.unwritten_unstamped = 0
+
+    def raised_twice(self, flag: int) -> None:
+        self._append(Record.OPEN.head(_RAISED_TWICE) + encoding.varint(flag) + encoding.varint(1))
 
     def mark_ended(self, dead_by: int | None) -> None:
         """Closes the history or, given when its process was found dead, seals it."""

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from threading import get_ident
 
 from . import encoding
 from .atomic import Forked, Step, Versioned
@@ -56,7 +57,8 @@ class Recorder:
         )
         self._wall_micros = wall_micros
         self._numbers: dict[str, int | None] = {}
-        self._true: dict[FlagId, None] = {}
+        self._true: dict[FlagId, int | None] = {}
+        """Each with the thread that raised it, or None once a second thread has been counted."""
         self.trace = Trace(identity.history)
         self._changed_after_close = False
 
@@ -100,18 +102,21 @@ class Recorder:
         self._draft(lambda writer: writer.state.closed or self._number(writer, name))
 
     def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
-        flag = name, key
+        flag, thread = (name, key), get_ident()
 
         def is_change(state: State) -> bool:
             return not value if flag in self._true else value or (key is not None and not state.knows_all_true)
 
         def draft(writer: Writer) -> None:
             if not is_change(writer.state):
+                if value and self._true.get(flag) not in (None, thread):
+                    writer.later(self._true.update, {flag: None})
+                    writer.raised_twice(self._numbers[name] or 0)
                 return
             if not value:
                 writer.later(self._true.pop, flag, None)
             elif key is None or len(self._true) < _MAX_TRUE_FLAGS:
-                writer.later(self._true.setdefault, flag)
+                writer.later(self._true.setdefault, flag, thread)
             else:
                 writer.state.knows_all_true = False
             number = self._number(writer, name)

@@ -60,6 +60,7 @@ public final class HistoryDecoder {
   private long wall;
 
   private long argument;
+  private long count;
   private long sentAt;
   private long heardAt;
   private long id;
@@ -216,6 +217,7 @@ public final class HistoryDecoder {
       throw new CorruptHistoryException("a record has a type that this release does not know");
     }
     argument = varint();
+    count = varint();
     return cutShort() ? INCOMPLETE : HEARD + (int) number;
   }
 
@@ -316,8 +318,8 @@ public final class HistoryDecoder {
   }
 
   private String utf8(long length) {
-    int count = skipText(length);
-    return cutShort() ? "" : new String(bytes, at - count, count, UTF_8);
+    int size = skipText(length);
+    return cutShort() ? "" : new String(bytes, at - size, size, UTF_8);
   }
 
   private int skipText(long length) {
@@ -357,6 +359,11 @@ public final class HistoryDecoder {
   /** A closing or sealing MARK: when the process was found dead. */
   public long deadBy() {
     return Math.max(wall, wall + (argument >>> HistoryFormat.MARK_KIND_BITS));
+  }
+
+  /** RAISED_TWICE: how often. */
+  public long count() {
+    return count;
   }
 
   /** DAMAGE: whether it is only a doubt. */

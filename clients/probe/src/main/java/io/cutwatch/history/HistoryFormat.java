@@ -42,7 +42,7 @@ package io.cutwatch.history;
  * Types above HEARD are <em>extended</em>. Their head has OPEN's type, which only the first record
  * can mean, with (type - HEARD) as its argument. Their own argument is a varint after the head.
  *
- * RAISED_TWICE  flag                                                      no
+ * RAISED_TWICE  flag      count                                           no
  *
  * mark: the argument is a MARK_ kind. A seal adds 4 times the microseconds from its wall, when the
  *       process was last seen alive, until it was found dead.
@@ -97,7 +97,9 @@ public final class HistoryFormat {
   /** A receive, whose head has no type. */
   static final int HEARD = 16;
 
-  /** A second thread raised this flag, with any key, while it was true. Once for each interval. */
+  /**
+   * In so many more intervals, a second thread raised this flag, with any key, while it was true.
+   */
   public static final int RAISED_TWICE = 17;
 
   static final int LAST_TYPE = RAISED_TWICE;

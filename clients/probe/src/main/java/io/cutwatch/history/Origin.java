@@ -21,9 +21,14 @@ public record Origin(long machine, long spool, long bootMicros) {
     return new Origin(UUID.nameUUIDFromBytes(host.getBytes(UTF_8)).getMostSignificantBits(), 0, 0);
   }
 
+  /** A key that the histories of one host share. */
+  public long host() {
+    return machine * 31 + spool;
+  }
+
   /** Whether one shipper has both. Their times then compare exactly, whatever other hosts do. */
   public boolean isSameHost(Origin other) {
-    return machine == other.machine && spool == other.spool;
+    return host() == other.host();
   }
 
   /** Whether both read one clock, which nobody set between the two readings. */

@@ -101,7 +101,7 @@ class HistoryDecoderTest {
   @Test
   void readsAnExtendedRecordAndRefusesAnUnknownOne() {
     byte[] start = everyKindOfRecord(StampKind.DIRECT);
-    byte[] history = Arrays.copyOf(start, start.length + 2);
+    byte[] history = Arrays.copyOf(start, start.length + 3);
     history[start.length] = (byte) HistoryFormat.extendedHead(HistoryFormat.RAISED_TWICE);
     history[start.length + 1] = 5;
     assertThat(decode(history, 1))

@@ -89,7 +89,7 @@ final class DecodedHistory {
 
   private String other(int type, long argument) {
     return switch (type) {
-      case HistoryFormat.OPEN -> open(argument);
+      case HistoryFormat.OPEN -> records.isEmpty() ? open(argument) : raisedTwice(argument);
       case HistoryFormat.PEER -> "peer " + Long.toHexString(added(peers, id()));
       case HistoryFormat.FLAG -> "flag " + added(flags, text(varint()));
       case HistoryFormat.RAISE, HistoryFormat.LOWER -> change(type, argument, false);
@@ -117,6 +117,13 @@ final class DecodedHistory {
       origin = new Origin(signed(), signed(), signed());
     }
     return "open " + process;
+  }
+
+  private String raisedTwice(long extendedType) {
+    assertThat(extendedType).isOne();
+    long flag = varint();
+    assertThat(varint()).isOne();
+    return "twice " + flags.get((int) flag);
   }
 
   private String change(int type, long flag, boolean keyed) {

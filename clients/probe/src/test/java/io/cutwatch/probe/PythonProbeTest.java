@@ -97,6 +97,23 @@ class PythonProbeTest {
   }
 
   @Test
+  void aSecondThreadsRaiseIsCountedOnceInAnInterval() throws IOException {
+    start("", "");
+    tell("import threading; lock = probe.keyed_flag('lock'); busy.set(True); busy.set(True)");
+    for (String raise : List.of("busy.set(True)", "lock.set(7, True)")) {
+      tell(raise);
+      for (int time = 0; time < 2; time++) {
+        tell("t = threading.Thread(target=lambda: " + raise + "); t.start(); t.join()");
+      }
+    }
+
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().last(4))
+          .containsExactly("raise busy", "twice busy", "raise lock[7]", "twice lock");
+    }
+  }
+
+  @Test
   void bothLanguagesHaveTheSameDefaultStamps() throws IOException {
     start("", "");
     tell("pass");

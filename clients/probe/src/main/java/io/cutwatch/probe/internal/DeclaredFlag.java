@@ -24,6 +24,9 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
   private final RecordingProbe probe;
   private final int index;
 
+  /** The {@link Raiser} of the flag without a key. Racing calls store it just after their turn. */
+  private long raiser;
+
   DeclaredFlag(RecordingProbe probe, String name, int index) {
     this.probe = probe;
     this.name = name;
@@ -50,7 +53,11 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
         long changes = getPlain();
         if (((int) changes & 1) != (value ? 1 : 0) && owner.canChange()) {
           setPlain(changes + 1);
+          raiser = Raiser.current();
           owner.change(value ? RAISE : LOWER, number, 0, null, storableNote);
+        } else if (value && Raiser.isAnother(raiser) && !owner.closed) {
+          raiser = Raiser.COUNTED;
+          owner.writeRaisedTwice(number);
         }
         owner.unlock();
       } catch (Throwable e) {
@@ -91,7 +98,9 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
         if (outcome == TrueKeys.FULL) {
           owner.trueKeys = owner.trueKeys.addToFull(index, key, text);
         }
-        if (outcome != TrueKeys.SAME) {
+        if (outcome == TrueKeys.RAISED_TWICE) {
+          owner.writeRaisedTwice(number);
+        } else if (outcome != TrueKeys.SAME) {
           owner.change(value ? RAISE_KEY : LOWER_KEY, number, key, text, note);
         }
         owner.unlock();
@@ -129,11 +138,17 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     Proposal next = sequencer.claim();
     try {
       while (sequencer.prepare(next)) {
-        if (isTrue() != value) {
+        boolean changes = isTrue() != value;
+        if (changes) {
           next.increment(this);
           next.event(value ? RAISE : LOWER, number, note, sequencer.readWallClock(next));
+        } else if (value && Raiser.isAnother(raiser)) {
+          next.record.raisedTwice(number);
         }
         if (sequencer.commit(next)) {
+          if (value && next.length() > 0) {
+            raiser = changes ? Raiser.current() : Raiser.COUNTED;
+          }
           return true;
         }
       }
@@ -183,6 +198,13 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
       }
     } else if (cell != NONE && !value) {
       next.replace(keys.words, link, keys.relinked(link, keys.cellAt(cell)));
+    } else if (value && Raiser.isAnother(keys.raiser(cell))) {
+      next.record.raisedTwice(number);
+      boolean counted = sequencer.commit(next);
+      if (counted) {
+        keys.markCounted(cell);
+      }
+      return counted;
     } else if (value || keys.isComplete()) {
       return sequencer.commit(next);
     }

@@ -73,6 +73,11 @@ final class Encoder {
     return head(type, argument).varint(elapsedMicros);
   }
 
+  Encoder raisedTwice(int flag) {
+    varint(HistoryFormat.extendedHead(HistoryFormat.RAISED_TWICE));
+    return varint(flag).varint(1);
+  }
+
   /** The key is the text, or the number if that is null. */
   Encoder key(long number, @Nullable String text) {
     if (text != null) {

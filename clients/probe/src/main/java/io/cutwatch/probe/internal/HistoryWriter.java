@@ -165,6 +165,13 @@ abstract class HistoryWriter extends Tail {
     }
   }
 
+  /** It is only a hint, so a gap swallows it. */
+  void writeRaisedTwice(int flag) {
+    record.clear().raisedTwice(flag);
+    append();
+    sink.commit();
+  }
+
   /** Only a seal has a {@code deadByMicros} that is later than the present wall time. */
   void mark(int kind, long deadByMicros) {
     long now = now();

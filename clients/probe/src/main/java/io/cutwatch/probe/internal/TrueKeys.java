@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * is a number with null text, or text with its hash code as the number.
  *
  * <pre>
- * words:  the free cells' link, the texts' bytes, unused; the cells; each chain's first link
- * cell:   the next link; the flag's index * 2, plus 1 if the key is text; the key's number
+ * words:  the free cells' link, the texts' bytes, two unused; the cells; each chain's first link
+ * cell:   the next link; the flag's index * 2, plus 1 if the key is text; the key's number; its Raiser
  * link:   times changed, once calls race, * 2^20 + the index of a cell's first word, or NONE
  * </pre>
  */
@@ -31,6 +31,7 @@ final class TrueKeys {
   static final int SAME = 0;
   static final int CHANGED = 1;
   static final int FULL = 2;
+  static final int RAISED_TWICE = 3;
 
   private static final int FIRST_CELLS = 4;
   private static final int MAX_CELLS = 1 << 15;
@@ -42,7 +43,8 @@ final class TrueKeys {
 
   private static final int FREE_LINK = 0;
   private static final int TEXT_BYTES = 1;
-  private static final int CELL_WORDS = 3;
+  private static final int CELL_WORDS = 4;
+  private static final int RAISER = 3;
   private static final int CELL_MASK = (1 << 20) - 1;
 
   /** Apart, so that a probe whose calls never race neither loads nor inlines this. */
@@ -129,7 +131,7 @@ final class TrueKeys {
     }
     if (cell != NONE) {
       if (member) {
-        return SAME;
+        return raiseAgain(cell);
       }
       if (text != null) {
         setText(cell, null); // First, since no error can come between the stores below.
@@ -149,11 +151,29 @@ final class TrueKeys {
       all[cell] = NONE;
       all[cell + 1] = tag;
       all[cell + 2] = number;
+      all[cell + RAISER] = Raiser.current();
       all[link] = cell;
     } else {
       return complete ? SAME : CHANGED;
     }
     return CHANGED;
+  }
+
+  /** The {@link Raiser} of a member. */
+  long raiser(int cell) {
+    return words[cell + RAISER];
+  }
+
+  void markCounted(int cell) {
+    words[cell + RAISER] = Raiser.COUNTED;
+  }
+
+  private int raiseAgain(int cell) {
+    if (!Raiser.isAnother(raiser(cell))) {
+      return SAME;
+    }
+    markCounted(cell);
+    return RAISED_TWICE;
   }
 
   /** Adds a key for which the table was {@link #FULL}, and returns the one to use from now on. */
@@ -188,6 +208,7 @@ final class TrueKeys {
     words[cell] = relinked(cell, NONE);
     words[cell + 1] = tag(flag, text);
     words[cell + 2] = number;
+    words[cell + RAISER] = Raiser.current();
     if (text != null) {
       setText(cell, text);
     }
@@ -239,7 +260,9 @@ final class TrueKeys {
     } else if (cell != NONE && !member) {
       words[link] = relinked(link, cellAt(cell));
       free(cell);
-    } else if (member || complete) {
+    } else if (member) {
+      return raiseAgain(cell);
+    } else if (complete) {
       return SAME;
     }
     return CHANGED;
@@ -256,7 +279,12 @@ final class TrueKeys {
   private TrueKeys copy(int cells) {
     TrueKeys copy = new TrueKeys(cells, false);
     copy.complete = complete;
-    forEach((flag, number, text) -> copy.set(flag, number, text, true));
+    forEach(
+        (flag, number, text) -> {
+          copy.set(flag, number, text, true);
+          int cell = copy.cellAt(copy.find(flag, number, text));
+          copy.words[cell + RAISER] = raiser(cellAt(find(flag, number, text)));
+        });
     return copy;
   }
 
