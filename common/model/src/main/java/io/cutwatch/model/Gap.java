@@ -24,6 +24,18 @@ public record Gap(
 
   public static final Gap NO_ROSTER = late(WHOLE_RUN, "roster not known");
 
+  /** Stands for the matches that missing stamps leave open, beyond those that gaps name. */
+  public static final Gap FURTHER_DOUBTS =
+      new Gap(
+          WHOLE_RUN, "missing stamps may have ruled out further matches", true, null, null, null);
+
+  static final String OF_A_DOUBT = "a stamp that it lacks may have ruled out the match of ";
+
+  /** The process received a message without its stamp, on which this match depends. */
+  public static Gap ofDoubt(String process, String history, @Nullable Long micros, String match) {
+    return new Gap(process, OF_A_DOUBT + match, true, history, micros, micros);
+  }
+
   public static Gap late(String process, String reason) {
     return new Gap(process, reason, false, null, null, null);
   }
@@ -31,6 +43,11 @@ public record Gap(
   /** History that was trimmed, and in which a watch may have missed a match. */
   public static Gap trimmed(String process, String reason, @Nullable Long toMicros) {
     return new Gap(process, reason, true, null, null, toMicros);
+  }
+
+  /** Whether {@link #ofDoubt} made it. */
+  public boolean hasADoubt() {
+    return reason.startsWith(OF_A_DOUBT);
   }
 
   /** What a user can do about it. */

@@ -75,6 +75,12 @@ final class GapAdvice {
               "the log lacks events",
               "Check the whole log of every host, with a pattern that matches each event. End each whole file with a line break."),
           rule(
+              Gap.OF_A_DOUBT + ".*|" + Gap.FURTHER_DOUBTS.reason(),
+              "Send the message with its stamp, whole. If an adapter called `acceptLost()`, see"
+                  + " \"Doubts\" on its page in docs/adapters. Or add `WITHIN 0ms`, to ask only"
+                  + " about overlaps in real time."
+                  + FOR_GOOD),
+          rule(
               "(a stamp|[0-9]+ stamps) could not be read",
               "Find what cuts or alters stamps on their way to this process, or which sender"
                   + " opened its probe after the finish."

@@ -64,9 +64,6 @@ class OpenLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lost records are taken to follow a new process's first Lamport times",
-      withExceptions = AssertionError.class)
   void aProcessThatStartsAfterAHostWasLostMatchesAtOnce() {
     var run = new ScriptedRun("up@new AND up@b");
     ScriptedProbe lost = run.openLive("lost");

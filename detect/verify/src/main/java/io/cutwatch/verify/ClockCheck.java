@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,12 @@ final class ClockCheck {
 
   private final LongFunction<Moments> histories;
   private final List<StoredInterval> cut;
+  private final Set<Long> trimmed;
   private final boolean direct;
 
-  ClockCheck(LongFunction<Moments> histories, List<StoredInterval> cut) {
+  /** {@code trimmed}: the histories that start with a prelude. */
+  ClockCheck(LongFunction<Moments> histories, Set<Long> trimmed, List<StoredInterval> cut) {
+    this.trimmed = trimmed;
     this.histories = histories;
     this.cut = cut;
     direct = cut.get(0).start().direct();
@@ -49,7 +53,7 @@ final class ClockCheck {
     if (steps.size() < cut.size()) {
       steps.add(step(steps.size(), cut, () -> checkJoin(reportedJoin)));
     }
-    addDamageSteps(steps);
+    addDoubtSteps(steps);
     return steps;
   }
 
@@ -94,7 +98,7 @@ final class ClockCheck {
     boolean exact =
         meantExactly
             && starts.stream().noneMatch(s -> s.entry.clockIsBound() || s.start().tainted());
-    String doubted = null;
+    String hidden = null;
     for (StoredInterval interval : cut) {
       String process = interval.entry.process();
       Moments history = histories.apply(interval.history);
@@ -115,41 +119,70 @@ final class ClockCheck {
       if (claimed >= interval.entry.until()) {
         throw Objection.refuted(name + " is not below the until of " + process);
       }
-      doubted = doubted == null && most >= interval.end().until() ? process : doubted;
+      if (hidden == null && most >= interval.end().until()) {
+        boolean inOwnHistory = known.mostPosition >= interval.end().until();
+        hidden = wasHeardOfTooEarly(past, starts, interval, inOwnHistory) ? null : process;
+      }
     }
-    if (doubted != null) {
+    if (hidden != null) {
       throw Objection.unproven(
-          "missing history may hide that " + name + " follows the end at " + doubted);
+          "missing history may hide that " + name + " follows the end at " + hidden);
     }
   }
 
-  /** An unreadable stamp may have brought news of any end, except one that comes after it. */
-  private void addDamageSteps(List<Step> steps) {
+  /** Whether all that is missing behind the starts came before the interval's end in real time. */
+  private boolean wasHeardOfTooEarly(
+      Past past, List<StoredInterval> starts, StoredInterval interval, boolean inOwnHistory) {
+    var before = new BeforeAnEnd(histories, interval);
+    long end = interval.end().time() + (interval.end().open() ? 1 : 0);
+    return before.hasStarts(starts)
+        || (!inOwnHistory
+            && starts.size() == 1
+            && past.lacksOnlyWhatIsIn(before.heardBy(starts), end));
+  }
+
+  /** A missing stamp may have brought news of any end, except one that comes after it. */
+  private void addDoubtSteps(List<Step> steps) {
     List<StoredInterval> tainted = cut.stream().filter(s -> s.start().tainted()).toList();
     if (tainted.isEmpty()) {
       return;
     }
-    Map<Long, Long> damage = new HashMap<>();
-    Step first =
-        step(
-            steps.size(),
-            tainted,
-            () -> damage.putAll(new Past(histories, pointsOf(tainted)).readAll().damage()));
+    List<Past.Doubt> doubts = new ArrayList<>();
+    Step first = step(steps.size(), tainted, () -> doubts.addAll(doubtsBehind(tainted)));
     steps.add(first);
     for (StoredInterval interval : cut) {
-      if (!interval.end().never() && !tainted.equals(List.of(interval))) {
+      if (!interval.end().never()) {
         long time = Math.max(first.time, interval.end().time());
-        steps.add(new Step(time, steps.size(), () -> checkEndFollows(damage, interval)));
+        steps.add(new Step(time, steps.size(), () -> checkEndIsAfter(doubts, tainted, interval)));
       }
     }
   }
 
-  private void checkEndFollows(Map<Long, Long> damage, StoredInterval interval) {
-    Past end = new Past(histories, Map.of(interval.history, interval.end().time())).readAll();
-    if (damage.entrySet().stream().anyMatch(at -> end.reached(at.getKey()) < at.getValue())) {
+  /** A prelude does not say who had heard of its doubts, so any tainted start may have. */
+  private List<Past.Doubt> doubtsBehind(List<StoredInterval> tainted) {
+    List<Past.Doubt> doubts =
+        new ArrayList<>(new Past(histories, pointsOf(tainted)).readAll().doubts());
+    for (long history : trimmed) {
+      histories.apply(history).lastTrimmedDoubt().ifPresent(doubts::add);
+    }
+    return doubts;
+  }
+
+  private void checkEndIsAfter(
+      List<Past.Doubt> doubts, List<StoredInterval> tainted, StoredInterval interval) {
+    var before = new BeforeAnEnd(histories, interval);
+    if (before.hasStarts(tainted)) {
+      return;
+    }
+    List<Past.Doubt> left = new ArrayList<>(doubts);
+    left.removeIf(doubt -> before.hasEvent(doubt.history(), doubt.wall()));
+    if (!left.isEmpty()) {
+      left.removeIf(
+          new Past(histories, Map.of(interval.history, interval.end().time())).readAll()::has);
+    }
+    if (!left.isEmpty() && !left.stream().allMatch(before.heardBy(tainted)::has)) {
       throw Objection.unproven(
-          "an unreadable stamp may hide that a start follows the end at "
-              + interval.entry.process());
+          "a missing stamp may hide that a start follows the end at " + interval.entry.process());
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.verify;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.Clocks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ final class HistoryBytes {
   final long length;
   final long trimmedEvents;
   final boolean finished;
+  final Clocks clocks;
 
   /** Each peer once, though a history may give one several numbers. */
   final LongArrayList peers = new LongArrayList();
@@ -46,6 +48,7 @@ final class HistoryBytes {
     length = run.length(history);
     trimmedEvents = run.trimmedEvents(history);
     finished = run.finished();
+    clocks = run.clocks();
     reader = run::read;
     int share = ALL_WINDOWS_BYTES / Math.max(1, run.lengths().size());
     windowBytes = Math.min(MAX_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES, share));

@@ -60,7 +60,7 @@ final class IntervalReader {
   /** What the record before the cursor says, if it closes or seals the history. */
   private @Nullable Death ended;
 
-  private boolean afterDamage;
+  private boolean tainted;
   private boolean afterGap;
 
   IntervalReader(HistoryBytes tape, List<StoredInterval> intervals) {
@@ -116,7 +116,7 @@ final class IntervalReader {
                 process,
                 record.direct(),
                 scripted,
-                afterDamage,
+                tainted,
                 afterGap,
                 record.time(),
                 record.position(),
@@ -158,7 +158,7 @@ final class IntervalReader {
   private void apply(HistoryCursor cursor) {
     int type = cursor.type();
     long position = cursor.record.position();
-    afterDamage |= type == DAMAGE || type == TAINT;
+    tainted |= type == DAMAGE || type == TAINT;
     afterGap |= type == GAP || type == SKIP;
     switch (type) {
       case RAISE, LOWER -> change(cursor, false, type == RAISE);
@@ -204,7 +204,7 @@ final class IntervalReader {
   }
 
   private void finish(Followed part, HistoryCursor cursor) {
-    part.running.forEach(interval -> interval.finish(cursor, deathAt(cursor)));
+    part.running.forEach(interval -> interval.finish(cursor, wallBefore, deathAt(cursor)));
     part.running.stream().filter(interval -> interval.end().byItself()).forEach(surviving::add);
     running -= part.running.size();
     part.running.clear();

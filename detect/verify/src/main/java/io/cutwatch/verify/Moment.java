@@ -17,13 +17,21 @@ final class Moment {
   /** The latest time heard of each of {@link HistoryBytes#peers}. */
   long[] heard = {};
 
-  /** The latest event that is, or may be, an unreadable stamp. 0 if there is none. */
-  long damagedAt;
+  /** The latest event that is, or may be, a doubt. 0 if there is none. */
+  long doubtAt;
+
+  /** Its wall time, unless its record is missing. */
+  long doubtWall = NO_WALL;
+
+  /** The latest event that has a record. */
+  long eventTime;
+
+  long eventWall = NO_WALL;
 
   /** The latest time whose record is missing. 0 if there is none. */
   long missingUpTo;
 
-  /** The latest time that is known to follow no unreadable stamp. */
+  /** The latest time that is known to follow no doubt. */
   long untaintedUpTo;
 
   private boolean tainted;
@@ -42,7 +50,10 @@ final class Moment {
   Moment copy() {
     Moment copy = new Moment();
     copy.heard = heard.clone();
-    copy.damagedAt = damagedAt;
+    copy.doubtAt = doubtAt;
+    copy.doubtWall = doubtWall;
+    copy.eventTime = eventTime;
+    copy.eventWall = eventWall;
     copy.missingUpTo = missingUpTo;
     copy.untaintedUpTo = untaintedUpTo;
     copy.tainted = tainted;
@@ -68,7 +79,8 @@ final class Moment {
       }
       heard[peer] = Math.max(heard[peer], record.sentAt());
     } else if (type == DAMAGE) {
-      damagedAt = record.time();
+      doubtAt = record.time();
+      doubtWall = record.wall();
     } else if (type == SKIP && !inEmptyGap) {
       missing(cursor, record.time());
     }
@@ -77,6 +89,10 @@ final class Moment {
     // A taint that came during a gap is recorded just after the SKIP.
     if (!tainted && type != SKIP) {
       untaintedUpTo = record.time();
+    }
+    if (type != SKIP && record.position() > leastPosition) {
+      eventTime = record.time();
+      eventWall = record.wall();
     }
     wall = record.position() > leastPosition ? record.wall() : wall;
     leastPosition = record.position();
@@ -102,6 +118,9 @@ final class Moment {
     missingUpTo = upTo;
     boolean sound =
         cursor.type() == SKIP && !cursor.record.direct() && upTo < cursor.record.argument();
-    damagedAt = sound ? damagedAt : upTo;
+    if (!sound) {
+      doubtAt = upTo;
+      doubtWall = NO_WALL;
+    }
   }
 }

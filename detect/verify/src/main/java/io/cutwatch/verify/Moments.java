@@ -1,7 +1,10 @@
 package io.cutwatch.verify;
 
+import static io.cutwatch.history.HistoryFormat.DAMAGE;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +25,17 @@ final class Moments {
 
   final HistoryBytes tape;
   private final List<Bookmark> bookmarks = new ArrayList<>();
+  private @Nullable HostClock clock;
   private long bookmarksMade;
   private long nextBookmarkOffset = MIN_SPACING_BYTES;
 
   Moments(HistoryBytes tape) {
     this.tape = tape;
+  }
+
+  HostClock clock() {
+    clock = clock == null ? HostClock.of(tape) : clock;
+    return clock;
   }
 
   Moment at(long time) {
@@ -40,6 +49,17 @@ final class Moments {
     }
     moment.closeAt(cursor, time);
     return moment;
+  }
+
+  Optional<Past.Doubt> lastTrimmedDoubt() {
+    Past.Doubt last = null;
+    var cursor = new HistoryCursor(tape, null);
+    for (; cursor.hasRecord() && cursor.record.position() <= tape.trimmedEvents; cursor.next()) {
+      if (cursor.type() == DAMAGE) {
+        last = new Past.Doubt(tape.history, cursor.record.time(), cursor.record.wall());
+      }
+    }
+    return Optional.ofNullable(last);
   }
 
   private @Nullable Bookmark latestBefore(long time) {

@@ -15,11 +15,15 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** The causal past of some points, as a Lamport time for each history. */
 final class Past {
+  /** An event that is a doubt or, if it has no wall time, a missing one that may be. */
+  record Doubt(long history, long time, long wall) {}
+
   private record Point(long history, long time) {}
 
   private final LongFunction<Moments> histories;
   private final Long2LongHashMap reached = new Long2LongHashMap(0);
-  private final Map<Long, Long> damagedAt = new HashMap<>();
+  private final Map<Long, Doubt> doubts = new HashMap<>();
+  private final Map<Long, Long> missingUpTo = new HashMap<>();
   private final Map<Long, Long> untaintedUpTo = new HashMap<>();
   private final Queue<Point> unread =
       new PriorityQueue<>(Comparator.comparingLong(Point::time).reversed());
@@ -76,8 +80,9 @@ final class Past {
     }
     hiddenUpTo = Math.max(hiddenUpTo, moment.missingUpTo - 1);
     untaintedUpTo.put(point.history, moment.untaintedUpTo);
-    if (moment.damagedAt > 0) {
-      damagedAt.put(point.history, moment.damagedAt);
+    missingUpTo.put(point.history, moment.missingUpTo);
+    if (moment.doubtAt > 0) {
+      doubts.put(point.history, new Doubt(point.history, moment.doubtAt, moment.doubtWall));
     }
   }
 
@@ -98,14 +103,19 @@ final class Past {
     return hiddenUpTo;
   }
 
-  /**
-   * For each history, the time of the latest event that is, or may be, an unreadable stamp. A
-   * missing one is not if an untainted point has it in its past.
-   */
-  Map<Long, Long> damage() {
+  /** Whether the other past has each of this one's missing records that come after this time. */
+  boolean lacksOnlyWhatIsIn(Past other, long after) {
+    return missingUpTo.entrySet().stream()
+        .allMatch(last -> last.getValue() <= Math.max(after, other.reached(last.getKey())));
+  }
+
+  /** The latest of each history. A missing event is none if an untainted point follows it. */
+  List<Doubt> doubts() {
     Past untainted = new Past(histories, untaintedUpTo).readAll();
-    Map<Long, Long> damage = new HashMap<>(damagedAt);
-    damage.entrySet().removeIf(at -> untainted.reached(at.getKey()) >= at.getValue());
-    return damage;
+    return doubts.values().stream().filter(doubt -> !untainted.has(doubt)).toList();
+  }
+
+  boolean has(Doubt doubt) {
+    return reached(doubt.history) >= doubt.time;
   }
 }

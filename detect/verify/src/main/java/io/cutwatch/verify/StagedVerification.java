@@ -141,7 +141,7 @@ final class StagedVerification {
         0,
         () -> {
           List<StoredInterval> cut = lastingCut(histories);
-          ClockCheck clocks = new ClockCheck(histories, cut);
+          ClockCheck clocks = new ClockCheck(histories, trimmed.histories(), cut);
           int singly = clocks.singly(detection.join());
           confirmed =
               singly == cut.size()

@@ -1,6 +1,7 @@
 package io.cutwatch.verify;
 
 import static io.cutwatch.history.HistoryFormat.GAP;
+import static io.cutwatch.history.HistoryFormat.GAP_NO_SPACE;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static java.util.Objects.requireNonNull;
@@ -19,7 +20,7 @@ final class StoredInterval {
   /**
    * The history at the position where the entry says that the interval starts.
    *
-   * @param tainted it follows a stamp that could not be read
+   * @param tainted it follows a doubt
    */
   record Start(
       String process,
@@ -37,6 +38,7 @@ final class StoredInterval {
    *
    * @param byItself a change of a flag ended it
    * @param aliveMicros the last wall time at which the interval was seen to hold
+   * @param heldMicros a wall time that is no later than the true end
    * @param death that of its process, if the interval lasted until then
    */
   record End(
@@ -46,6 +48,7 @@ final class StoredInterval {
       boolean never,
       boolean byItself,
       long aliveMicros,
+      long heldMicros,
       @Nullable Death death) {}
 
   final CutEntry entry;
@@ -99,7 +102,7 @@ final class StoredInterval {
   }
 
   /** The cursor is on the ending event, or past the last record. */
-  void finish(HistoryCursor cursor, @Nullable Death death) {
+  void finish(HistoryCursor cursor, long wallBefore, @Nullable Death death) {
     HistoryDecoder record = cursor.record;
     boolean open = !cursor.hasRecord();
     long until = open ? record.position() + 1 : record.position();
@@ -111,7 +114,10 @@ final class StoredInterval {
     long recorded = death == null ? record.wall() : death.lastSeenMicros();
     long aliveMicros = open || death != null ? Math.max(sighted, recorded) : recorded;
     boolean byItself = !open && cursor.type() != GAP && cursor.type() != RESTART;
-    end = new End(record.time(), until, open, cursor.isFinal(), byItself, aliveMicros, death);
+    // Only a full spool is recorded as it happens. Other gaps may stand for earlier changes.
+    boolean belated = cursor.type() == GAP && record.argument() != GAP_NO_SPACE;
+    long held = Math.max(sighted, belated ? wallBefore : record.wall());
+    end = new End(record.time(), until, open, cursor.isFinal(), byItself, aliveMicros, held, death);
     require(
         entry.from() < entry.until() && entry.until() <= until,
         "is known to hold until position " + until);
@@ -136,6 +142,7 @@ final class StoredInterval {
             last,
             cursor.isFinal(),
             false,
+            death.lastSeenMicros(),
             death.lastSeenMicros(),
             death);
   }

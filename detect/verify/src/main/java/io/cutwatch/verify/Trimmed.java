@@ -4,6 +4,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.verify.Verification.Outcome;
+import java.util.Set;
 
 /** What may be said of a detection when the starts of its histories have been trimmed. */
 final class Trimmed {
@@ -43,6 +44,10 @@ final class Trimmed {
       case UNPROVEN ->
           new Verification(Outcome.UNPROVEN, found.reason() + "; earlier history has been trimmed");
     };
+  }
+
+  Set<Long> histories() {
+    return run.preludes().keySet();
   }
 
   private long eventsOf(CutEntry entry) {

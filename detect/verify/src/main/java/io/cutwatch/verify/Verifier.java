@@ -63,7 +63,7 @@ public final class Verifier {
               .findAny()
               .orElseThrow(
                   () -> new BadInputException("the cut has no process \"" + process + '"'));
-      return new ClockCheck(histories(), cut).clockOf(start);
+      return new ClockCheck(histories(), run.preludes().keySet(), cut).clockOf(start);
     } catch (Objection objection) {
       throw new BadInputException(objection.verification().reason());
     }

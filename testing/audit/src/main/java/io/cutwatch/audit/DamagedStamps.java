@@ -1,6 +1,5 @@
 package io.cutwatch.audit;
 
-import io.cutwatch.audit.Expectations.Gap;
 import io.cutwatch.audit.Expectations.Stretch;
 import java.util.Set;
 
@@ -38,7 +37,7 @@ final class DamagedStamps {
     long from = stage.act("garble the stamps that reach " + process);
     stage.life(process).garble(BURST_MICROS);
     stage.expected.hidden.add(Stretch.of(from, from + BURST_MICROS + SPREAD_MICROS, Set.of()));
-    stage.expected.gaps.add(new Gap(process, "could not be read", true, from + BURST_MICROS / 2));
+    stage.expected.doubters.add(process);
     stage.pass(2);
   }
 }

@@ -103,6 +103,12 @@ final class Detections {
     return hidden;
   }
 
+  boolean missesAny(String watch) {
+    return truth.answers().getOrDefault(watch, List.of()).stream()
+        .flatMap(this::matchesWhileArmed)
+        .anyMatch(match -> !found.contains(match));
+  }
+
   int count() {
     return found.size() + plantsFound.values().stream().mapToInt(BitSet::cardinality).sum();
   }
@@ -180,13 +186,13 @@ final class Detections {
     if (hasTruePositions(detection)) {
       requireEarliest(detection, identities, answer, bindings);
     } else {
-      boolean lost = !expected.gapsOf(watch).isEmpty();
+      boolean lost = expected.lacksAnything(watch);
       findings.require(lost, EARLIEST_CUT, "nothing was lost", detection);
       if (isOnlyAfterTrim(watch, match)) {
         findings.require(match.cut().values().containsAll(cut), EARLIEST_CUT, match, detection);
       }
     }
-    if (Watches.isLate(watch) && expected.lateWatchesCameLast && expected.gapsOf(watch).isEmpty()) {
+    if (Watches.isLate(watch) && expected.lateWatchesCameLast && !expected.lacksAnything(watch)) {
       boolean bound = detection.findValuesAsText("clock_is_bound").contains("true");
       findings.require(!bound, EXACT_CLOCKS, "no history was missing", detection);
     }
@@ -207,6 +213,7 @@ final class Detections {
   private boolean isOnlyAfterTrim(String watch, Match match) {
     return Watches.isLate(watch)
         && expected.gaps.isEmpty()
+        && expected.doubters.isEmpty()
         && expected.trimmedMicros > 0
         && starts(match).getMin() > expected.trimmedMicros;
   }

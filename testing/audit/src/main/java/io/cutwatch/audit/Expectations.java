@@ -3,6 +3,7 @@ package io.cutwatch.audit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,9 @@ final class Expectations {
 
   final List<Gap> gaps = new ArrayList<>();
 
+  /** The processes that could not read some stamps. A match that depends on one is a gap. */
+  final Set<String> doubters = new HashSet<>();
+
   /** Gaps that just one watch must list, by its name. */
   final Map<String, List<Gap>> watchGaps = new HashMap<>();
 
@@ -73,6 +77,10 @@ final class Expectations {
 
   /** What the product is known to get wrong here. Unlike all the above, it must show. */
   @Nullable KnownIssue knownIssue;
+
+  boolean lacksAnything(String watch) {
+    return !gapsOf(watch).isEmpty() || !doubters.isEmpty();
+  }
 
   List<Gap> gapsOf(String watch) {
     List<Gap> all = new ArrayList<>(gaps);

@@ -132,6 +132,7 @@ final class HostFaults {
     host.shipper().kill();
     stage.pass(15);
     stage.life("app-e").garble(DamagedStamps.BURST_MICROS);
+    expected.doubters.add("app-e");
     stamps.garble("app-a");
     long inGap = Time.micros();
     // Whatever follows the damage in the gap may be hidden, whatever the kind of stamp.

@@ -44,7 +44,7 @@ final class Judge {
     }
     int hidden = detections.requireAllFound();
     findings.require(detections.count() > 0, NEVER_DROPPED, "the run showed nothing");
-    nodes.forEach(node -> checkVerdicts(consistency.lastReportOf(node)));
+    nodes.forEach(node -> checkVerdicts(consistency.lastReportOf(node), detections));
 
     long[] delays = detections.delaysMicros();
     long[] calls = truth.callNanos();
@@ -76,22 +76,26 @@ final class Judge {
             quantile(calls, 1) / 1_000_000);
   }
 
-  private void checkVerdicts(JsonNode report) {
+  private void checkVerdicts(JsonNode report, Detections detections) {
     int watches =
         truth.answers().size() + expected.plants.size() - expected.removedAtSequence.size();
     findings.require(report.path("watches").size() == watches, RIGHT_VERDICT, "watches", report);
     for (JsonNode watch : report.path("watches")) {
       List<Expectations.Gap> due = expected.gapsOf(watch.path("name").asText());
+      JsonNode gaps = watch.path("gaps");
+      boolean doubted = gaps.valueStream().anyMatch(this::isOfAnExpectedDoubt);
       // The detections themselves have been held to the truth.
       String right =
           watch.path("detection_count").asLong() > 0
               ? "detected"
-              : due.isEmpty() ? "never-held" : "incomplete";
+              : due.isEmpty() && !doubted ? "never-held" : "incomplete";
       findings.require(watch.path("verdict").asText().equals(right), RIGHT_VERDICT, watch);
-      JsonNode gaps = watch.path("gaps");
+      checkDoubts(watch.path("name").asText(), gaps, doubted, detections);
       for (JsonNode listed : gaps) {
         String process = listed.path("process").asText();
-        boolean founded = due.stream().anyMatch(gap -> gap.process().equals(process));
+        boolean founded =
+            isOfAnExpectedDoubt(listed)
+                || due.stream().anyMatch(gap -> gap.process().equals(process));
         findings.require(founded, GAPS_NAMED, "no fault explains", listed, watch.path("name"));
       }
       for (Expectations.Gap gap : due) {
@@ -99,6 +103,23 @@ final class Judge {
         findings.require(named, GAPS_NAMED, gap, watch.path("name"), gaps);
       }
     }
+  }
+
+  /** A token that is handed over without its stamp looks like an overlap, even a safe one. */
+  private void checkDoubts(String watch, JsonNode gaps, boolean doubted, Detections detections) {
+    if (!expected.doubters.isEmpty()) {
+      boolean depends = watch.equals(Watches.DOUBLE_SAFE.name());
+      findings.require(doubted || !depends, GAPS_NAMED, "no doubt is named", watch, gaps);
+      findings.require(!gaps.isEmpty() || !detections.missesAny(watch), GAPS_NAMED, "none", watch);
+    }
+  }
+
+  private boolean isOfAnExpectedDoubt(JsonNode listed) {
+    String reason = listed.path("reason").asText();
+    return reason.startsWith("missing stamps")
+        ? !expected.doubters.isEmpty()
+        : reason.startsWith("a stamp that it lacks")
+            && expected.doubters.contains(listed.path("process").asText());
   }
 
   private static boolean names(JsonNode listed, Expectations.Gap gap) {

@@ -7,7 +7,6 @@ import static io.cutwatch.audit.Findings.Promise.NEVER_DROPPED;
 import static io.cutwatch.audit.Findings.Promise.RIGHT_VERDICT;
 import static java.util.Objects.requireNonNull;
 
-import io.cutwatch.audit.Expectations.Gap;
 import io.cutwatch.audit.Expectations.Stretch;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +81,7 @@ final class Upgrade {
     stage.expected.hidden.add(Stretch.of(from, Long.MAX_VALUE, Set.of()));
     Stage.NAMES.stream()
         .filter(name -> !name.equals("app-e"))
-        .forEach(name -> stage.expected.gaps.add(new Gap(name, "could not be read", true, 0)));
+        .forEach(stage.expected.doubters::add);
     stage.pass(4);
   }
 

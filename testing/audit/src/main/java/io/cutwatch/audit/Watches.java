@@ -18,10 +18,12 @@ final class Watches {
 
   static final Watch DOUBLE_LOCK = pair("double-lock", "lock");
 
+  static final Watch DOUBLE_SAFE = pair("double-safe", "safe");
+
   static final List<Watch> LIVE =
       List.of(
           DOUBLE_LOCK,
-          pair("double-safe", "safe"),
+          DOUBLE_SAFE,
           watch("two-batons", null, on("baton", "app-a"), on("baton", "app-e")),
           watch("all-batons", null, new Term(true, false, "baton", null, "app-*")),
           watch("all-lead", null, new Term(true, false, "lead", null, "app-*")),

@@ -9,7 +9,7 @@ public interface Faults {
 
   /** Each happens just before its step. */
   enum Fault {
-    /** The step, if it is a receive, gets a stamp with one wrong bit. */
+    /** The step, if it is a receive, gets no stamp, or one with a wrong bit. */
     BAD_STAMP,
     SPOOL_FULL,
     SPOOL_FREED,
@@ -24,6 +24,27 @@ public interface Faults {
   /** Whether the histories read as live ones, of which a shipper's sightings tell the rest. */
   default boolean live() {
     return false;
+  }
+
+  /** The same faults in a live run, which alone has clocks that show real time, or a retention. */
+  default Faults inALiveRun() {
+    Faults faults = this;
+    return new Faults() {
+      @Override
+      public Set<Fault> before(Step step) {
+        return faults.before(step);
+      }
+
+      @Override
+      public boolean live() {
+        return true;
+      }
+
+      @Override
+      public boolean overChannels() {
+        return faults.overChannels();
+      }
+    };
   }
 
   /** Whether each live process is killed, and found dead only at the time of its restart or end. */

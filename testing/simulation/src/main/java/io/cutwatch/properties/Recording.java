@@ -34,7 +34,7 @@ public final class Recording {
    * @param name the name in the history
    * @param cutOff there was more, which never arrives
    * @param sightings for some lengths, the latest wall time at which the history was no longer
-   * @param whole all of it is there, its process ended, and it has no damage of its own
+   * @param whole all of it is there, its process ended, and it has no gap
    */
   public record History(
       long id,
@@ -57,7 +57,7 @@ public final class Recording {
     long latestMicros;
     long cutOffAt = Long.MAX_VALUE;
     boolean ended;
-    boolean damaged;
+    boolean hasGap;
     boolean followsFault;
 
     Recorder(ScriptedProbe scripted) {
@@ -188,12 +188,15 @@ public final class Recording {
       Message message = requireNonNull(messages.get(receive.message()));
       byte[] stamp =
           Objects.requireNonNullElse(connections.stampFor(index), message.stamp()).clone();
-      if (faults.contains(Fault.BAD_STAMP)) {
-        stamp[Math.floorMod(receive.message().hashCode(), stamp.length)] ^= 4;
-        recorder.damaged = true;
+      boolean missing = faults.contains(Fault.BAD_STAMP);
+      int choice = receive.message().hashCode();
+      recorder.followsFault |= message.followsFault() || missing;
+      if (missing && choice % 2 == 0) {
+        probe.acceptLost();
+      } else {
+        stamp[Math.floorMod(choice / 2, stamp.length)] ^= (byte) (missing ? 4 : 0);
+        connections.accept(index, probe, stamp);
       }
-      recorder.followsFault |= message.followsFault() || recorder.damaged;
-      connections.accept(index, probe, stamp);
     } else if (step.op() instanceof Step.Restart) {
       scripted.restart();
     } else {
@@ -229,7 +232,7 @@ public final class Recording {
     }
     if (faults.contains(Fault.SPOOL_FULL)) {
       recorder.scripted.beginGap();
-      recorder.damaged = true;
+      recorder.hasGap = true;
       recorder.followsFault = true;
     }
   }
@@ -255,7 +258,7 @@ public final class Recording {
             name,
             stored,
             cutOff,
-            recorder.ended && !cutOff && !recorder.damaged,
+            recorder.ended && !cutOff && !recorder.hasGap,
             recorder.sightings));
   }
 }

@@ -242,13 +242,15 @@ class DamageAndLossTest {
   }
 
   private void requireDetections(StampKind kind, int count) {
-    Recording recording = requireDetectionsUntrimmed(kind, count);
+    requireDetectionsUntrimmed(kind, count);
+    Faults scripted = faults::get;
+    var recording = new Recording(bothUp(), kind, scripted.inALiveRun());
     for (int seed = 0; seed < SEEDS; seed++) {
       assertThat(withARetention(bothUp(), recording, seed)).as("trimmed").hasSize(count);
     }
   }
 
-  private Recording requireDetectionsUntrimmed(StampKind kind, int count) {
+  private void requireDetectionsUntrimmed(StampKind kind, int count) {
     add("lost", new Step.SetFlag(new FlagId("done", null), true), Fault.SPOOL_FREED);
     Scenario scenario = bothUp();
     var recording = new Recording(scenario, kind, faults::get);
@@ -262,7 +264,6 @@ class DamageAndLossTest {
       assertThat(found.stream().map(Detection::instance).distinct()).as("lost").hasSize(count);
       found.forEach(Runs.verifying(scenario, recording));
     }
-    return recording;
   }
 
   private List<Detection> withARetention(Scenario scenario, Recording recording, int seed) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -46,6 +47,7 @@ class RecoveryTest {
   void matchesAfterTheFaultsAreFoundAndVerified(StampKind kind) {
     check(
         kind,
+        UnaryOperator.identity(),
         (run, recording, seed, detections) -> {
           Consumer<Detection> verifying = Runs.verifying(run.scenario(), recording);
           var share = new Host.Share(0, 1);
@@ -61,6 +63,7 @@ class RecoveryTest {
   void matchesAfterTheFaultsAreFoundOnceTheFaultsAreTrimmed(StampKind kind) {
     check(
         kind,
+        Faults::inALiveRun,
         (run, recording, seed, detections) -> {
           Scenario scenario = run.scenario();
           List<Verifier.Claim> claims = new ArrayList<>();
@@ -81,7 +84,7 @@ class RecoveryTest {
         });
   }
 
-  private void check(StampKind kind, Play play) {
+  private void check(StampKind kind, UnaryOperator<Faults> setting, Play play) {
     for (Shape shape : List.of(Shape.SMALL, Shape.MEDIUM)) {
       Seeds.check(
           shape == Shape.SMALL ? 300 : 12,
@@ -89,14 +92,15 @@ class RecoveryTest {
           (scenario, seed) -> {
             Set<Fault> mix = MIXES.get((int) (seed % MIXES.size()));
             var faults = new RandomFaults(seed, mix, shape.steps() / 8);
-            findsAllThatIsDue(new Recovery(scenario, faults), kind, seed, play);
+            var run = new Recovery(scenario, faults);
+            findsAllThatIsDue(
+                run, new Recording(run.scenario(), kind, setting.apply(run)), seed, play);
           });
     }
     assertThat(dueAfterBothFaults.sum()).isGreaterThan(100);
   }
 
-  private void findsAllThatIsDue(Recovery run, StampKind kind, long seed, Play play) {
-    var recording = new Recording(run.scenario(), kind, run);
+  private void findsAllThatIsDue(Recovery run, Recording recording, long seed, Play play) {
     var judge = new Judge(run.scenario());
     Set<List<Object>> found = new HashSet<>();
     play.play(

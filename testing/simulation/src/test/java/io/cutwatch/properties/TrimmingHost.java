@@ -18,6 +18,7 @@ import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * A cluster that trims as early and as often as it may: at each base the bytes before it are gone,
@@ -199,9 +201,16 @@ final class TrimmingHost implements Findings {
         .forEach(
             (watch, theirs) -> {
               Conclusion ours = conclusions.get(watch).get(share);
-              assertThat(ours.gaps()).as("the gaps of %s", watch).hasSameElementsAs(theirs.gaps());
+              assertThat(gaps(ours)).as("the gaps of %s", watch).isEqualTo(gaps(theirs));
               assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
             });
+  }
+
+  /** Which of the matches that depend on doubts are named depends on where a checker started. */
+  private static Set<Gap> gaps(Conclusion conclusion) {
+    return conclusion.gaps().stream()
+        .map(gap -> gap.hasADoubt() ? Gap.FURTHER_DOUBTS : gap)
+        .collect(Collectors.toSet());
   }
 
   private static List<Long> held(Conclusion conclusion) {

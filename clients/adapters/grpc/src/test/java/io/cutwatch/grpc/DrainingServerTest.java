@@ -80,8 +80,7 @@ class DrainingServerTest {
     } else {
       limit = CHUNK.length();
     }
-    Handover.assertGapAtTaker(
-        handover -> play(handover, 1, "z", "z"), (CHUNKS + 1) + " stamps could not be read", 1);
+    Handover.assertGapAtTaker(handover -> play(handover, 1, "z", "z"), 1);
     assertThat(gateway.calls).as("notices for the size, a chunk and the half-close").hasValue(3);
   }
 
@@ -99,9 +98,7 @@ class DrainingServerTest {
     // As a handler that returns at once, and leaves the rest of the call to a pool.
     finisher = inAWorker ? work -> new Thread(work).start() : Runnable::run;
     Handover.assertGapAtTaker(
-        handover -> play(handover, CHUNK.length(), "half-close", "half-close"),
-        "a stamp could not be read",
-        1);
+        handover -> play(handover, CHUNK.length(), "half-close", "half-close"), 1);
   }
 
   @Test

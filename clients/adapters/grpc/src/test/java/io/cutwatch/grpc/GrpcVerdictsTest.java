@@ -200,7 +200,7 @@ class GrpcVerdictsTest {
           }
         };
     // Both requests are gaps, and the half-close is counted.
-    Handover.assertGapAtTaker(program, "2 stamps could not be read", 1);
+    Handover.assertGapAtTaker(program, 1);
   }
 
   @Test
@@ -248,9 +248,7 @@ class GrpcVerdictsTest {
   @Test
   void whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap() throws Exception {
     Handover.assertGapAtTaker(
-        handover -> halfCloseAfterShutdown(handover, "half-close", "half-close"),
-        "a stamp could not be read",
-        1);
+        handover -> halfCloseAfterShutdown(handover, "half-close", "half-close"), 1);
   }
 
   @ParameterizedTest
@@ -309,17 +307,6 @@ class GrpcVerdictsTest {
   }
 
   @Test
-  void aHalfCloseAfterAGracefulShutdownIsAGapAfterAnEarlierReleaseToo() throws Exception {
-    Handover.assertGapAtTaker(
-        handover -> halfCloseAfterShutdown(handover, "two", "half-close"),
-        "a stamp could not be read",
-        1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the server cannot tell that its client has done nothing since the last request",
-      withExceptions = AssertionError.class)
   void anEarlierReleaseIsOrderedBeforeAHalfCloseAfterAGracefulShutdown() throws Exception {
     assertOutcome(
         handover -> halfCloseAfterShutdown(handover, "two", "half-close"), Verdict.NEVER_HELD, 1);

@@ -67,15 +67,14 @@ public final class Handover {
     }
   }
 
-  /** Asserts that the run is incomplete, and that its one gap is the taker's, with this reason. */
-  public static void assertGapAtTaker(Program program, String reason, long unstamped)
-      throws Exception {
+  /** Asserts that the run is incomplete, and that its one gap is a doubt of the taker. */
+  public static void assertGapAtTaker(Program program, long unstamped) throws Exception {
     for (StampKind kind : StampKind.values()) {
       Report report = report(program, kind, true);
       assertThat(outcomeOf(report)).isEqualTo(new Outcome(Verdict.INCOMPLETE, unstamped));
       assertThat(watch(report, "both").gaps())
-          .extracting(gap -> gap.process() + ": " + gap.reason())
-          .containsExactly("taker: " + reason);
+          .singleElement()
+          .matches(gap -> gap.process().equals("taker") && gap.hasADoubt());
     }
   }
 

@@ -91,7 +91,7 @@ public final class Base {
   }
 
   /**
-   * Null if they are unknown: the history has a gap or damage, or was in a base before format 4.
+   * Null if they are unknown: the history has a gap or a doubt, or was in a base before format 4.
    */
   public @Nullable FirstHolds firstHolds(long history) {
     Contents.HistoryEntry entry = contents.histories().get(history);

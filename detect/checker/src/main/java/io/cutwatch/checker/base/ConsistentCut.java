@@ -2,7 +2,6 @@ package io.cutwatch.checker.base;
 
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
-import static io.cutwatch.history.HistoryFormat.DAMAGE;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.GAP_AT_END;
 import static io.cutwatch.history.HistoryFormat.MARK;
@@ -151,9 +150,9 @@ final class ConsistentCut implements Cut {
   private final class Edge {
     final Replay replay;
     final List<Edge> peers = new ArrayList<>();
-    final DamageHeard suspects = new DamageHeard();
+    final LossesHeard suspects = new LossesHeard();
 
-    /** By a hole's last time, the first at which it may hide damage. */
+    /** By a hole's last time, the first at which it may hide a doubt. */
     final NavigableMap<Long, Long> suspectHoles = new TreeMap<>();
 
     final long limit;
@@ -253,13 +252,13 @@ final class ConsistentCut implements Cut {
       } else {
         suspects.heardEntry(sender.suspects, sentAt, record.heardAt(), replay.offset());
       }
-      if (sentAt > sender.time || sender.droppedDamageBy(sentAt)) {
+      if (sentAt > sender.time || sender.droppedDoubtBy(sentAt)) {
         suspects.heardLost(sender.suspects, sentAt, record.heardAt(), replay.offset());
       }
     }
 
-    /** Whether this time is in a hole, at or after a record that may have been damage. */
-    private boolean droppedDamageBy(long at) {
+    /** Whether this time is in a hole, at or after a record that may have been a doubt. */
+    private boolean droppedDoubtBy(long at) {
       Map.Entry<Long, Long> hole = suspectHoles.ceilingEntry(at);
       return hole != null && hole.getValue() <= at;
     }
@@ -268,7 +267,7 @@ final class ConsistentCut implements Cut {
       if (!holeHides) {
         return;
       }
-      // Dropped receives of direct stamps may lead to the damage of others.
+      // Dropped receives of direct stamps may lead to the doubts of others.
       long suspectFrom = Math.max(holeStart + 1, skip.direct() ? 0 : skip.argument());
       suspectHoles.put(skip.time(), suspectFrom);
       if (skip.direct() || skip.argument() <= skip.time()) {
@@ -281,8 +280,6 @@ final class ConsistentCut implements Cut {
     private void take(int type) {
       if (type == HEARD) {
         hear(sender(), replay.record);
-      } else if (type == DAMAGE) {
-        suspects.addOwn(replay.record.time());
       } else if (type == OPEN) {
         name = replay.record.text();
       } else if (type == PEER) {

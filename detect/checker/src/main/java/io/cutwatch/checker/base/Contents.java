@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param hiddenThrough lost records before the cut may have heard anything older than this time
  * @param unnamedLosses the preludes may lack the receives that name lost records, as in format 1
  * @param untraced by history, the latest time of which the preludes may not say who follows it,
- *     though it may have {@link DamageHeard} behind it
+ *     though it may have {@link LossesHeard} behind it
  * @param keepsFirstNews the preludes do lead from whatever follows such a time to its history
  */
 record Contents(

@@ -21,7 +21,7 @@ interface Cut {
   Set<Long> silent();
 
   /**
-   * Where the history's receives end that brought news of {@link DamageHeard}, in ascending order.
+   * Where the history's receives end that brought news of {@link LossesHeard}, in ascending order.
    */
   default long[] newsOfSuspects(long history) {
     return new long[0];

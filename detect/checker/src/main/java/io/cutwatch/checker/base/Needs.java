@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spare by history, the time up to which they need no record; 0 for one that is not here
  * @param ended the histories whose process has ended, or of which no more will come
- * @param timeCut null if the run has lost or damaged records, which only a search can allow for
+ * @param timeCut null if the run has lost records, which only a search can allow for
  * @param holds why the watches that need old history do so
  */
 public record Needs(

@@ -41,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
  * its last fall; the last word of each process that has ended; the receives that brought news of
- * {@link DamageHeard}; and the rare records of restarts, gaps and damage. A SKIP with no GAP before
- * it leads from each to the next.
+ * {@link LossesHeard}; and the rare records of restarts and gaps, and a doubt or two. A SKIP with
+ * no GAP before it leads from each to the next.
  */
 final class Prelude {
   /**
@@ -81,6 +81,7 @@ final class Prelude {
   private String process = "";
   private boolean inHole;
   private boolean tainted;
+  private @Nullable Kept lastDoubt;
   private long endMark = MARK_ALIVE;
   private long unstamped;
   private long lastEvent;
@@ -119,7 +120,7 @@ final class Prelude {
       case OPEN -> open(record);
       case NOTE -> note = record.text();
       case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(type);
-      case DAMAGE -> rare.add(keep(type));
+      case DAMAGE -> doubt();
       case GAP, RESUME, RESTART -> split(type);
       case SKIP -> {
         if (inHole) {
@@ -177,6 +178,17 @@ final class Prelude {
     note = null;
   }
 
+  /** The first may begin the history's taint, and the last stands for all before it. */
+  private void doubt() {
+    Kept doubt = keep(DAMAGE);
+    if (tainted) {
+      lastDoubt = doubt;
+    } else {
+      rare.add(doubt);
+    }
+    tainted = true;
+  }
+
   private void split(int type) {
     rare.add(keep(type));
     endMark = MARK_ALIVE;
@@ -191,7 +203,7 @@ final class Prelude {
     HistoryDecoder record = replay.record;
     String own = null;
     if (isEvent(type)) {
-      lastEvent = replay.isChange() ? lastEvent : record.time();
+      lastEvent = replay.isChange() || type == DAMAGE ? lastEvent : record.time();
       own = note;
       note = null;
     }
@@ -227,6 +239,9 @@ final class Prelude {
     changes.all().forEach(flag -> all.addAll(flag.rises.values()));
     changes.all().forEach(flag -> all.addAll(flag.falls.values()));
     all.addAll(lastWords.values());
+    if (lastDoubt != null) {
+      all.add(lastDoubt);
+    }
     all.sort(Comparator.comparingLong(Kept::offset));
     all.forEach(this::write);
     if (unstamped > 0) {
@@ -244,7 +259,7 @@ final class Prelude {
   private void write(Kept kept) {
     int events = isEvent(kept.type()) ? 1 : 0;
     if (kept.type() == SKIP || kept.time() - events > time) {
-      // The argument of a gap's SKIP says from when the gap may hide damage.
+      // The argument of a gap's SKIP says from when the gap may hide a doubt.
       long argument = kept.type() == SKIP ? kept.argument() : 0;
       skipTo(argument, kept.time() - events, kept.position() - events);
     }

@@ -9,13 +9,14 @@ import io.cutwatch.checker.index.Summaries;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The causal past of some points: the join of their vector clocks, completed only as far as the
- * questions need. Causes that came by a damaged stamp are not seen here: see {@link HiddenCauses}.
+ * questions need. Causes that came by a missing stamp are not seen here: see {@link HiddenCauses}.
  *
  * <p>It scans what each process had heard, newest first, and never below the time in question,
  * since a cause has a lower Lamport time than its effect. No record is scanned twice, and none
@@ -217,6 +218,24 @@ public final class Cone {
       }
     }
     return answer;
+  }
+
+  /** Of each timeline, its latest point in the cone whose record is missing. The latest first. */
+  List<TimedPoint> missingPointsAbove(long time) {
+    refresh();
+    scanAbove(time);
+    List<TimedPoint> missing = new ArrayList<>();
+    for (int i = 0; i < touchedCount; i++) {
+      Timeline timeline = run.numbered(touched[i]);
+      long last = reached[touched[i]];
+      last = last > timeline.known() || last <= time ? last : timeline.breaks().lastMissing(last);
+      if (last > time) {
+        missing.add(TimedPoint.untimed(timeline, last));
+      }
+    }
+    effort.spend(touchedCount);
+    missing.sort(Comparator.comparingLong(TimedPoint::time).reversed());
+    return missing;
   }
 
   /** The history that the last LATE was waiting for. */

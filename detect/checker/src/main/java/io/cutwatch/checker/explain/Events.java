@@ -48,7 +48,7 @@ final class Events {
           new Event(
               time,
               timeline.positionAt(time),
-              describe(cursor, timeline.breaks().lastDamage(time) == time),
+              describe(cursor),
               micros(timeline.wallAt(time)),
               timeline.noteAt(time)));
     }
@@ -59,14 +59,14 @@ final class Events {
     return wall == HistoryFormat.NO_WALL ? null : wall;
   }
 
-  private String describe(EventCursor event, boolean damaged) {
-    if (damaged) {
-      return "got an unreadable stamp";
-    }
+  private String describe(EventCursor event) {
     if (event.splits()) {
       return event.opensGap()
           ? "began a gap"
           : event.clearsFlags() ? "restarted" : "resumed recording";
+    }
+    if (event.flag() == FlagNames.NONE) {
+      return "got a message without its stamp";
     }
     return (event.raises() ? "raised " : "lowered ")
         + Names.spell(flags.name(event.flag()))

@@ -6,7 +6,7 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.history.HistoryFormat;
 import java.util.List;
 
-/** The rare events of one history: restarts, gaps and damaged stamps, each by its time. */
+/** The rare events of one history: restarts, gaps and doubts, each by its time. */
 public final class Breaks {
   public static final long NEVER = Long.MAX_VALUE;
 
@@ -22,11 +22,11 @@ public final class Breaks {
   /** For each hole, its time and its GAP's argument. */
   private final Marks causes;
 
-  /** For each hole: the GAP's time, and the first time at which it may hide damage. */
+  /** For each hole: the GAP's time, and the first time at which it may hide a doubt. */
   private final Marks soundBefore;
 
-  /** The damaged stamps: time and wall time. */
-  private final Marks damages;
+  /** The doubts: time and wall time. */
+  private final Marks doubts;
 
   /** The restarts of a process that was found dead after it was last seen: time, and when found. */
   private final Marks deaths;
@@ -44,7 +44,7 @@ public final class Breaks {
     holes = new Marks(scratch);
     causes = new Marks(scratch);
     soundBefore = new Marks(scratch);
-    damages = new Marks(scratch);
+    doubts = new Marks(scratch);
     deaths = new Marks(scratch);
     restarts = new Marks(scratch);
   }
@@ -83,10 +83,10 @@ public final class Breaks {
   }
 
   /** A SKIP that follows no GAP, as in a base's prelude, loses nothing. */
-  void skippedTo(long time, long firstDamage) {
+  void skippedTo(long time, long firstDoubt) {
     if (firstHole != NEVER && holes.value(holeCount() - 1) == NEVER) {
       holes.setLastValue(time);
-      soundBefore.setLastValue(firstDamage);
+      soundBefore.setLastValue(firstDoubt);
     }
   }
 
@@ -116,8 +116,8 @@ public final class Breaks {
         : HistoryFormat.NO_WALL;
   }
 
-  void damaged(long time, long wall) {
-    damages.add(time, wall);
+  void doubted(long time, long wall) {
+    doubts.add(time, wall);
     taint(time - 1);
   }
 
@@ -125,7 +125,7 @@ public final class Breaks {
     taintedAfter = Math.min(taintedAfter, afterTime);
   }
 
-  /** Whether a damaged stamp, on any process, is in the past of this time. */
+  /** Whether a doubt, on any process, is in the past of this time. */
   public boolean isTainted(long time) {
     return time > taintedAfter;
   }
@@ -138,18 +138,30 @@ public final class Breaks {
     return inHole ? holeStart(holes.countBy(last - 1) - 1) : last;
   }
 
-  /** The time of the last damaged stamp at or before this time, or 0. */
-  public long lastDamage(long time) {
-    long count = damages.countBy(time);
-    return count == 0 ? 0 : damages.time(count - 1);
+  /**
+   * The time of the last doubt at or before this time, or 0. Of a history's trimmed doubts, only
+   * the last is sure to be known.
+   */
+  public long lastDoubt(long time) {
+    long count = time > taintedAfter ? doubts.countBy(time) : 0;
+    return count <= doubts.freed() ? 0 : doubts.time(count - 1);
   }
 
-  public long damageCount() {
-    return damages.size();
+  /** For a time that {@link #lastDoubt} gave. */
+  public long doubtWall(long time) {
+    return doubts.value(doubts.countBy(time) - 1);
   }
 
-  public long damageWall(long index) {
-    return damages.value(index);
+  void freeDoubtsBefore(long time) {
+    doubts.freeFirst(doubts.countBy(time) - 1);
+  }
+
+  /** Whether the event is a GAP that may stand for changes which were made before its wall time. */
+  public boolean isBelated(long time) {
+    long count = time < firstHole ? 0 : causes.countBy(time);
+    return count > 0
+        && causes.time(count - 1) == time
+        && causes.value(count - 1) != HistoryFormat.GAP_NO_SPACE;
   }
 
   /** The latest time, up to this one, at which a record may be missing; 0 if there is none. */
@@ -161,10 +173,9 @@ public final class Breaks {
   }
 
   /**
-   * As {@link #lastMissing}, of the records that may be, or may follow, a damaged stamp that was
-   * dropped.
+   * As {@link #lastMissing}, of the records that may be, or may follow, a doubt that was dropped.
    */
-  public long lastMissingDamage(long time) {
+  public long lastMissingDoubt(long time) {
     for (long hole = time <= firstHole ? -1 : holes.countBy(time - 1) - 1; hole >= 0; hole--) {
       long last = Math.min(time, holes.value(hole));
       if (last >= soundBefore.value(hole)) {
@@ -235,13 +246,13 @@ public final class Breaks {
   }
 
   void save(Saver out) {
-    List.of(splits, holes, causes, damages, deaths, restarts, soundBefore)
+    List.of(splits, holes, causes, doubts, deaths, restarts, soundBefore)
         .forEach(marks -> marks.save(out));
     out.put(taintedAfter).put(firstHole).put(forked).put(unbornRestarts);
   }
 
   void load(Loader in) {
-    List.of(splits, holes, causes, damages, deaths, restarts, soundBefore)
+    List.of(splits, holes, causes, doubts, deaths, restarts, soundBefore)
         .forEach(marks -> marks.load(in));
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();

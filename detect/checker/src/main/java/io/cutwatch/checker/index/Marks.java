@@ -14,6 +14,7 @@ final class Marks {
   private final Scratch scratch;
   private long list = Scratch.NULL;
   private long size;
+  private long freed;
   private long lastTime;
   private long lastValue;
 
@@ -45,13 +46,27 @@ final class Marks {
     return size;
   }
 
-  /** How many are at or before this time. */
+  /** Gives up so many of the oldest. They must not be read again. */
+  void freeFirst(long count) {
+    if (count > freed) {
+      synchronized (scratch) {
+        pairs().free(list, freed, count);
+      }
+      freed = count;
+    }
+  }
+
+  long freed() {
+    return freed;
+  }
+
+  /** How many are at or before this time, or have been freed. */
   long countBy(long time) {
     if (size <= 1 || time >= lastTime) {
       return time >= lastTime ? size : 0;
     }
     synchronized (scratch) {
-      return pairs().countAtMost(list, 0, time);
+      return pairs().countAtMost(list, freed, 0, time);
     }
   }
 
@@ -70,12 +85,13 @@ final class Marks {
   }
 
   void save(Saver out) {
-    out.put(list).put(size).put(lastTime).put(lastValue);
+    out.put(list).put(size).put(freed).put(lastTime).put(lastValue);
   }
 
   void load(Loader in) {
     list = in.nextLong();
     size = in.nextLong();
+    freed = in.nextLong();
     lastTime = in.nextLong();
     lastValue = in.nextLong();
   }

@@ -86,7 +86,7 @@ public final class Timeline extends IndexedRecords {
       case NOTE -> expectNotedEvent();
       case DAMAGE -> {
         addEvent(type, record);
-        breaks.damaged(record.time(), record.wall());
+        breaks.doubted(record.time(), record.wall());
       }
       case TAINT -> breaks.taint(record.time());
       case GAP, RESUME, RESTART -> split(type, record);
@@ -331,6 +331,12 @@ public final class Timeline extends IndexedRecords {
   /** All of a trace has been read, so a process that has not ended in it never died. */
   public boolean isWholeTrace() {
     return scripted && lossCause() == null && readProgress().isReadToListedEnd();
+  }
+
+  @Override
+  void freeTrimmed() {
+    super.freeTrimmed();
+    breaks.freeDoubtsBefore(run.base().cutoff(history()).time());
   }
 
   @Override

@@ -139,7 +139,7 @@ public final class NeedsSurvey {
     Map<Long, Long> readBytes = new HashMap<>();
 
     for (Timeline timeline : run.all()) {
-      if (timeline.lossCause() != null || timeline.breaks().isTainted(Long.MAX_VALUE)) {
+      if (timeline.lossCause() != null) {
         return null;
       }
       if (through.containsKey(timeline.history())) {

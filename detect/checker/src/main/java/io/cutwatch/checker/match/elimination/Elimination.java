@@ -64,7 +64,8 @@ public final class Elimination {
     effort = watch.shard().effort();
     limits = watch.limits();
     starts = new Starts(watch.handoffs());
-    ofOrder = List.of(new MissingRecords(), new TrimmedLosses(watch), new MissingStamps(watch));
+    ofOrder =
+        List.of(new MissingRecords(watch), new TrimmedLosses(watch), new MissingStamps(watch));
     hazards.add(new Lifetimes(watch));
     hazards.addAll(ofOrder);
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.causality.Starts;
+import io.cutwatch.checker.causality.TimedPoint;
 import java.util.List;
 
 /** One way in which something unknown could undo a match that the records show. */
@@ -10,7 +11,11 @@ interface Hazard {
    *
    * @param latestStartWall as {@link WallLimits} has it, and so only if the watch compares clocks
    */
-  record Heads(List<? extends Intervals> parts, Starts starts, long latestStartWall) {}
+  record Heads(List<? extends Intervals> parts, Starts starts, long latestStartWall) {
+    List<TimedPoint> timedStarts() {
+      return parts.stream().map(Intervals::timedStart).toList();
+    }
+  }
 
   /** Empty if this hazard leaves the match proved. It changes no head, and names no gap. */
   List<Obstacle> examine(Heads heads);

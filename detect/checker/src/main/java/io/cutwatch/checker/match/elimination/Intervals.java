@@ -1,12 +1,20 @@
 package io.cutwatch.checker.match.elimination;
 
+import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.history.Death;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The intervals of one local part, oldest first. The first not yet dropped is the head. */
 public interface Intervals {
+  /** In place of a number: the effort ran out first. */
+  long UNNUMBERED = -1;
+
   Timeline timeline();
+
+  List<Literal> literals();
 
   /** Finds the head, and its end if that is known. False if the part has not held again. */
   boolean findHead();
@@ -19,8 +27,13 @@ public interface Intervals {
 
   boolean isOpen();
 
-  /** The head's number, from 1; or {@code Numbering.UNFINISHED}, and then ask again. */
+  /** The head's number, from 1; or {@code Intervals.UNNUMBERED}, and then ask again. */
   long number();
+
+  /** Whether {@link #number} counts only the intervals that start after the watch's floor. */
+  default boolean isNumberedFromFloor() {
+    return false;
+  }
 
   /** Drops a head that is not open. */
   void drop();
@@ -51,6 +64,20 @@ public interface Intervals {
   /** Whether there is a head that has an ending event, or may yet get one. */
   default boolean mayEnd() {
     return findHead() && !(isOpen() && isSearchedWhole() && timeline().hasEndedForGood());
+  }
+
+  default TimedPoint timedStart() {
+    return TimedPoint.ofEvent(timeline(), leastStart());
+  }
+
+  /** The head's {@link #end}. One that is open ends after it was last seen, if ever. */
+  default TimedPoint timedEnd() {
+    if (isOpen()) {
+      return new TimedPoint(timeline(), end(), aliveWall(), TimedPoint.UNBOUNDED);
+    }
+    long wall = timeline().wallAt(end());
+    long held = timeline().breaks().isBelated(end()) ? timeline().wallAt(end() - 1) : wall;
+    return new TimedPoint(timeline(), end(), held, wall);
   }
 
   /** The last wall time at which the head was seen to hold. */

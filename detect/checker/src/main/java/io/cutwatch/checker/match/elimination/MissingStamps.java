@@ -1,36 +1,68 @@
 package io.cutwatch.checker.match.elimination;
 
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.HiddenCauses;
+import io.cutwatch.checker.causality.RealTime;
+import io.cutwatch.checker.causality.TimedPoint;
+import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The hazard of {@link HiddenCauses}. */
+/** The hazard that a stamp which is missing would have put an end before a start. */
 final class MissingStamps implements Hazard {
+  private final WatchContext watch;
+  private final RealTime realTime;
   private final HiddenCauses hidden;
 
   MissingStamps(WatchContext watch) {
+    this.watch = watch;
+    realTime = new RealTime(watch.run());
     hidden = new HiddenCauses(watch.run(), watch.handoffs().cones());
   }
 
   @Override
   public List<Obstacle> examine(Heads heads) {
-    List<Obstacle> found = new ArrayList<>();
-    if (heads.parts().size() == 1) {
-      return found;
+    List<? extends Intervals> parts = heads.parts();
+    if (parts.size() == 1 || parts.stream().noneMatch(MissingStamps::isTainted)) {
+      return List.of();
     }
     hidden.clear();
-    heads.parts().forEach(part -> hidden.addStart(part.timeline(), part.leastStart()));
-    hidden.findSuspects();
-    for (Intervals head : heads.parts()) {
-      if (head.mayEnd()) {
-        Answer answer =
-            hidden.mayInclude(head.timeline(), head.isOpen() ? head.through() : head.end());
-        if (answer != Answer.NO) {
-          found.add(Obstacle.ofMissingRecords(head, answer, hidden.awaited()));
-        }
+    parts.stream().filter(MissingStamps::isTainted).forEach(p -> hidden.addStart(p.timedStart()));
+    List<Obstacle> found = new ArrayList<>();
+    for (Intervals head : parts) {
+      Answer answer = head.mayEnd() ? hidden.mayInclude(lastKnown(head)) : Answer.NO;
+      TimedPoint doubt = answer == Answer.LOST ? hidden.culprit() : null;
+      if (doubt != null) {
+        found.add(obstacleOf(doubt, head, parts));
+      } else if (answer != Answer.NO) {
+        found.add(Obstacle.ofMissingRecords(head, answer, hidden.awaited()));
       }
     }
     return found;
+  }
+
+  private static boolean isTainted(Intervals part) {
+    return part.timeline().breaks().isTainted(part.leastStart());
+  }
+
+  /** The end of an open head comes after all that has been read. */
+  private static TimedPoint lastKnown(Intervals head) {
+    TimedPoint end = head.timedEnd();
+    return head.isOpen()
+        ? new TimedPoint(end.timeline(), head.through(), end.earliestWall(), end.latestWall())
+        : end;
+  }
+
+  /** An open head may yet be seen to outlast the doubt. */
+  private Obstacle obstacleOf(TimedPoint doubt, Intervals head, List<? extends Intervals> parts) {
+    Timeline own = head.timeline();
+    if (!head.isOpen() || (head.isSearchedWhole() && own.isSpent())) {
+      return Obstacle.undecidable(head, () -> watch.doubtGaps().passOver(head, parts, doubt));
+    }
+    long needed = own.hasEnded() ? NO_WALL : realTime.firstWallAfter(doubt, own);
+    boolean unseen = needed != NO_WALL && needed > own.lastAliveWall();
+    return Obstacle.late(head, own, unseen ? new Deaths.Sighting(own, needed) : null);
   }
 }

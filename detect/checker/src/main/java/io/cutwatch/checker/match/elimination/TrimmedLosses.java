@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.RealTime;
 import io.cutwatch.checker.causality.UntracedLosses;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,10 +9,12 @@ import java.util.List;
 /** The hazard of {@link UntracedLosses}. */
 final class TrimmedLosses implements Hazard {
   private final WatchContext watch;
+  private final RealTime realTime;
   private final UntracedLosses untraced;
 
   TrimmedLosses(WatchContext watch) {
     this.watch = watch;
+    realTime = new RealTime(watch.run());
     untraced = new UntracedLosses(watch.run(), watch.handoffs().cones());
   }
 
@@ -33,7 +36,10 @@ final class TrimmedLosses implements Hazard {
     Answer answer = Answer.NO;
     for (int i = 0; i < parts.size() && answer != Answer.LOST; i++) {
       Intervals other = parts.get(i);
-      Answer own = untraced.mayCarry(head.end(), other.timeline(), other.leastStart());
+      Answer own =
+          realTime.isBefore(other.timedStart(), head.timedEnd())
+              ? Answer.NO
+              : untraced.mayCarry(head.end(), other.timeline(), other.leastStart());
       answer = own == Answer.NO ? answer : own;
     }
     return answer;

@@ -4,7 +4,6 @@ import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.results.Gaps;
@@ -50,6 +49,7 @@ public final class WatchContext {
   private final Findings findings;
   private final Handoffs handoffs;
   private final Deaths deaths;
+  private final DoubtGaps doubtGaps;
   private HashIndex detected;
   private boolean room;
   private boolean skipped;
@@ -67,6 +67,7 @@ public final class WatchContext {
     handoffs = shard.handoffs();
     detected = new HashIndex(shard.scratch());
     deaths = new Deaths(run, handoffs.cones(), limits);
+    doubtGaps = new DoubtGaps(this);
     skipped = origin().hadSkipped();
   }
 
@@ -90,9 +91,14 @@ public final class WatchContext {
     return deaths;
   }
 
+  public DoubtGaps doubtGaps() {
+    return doubtGaps;
+  }
+
   /** The gaps that only this watch has, and that no later check of the kept history would find. */
   public List<Gap> gaps() {
     List<Gap> gaps = new ArrayList<>(deaths.gaps());
+    doubtGaps.all().forEach(gaps::add);
     if (hadOversized) {
       gaps.add(OVERSIZED);
     }
@@ -210,7 +216,7 @@ public final class WatchContext {
       Instance instance, Map<String, String> bindings, Proof proof, List<Gap> elsewhere) {
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
-    boolean fromFloor = proof.heads().get(0) instanceof TrackedIntervals;
+    boolean fromFloor = proof.heads().get(0).isNumberedFromFloor();
     var found =
         new Detection(
             assignment.spec().name(),
@@ -220,8 +226,8 @@ public final class WatchContext {
             join,
             Proof.overlapOnWallClock(run, cut),
             limits.whileAlive() ? true : null,
-            gapsBefore(proof.heads(), elsewhere));
-    report(instance, origin().amend(found, instance, fromFloor));
+            gapsBefore(instance, proof.heads(), elsewhere));
+    report(instance, origin().amend(found, instance, fromFloor, doubtGaps.all().toList()));
   }
 
   public void report(Instance instance, Detection found) {
@@ -236,8 +242,9 @@ public final class WatchContext {
     beginTurn();
   }
 
-  private List<Gap> gapsBefore(List<? extends Intervals> heads, List<Gap> elsewhere) {
-    Set<Gap> gaps = new LinkedHashSet<>();
+  private List<Gap> gapsBefore(
+      Instance instance, List<? extends Intervals> heads, List<Gap> elsewhere) {
+    Set<Gap> gaps = new LinkedHashSet<>(doubtGaps.before(instance, heads).toList());
     for (Intervals head : heads) {
       gaps.addAll(Gaps.before(head.timeline(), head.start()));
     }
@@ -259,6 +266,7 @@ public final class WatchContext {
   public void save(Saver out) {
     detected.save(out.put(skipped).put(hadOversized).put(mergedNamesakes));
     deaths.save(out);
+    doubtGaps.save(out);
   }
 
   public void load(Loader in) {
@@ -267,5 +275,6 @@ public final class WatchContext {
     mergedNamesakes = in.nextBoolean();
     detected.load(in);
     deaths.load(in);
+    doubtGaps.load(in);
   }
 }

@@ -175,6 +175,11 @@ public final class StreamedIntervals implements Intervals {
   }
 
   @Override
+  public List<Literal> literals() {
+    return List.of(literals);
+  }
+
+  @Override
   public long start() {
     return start;
   }

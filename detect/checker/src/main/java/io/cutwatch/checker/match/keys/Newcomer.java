@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Window;
 import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.elimination.DoubtGaps;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 
@@ -16,6 +17,7 @@ public final class Newcomer {
   private final Tracks tracks;
   private final LastMiss lastMiss;
   private final Handoffs handoffs;
+  private final DoubtGaps doubts;
   private int process;
   private long lastReceive;
   private long start;
@@ -27,6 +29,7 @@ public final class Newcomer {
     run = watch.run();
     limits = watch.limits();
     handoffs = watch.handoffs();
+    doubts = watch.doubtGaps();
   }
 
   public void arrive(Timeline timeline, long time) {
@@ -64,7 +67,9 @@ public final class Newcomer {
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */
   public boolean excludes(Timeline timeline, long time) {
-    return limits.excludesEnd(timeline, time, wall) || follows(timeline, time);
+    return limits.excludesEnd(timeline, time, wall)
+        || (doubts.mayHideAny() && doubts.hides(process(), start, timeline, time))
+        || follows(timeline, time);
   }
 
   /** False only if none of the track's intervals so far can be in a match with it. */

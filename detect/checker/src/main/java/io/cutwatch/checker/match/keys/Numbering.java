@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.keys;
 
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.pattern.Literal;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * instances may share one part, so each count goes on from where that part was last counted.
  */
 public final class Numbering {
-  /** In place of a number: the effort ran out first. */
-  public static final long UNFINISHED = -1;
-
   private static final int MAX_PARTS = 4096;
 
   /** Each call counts so many at least, so a count ends however little effort is left for it. */
@@ -50,8 +48,8 @@ public final class Numbering {
   }
 
   /**
-   * The number of the interval with this start, or {@link #UNFINISHED}. {@code spare} is moved
-   * about in the counting.
+   * The number of the interval with this start, or {@link Intervals#UNNUMBERED}. {@code spare} is
+   * moved about in the counting.
    */
   long of(List<Literal> part, long floor, long start, TrackedIntervals spare) {
     if (start <= floor) {
@@ -72,14 +70,14 @@ public final class Numbering {
     for (; spare.findHead() && spare.start() < Math.max(start, mark.time); spare.drop()) {
       if (between - count.between >= LEAST_COUNTED && effort.exhausted()) {
         unfinished = new Count(part, start, mark, spare.start(), between);
-        return UNFINISHED;
+        return Intervals.UNNUMBERED;
       }
       effort.spend((long) TrackedIntervals.TERM_EFFORT * part.size());
       between += spare.start() >= count.reached ? 1 : 0;
     }
     if (spare.isPaused()) {
       unfinished = new Count(part, start, mark, spare.from(), between);
-      return UNFINISHED;
+      return Intervals.UNNUMBERED;
     }
     long number = mark.number + (start < mark.time ? -between : between);
     marks.put(part, new Mark(start, number));

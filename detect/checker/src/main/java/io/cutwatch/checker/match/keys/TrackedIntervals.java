@@ -184,6 +184,11 @@ public final class TrackedIntervals implements Intervals {
   }
 
   @Override
+  public List<Literal> literals() {
+    return literals;
+  }
+
+  @Override
   public long start() {
     return start;
   }
@@ -231,6 +236,11 @@ public final class TrackedIntervals implements Intervals {
     return index
         .numbering()
         .of(literals, floor, start, new TrackedIntervals(literals, index, through));
+  }
+
+  @Override
+  public boolean isNumberedFromFloor() {
+    return true;
   }
 
   private long risesBy(long latest) {

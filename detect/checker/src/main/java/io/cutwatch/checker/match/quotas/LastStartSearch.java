@@ -275,8 +275,16 @@ final class LastStartSearch {
       return;
     }
     List<Selection.Candidate> allowed =
-        candidates.stream().filter(each -> !attempt.banned.contains(each.span())).toList();
+        candidates.stream()
+            .filter(each -> !attempt.banned.contains(each.span()) && !isHidden(each.span()))
+            .toList();
     selection = new Selection(shard, candidateSources.demands(), allowed, attempt.forced);
+  }
+
+  private boolean isHidden(Span span) {
+    Span last = scope.forced().get(0).span();
+    return span.end != Span.OPEN
+        && tools.watch.doubtGaps().hides(last.timeline, last.start, span.timeline, span.end);
   }
 
   /** A selection assumes the best of all that is unknown, and the elimination does not. */

@@ -40,7 +40,6 @@ public final class Gaps {
     for (Timeline timeline : run.all()) {
       present.add(found.nameOf(timeline));
       found.addHoles(timeline, Long.MAX_VALUE);
-      found.addDamage(timeline);
       found.addTail(timeline, facts.finished());
     }
     List<String> roster = facts.roster();
@@ -108,16 +107,6 @@ public final class Gaps {
       } else {
         listedNames.put(loss.history(), loss.process());
       }
-    }
-  }
-
-  private void addDamage(Timeline timeline) {
-    Breaks breaks = timeline.breaks();
-    long damaged = breaks.damageCount();
-    if (damaged > 0) {
-      String stamps = damaged == 1 ? "a stamp" : damaged + " stamps";
-      long last = breaks.damageWall(damaged - 1);
-      add(timeline, stamps + " could not be read", true, breaks.damageWall(0), last);
     }
   }
 

@@ -13,7 +13,6 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.KnownLifetime;
 import io.cutwatch.checker.match.elimination.Shard;
-import io.cutwatch.checker.match.keys.Numbering;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.history.Death;
 import io.cutwatch.model.ArrayClock;
@@ -120,7 +119,7 @@ public final class Proof {
     while (numbers.size() < members.size()) {
       Intervals head = members.get(numbers.size()).head;
       long number = head.number();
-      if (number == Numbering.UNFINISHED) {
+      if (number == Intervals.UNNUMBERED) {
         return false;
       }
       numbers.put(head.timeline(), number);

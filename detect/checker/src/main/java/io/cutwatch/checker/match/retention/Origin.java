@@ -9,6 +9,7 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
@@ -187,8 +188,24 @@ public final class Origin {
         .collect(Collectors.toSet());
   }
 
-  /** {@code fromFloor}: its intervals are numbered from the floor, by {@code TrackedIntervals}. */
-  public Detection amend(Detection found, Instance instance, boolean fromFloor) {
+  /** The head's number in its whole history, or {@link Intervals#UNNUMBERED} if that takes long. */
+  public long numberOf(Intervals head) {
+    if (!base.isEmpty()) {
+      return Intervals.UNNUMBERED;
+    }
+    long number = head.number();
+    boolean fromFloor = head.isNumberedFromFloor() && number != Intervals.UNNUMBERED;
+    return fromFloor ? number + startedInTrimmed(head.literals()) : number;
+  }
+
+  /**
+   * Completes a detection with what the base knows.
+   *
+   * @param fromFloor its intervals are {@link Intervals#isNumberedFromFloor numbered from the
+   *     floor}
+   * @param sorted gaps that it names already, if they concern it
+   */
+  public Detection amend(Detection found, Instance instance, boolean fromFloor, List<Gap> sorted) {
     boolean fromStart = instance.literals().stream().anyMatch(Literal::negated);
     if (base.isEmpty() && !(fromFloor && fromStart)) {
       return found;
@@ -218,7 +235,7 @@ public final class Origin {
     List<Gap> gaps = new ArrayList<>(found.afterGaps());
     // What was trimmed before the watch was added may hold no match, and still lowers the numbers.
     missed()
-        .filter(gap -> !gap.equals(WatchContext.UNREPORTED_NAMESAKES))
+        .filter(gap -> !gap.equals(WatchContext.UNREPORTED_NAMESAKES) && !sorted.contains(gap))
         .filter(gap -> gap.concerns(arming.spec()) || gap.process().equals(Gap.WHOLE_RUN))
         .limit(WatchContext.MAX_GAPS_NAMED)
         .forEach(gaps::add);

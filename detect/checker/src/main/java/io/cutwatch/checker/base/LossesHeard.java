@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one history in a cut has heard of suspects: the points that are, or may hide, a damaged
- * stamp. Its prelude keeps each receive by which it first came to follow one. So a later search
- * still finds the suspects behind a start, and can still show that an end follows them.
+ * What one history in a cut has heard of suspects: the points whose records are lost. Its prelude
+ * keeps each receive by which it first came to follow one. So a later search still finds the
+ * suspects behind a start, and can still show that an end follows them.
  */
-final class DamageHeard {
+final class LossesHeard {
   /**
-   * Of each other history's latest suspects. Damage that never stops must not fill the preludes.
-   * The first news is kept too, so a search from whatever follows any suspect still gets to its
+   * Of each other history's latest suspects. Losses that never stop must not fill the preludes. The
+   * first news is kept too, so a search from whatever follows any suspect still gets to its
    * history.
    */
   private static final int MAX_KEPT = 8;
@@ -22,27 +22,27 @@ final class DamageHeard {
   private record News(long suspectTime, long since, long offset) {}
 
   /** By the history that the suspects are in, oldest first. */
-  private final Map<DamageHeard, List<News>> heard = new HashMap<>();
+  private final Map<LossesHeard, List<News>> heard = new HashMap<>();
 
   /** By sender, its {@link #version} when all that it knew was last taken in. */
-  private final Map<DamageHeard, Long> takenIn = new HashMap<>();
+  private final Map<LossesHeard, Long> takenIn = new HashMap<>();
 
   private long version;
   private long lastNews;
   private long untracedThrough;
 
-  /** The history's own event at this time is a damaged receive, or the last that a gap dropped. */
+  /** The history's own event at this time is the last that a gap dropped. */
   void addOwn(long time) {
     learn(this, time, time, 0);
   }
 
   /** The receive that ends at this offset names a time that is lost, or that a gap dropped. */
-  void heardLost(DamageHeard sender, long sentAt, long heardAt, long offset) {
+  void heardLost(LossesHeard sender, long sentAt, long heardAt, long offset) {
     learn(sender, sentAt, heardAt, offset);
   }
 
   /** A direct stamp stands for all that its sender had heard. */
-  void heardDirect(DamageHeard sender, long sentAt, long heardAt, long offset) {
+  void heardDirect(LossesHeard sender, long sentAt, long heardAt, long offset) {
     if (sender.version == 0 || sender.version == takenIn.getOrDefault(sender, 0L)) {
       return;
     }
@@ -53,14 +53,14 @@ final class DamageHeard {
   }
 
   /** An entry of a vector stamp stands for its own history alone. */
-  void heardEntry(DamageHeard sender, long sentAt, long heardAt, long offset) {
+  void heardEntry(LossesHeard sender, long sentAt, long heardAt, long offset) {
     if (sender.version > 0) {
       learn(sender, sender.latest(sender, sentAt), heardAt, offset);
     }
   }
 
   /** The origin's latest suspect that this history followed at this time, or 0. */
-  private long latest(DamageHeard origin, long time) {
+  private long latest(LossesHeard origin, long time) {
     List<News> all = heard.getOrDefault(origin, List.of());
     int index = all.size() - 1;
     while (index >= 0 && all.get(index).since > time) {
@@ -69,7 +69,7 @@ final class DamageHeard {
     return index < 0 ? 0 : all.get(index).suspectTime;
   }
 
-  private void learn(DamageHeard origin, long suspectTime, long since, long offset) {
+  private void learn(LossesHeard origin, long suspectTime, long since, long offset) {
     if (suspectTime > latest(origin, Long.MAX_VALUE)) {
       List<News> all = heard.computeIfAbsent(origin, unheard -> new ArrayList<>());
       all.add(new News(suspectTime, since, offset));

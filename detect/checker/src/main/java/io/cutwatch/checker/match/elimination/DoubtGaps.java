@@ -1,0 +1,211 @@
+package io.cutwatch.checker.match.elimination;
+
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+
+import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.causality.HiddenCauses;
+import io.cutwatch.checker.causality.RealTime;
+import io.cutwatch.checker.causality.TimedPoint;
+import io.cutwatch.checker.index.Hashes;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.LeastBinding;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.results.Gaps;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The matches of one watch that were passed over because a missing stamp may rule them out.
+ *
+ * <p>The first of each instance is a gap that names its intervals. When there have been too many,
+ * one more gap stands for all others, and every later detection names that. The watch need then no
+ * longer find each one, and skips whatever a doubt {@link #hides}.
+ */
+public final class DoubtGaps {
+  private static final int MAX_NAMED = 16;
+  private static final int MAX_PASSED = 256;
+  private static final int MAX_INTERVALS_NAMED = 4;
+  private static final int MAX_PART_CHARACTERS = 200;
+
+  /**
+   * A gap, and the hashes by which a later detection finds it.
+   *
+   * @param flags leaves the processes out, since AT LEAST may choose others
+   */
+  private record Named(long instance, long flags, Gap gap) {}
+
+  /** A process follows this doubt from some time on. */
+  private record Followed(long since, TimedPoint doubt) {}
+
+  private final WatchContext watch;
+  private final RealTime realTime;
+  private final List<Named> named = new ArrayList<>();
+  private final Map<Timeline, Followed> followed = new HashMap<>();
+  private int passed;
+  private boolean overflowed;
+
+  DoubtGaps(WatchContext watch) {
+    this.watch = watch;
+    realTime = new RealTime(watch.run());
+  }
+
+  /** The heads would match, but the doubt may put this one's end before another's start. */
+  void passOver(Intervals head, List<? extends Intervals> parts, TimedPoint doubt) {
+    if (overflowed) {
+      noteFollowers(parts, doubt);
+      return;
+    }
+    var instance = new Instance(literalsOf(parts).toList());
+    if (watch.isDetected(instance) || watch.wasDetected(instance)) {
+      // Its match lies before the base. Only an earlier one would be a gap.
+      watch.yieldsToRival(instance);
+      return;
+    }
+    // An open head stays, and is asked about again.
+    passed += head.isOpen() ? 0 : 1;
+    overflowed = passed > MAX_PASSED;
+    if (named.stream().anyMatch(each -> each.instance == instance.idHigh())) {
+      return;
+    }
+    // The gaps of earlier checkers count, or each that starts at a base would add as many again.
+    Stream<Gap> inherited = watch.origin().gaps().stream().filter(Gap::hasADoubt);
+    if (Stream.concat(inherited, named.stream().map(Named::gap)).distinct().count() >= MAX_NAMED) {
+      overflowed = true;
+    } else {
+      named.add(new Named(instance.idHigh(), flagsOf(parts), gapOf(head, parts, doubt)));
+    }
+  }
+
+  private void noteFollowers(List<? extends Intervals> parts, TimedPoint doubt) {
+    for (Intervals part : parts.subList(0, Math.min(parts.size(), Cones.KEPT))) {
+      long start = part.leastStart();
+      if (start > doubt.time()
+          && watch.handoffs().follows(part.timeline(), start, doubt.timeline(), doubt.time())) {
+        followed.put(part.timeline(), new Followed(start, doubt));
+      }
+    }
+  }
+
+  /**
+   * Whether the watch may skip the intervals that end with this event, or before, for a start on
+   * another process: no match with them could be proved, and none would add a gap.
+   */
+  public boolean hides(Timeline starter, long start, Timeline process, long event) {
+    if (!overflowed || starter == process || !starter.breaks().isTainted(start)) {
+      return false;
+    }
+    TimedPoint end = TimedPoint.ofEvent(process, event);
+    TimedPoint own = HiddenCauses.lastDoubt(starter, start);
+    Followed other = followed.get(starter);
+    return (own != null && realTime.isBefore(end, own))
+        || (other != null && other.since <= start && realTime.isBefore(end, other.doubt));
+  }
+
+  public boolean mayHideAny() {
+    return overflowed;
+  }
+
+  Stream<Gap> all() {
+    return Stream.concat(named.stream().map(Named::gap), further());
+  }
+
+  /** Those in which an earlier match than that of these heads may hide. */
+  Stream<Gap> before(Instance instance, List<? extends Intervals> heads) {
+    if (named.isEmpty()) {
+      return further();
+    }
+    long flags = flagsOf(heads);
+    boolean chosen = !instance.quotas().isEmpty();
+    return Stream.concat(
+        named.stream()
+            .filter(each -> chosen ? each.flags == flags : each.instance == instance.idHigh())
+            .map(Named::gap),
+        further());
+  }
+
+  private Stream<Gap> further() {
+    return overflowed ? Stream.of(Gap.FURTHER_DOUBTS) : Stream.empty();
+  }
+
+  private static Stream<Literal> literalsOf(List<? extends Intervals> parts) {
+    return parts.stream().flatMap(part -> part.literals().stream());
+  }
+
+  private static long flagsOf(List<? extends Intervals> parts) {
+    return literalsOf(parts)
+        .mapToLong(term -> Hashes.of(Hashes.of(0, term.flagName()), term.key()))
+        .distinct()
+        .sum();
+  }
+
+  /** Names the head first, and of a wide cut only a few more: those that started last. */
+  private Gap gapOf(Intervals head, List<? extends Intervals> parts, TimedPoint doubt) {
+    Comparator<Intervals> latestFirst =
+        Comparator.<Intervals>comparingLong(part -> -part.start())
+            .thenComparing(Intervals::timeline, LeastBinding.BY_NAME);
+    String others =
+        parts.stream()
+            .filter(part -> part.timeline() != head.timeline())
+            .sorted(latestFirst)
+            .limit(MAX_INTERVALS_NAMED - 1)
+            .map(this::describe)
+            .collect(Collectors.joining(", "));
+    int more = parts.size() - MAX_INTERVALS_NAMED;
+    String match = describe(head) + " with " + others + (more > 0 ? " and " + more + " more" : "");
+    return gapAt(doubt, match);
+  }
+
+  private static Gap gapAt(TimedPoint doubt, String match) {
+    Timeline receiver = doubt.timeline();
+    String history = HistoryIds.format(receiver.history());
+    return Gap.ofDoubt(receiver.process(), history, Gaps.wall(doubt.latestWall()), match);
+  }
+
+  private String describe(Intervals head) {
+    String part = String.join(" AND ", Literal.spell(head.literals()));
+    if (part.codePointCount(0, part.length()) > MAX_PART_CHARACTERS) {
+      part = part.substring(0, part.offsetByCodePoints(0, MAX_PART_CHARACTERS)) + "...";
+    }
+    long number = watch.origin().numberOf(head);
+    return number == Intervals.UNNUMBERED
+        ? "the interval of " + part + " from event " + head.timeline().positionAt(head.start())
+        : "interval " + number + " of " + part;
+  }
+
+  void save(Saver out) {
+    out.put(passed).put(overflowed).put(named.size());
+    for (Named each : named) {
+      Gap gap = each.gap;
+      Long wall = gap.fromMicros();
+      out.put(each.instance).put(each.flags).put(gap.process()).put(gap.reason());
+      out.put(Objects.requireNonNull(gap.history())).put(wall == null ? NO_WALL : wall);
+    }
+  }
+
+  void load(Loader in) {
+    passed = in.nextInt();
+    overflowed = in.nextBoolean();
+    for (int left = in.nextInt(); left > 0; left--) {
+      named.add(new Named(in.nextLong(), in.nextLong(), loadGap(in)));
+    }
+  }
+
+  private static Gap loadGap(Loader in) {
+    String process = in.nextText();
+    String reason = in.nextText();
+    String history = in.nextText();
+    Long wall = Gaps.wall(in.nextLong());
+    return new Gap(process, reason, true, history, wall, wall);
+  }
+}
