@@ -53,4 +53,6 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | testing | [oracle](oracle.md), [simulation](simulation.md), [audit](audit.md) | three second opinions, and what each found | |
 | | [load](load.md), [baseline](baseline.md) | the standard load, and the first design's figures on it | |
 | | [shapes](shapes.md) | loads that the product was not tuned to, the rooflines, and the tick | |
+| | [fleet](fleet.md) | a load with a thousand watches, and hundreds of hosts on one machine | |
+| | [layout](layout.md) | which folder may use which | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
