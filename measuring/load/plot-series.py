@@ -40,23 +40,42 @@ def plots(rows: Rows) -> list[tuple[str, bool, Lines, Lines]]:
         return [(0, value), (end, value)]
 
     return [
-        ("Delay, ms", True,
-         {"longest": column(rows, "delay_max_ms"), "p50": column(rows, "delay_p50_ms")},
-         {"p50 20": level(20), "p99 50": level(50), "longest 1,000 in a fault": level(1000)}),
-        ("Resident memory of the largest, MiB", False,
-         {"node": column(rows, "node_resident_bytes", MIB),
-          "shipper": column(rows, "shipper_resident_bytes", MIB)},
-         {"node 1,536": level(1536), "shipper 128": level(128)}),
-        ("Disk, GiB", False, {"the nodes that are up": disk},
-         {"6 bytes a message for each copy": [(0, first_disk), (end, first_disk + disk_allowed)]}),
-        ("Traffic, as a share of the application's", False,
-         {"stamps and debugger": column(rows, "traffic_share")}, {"0.2": level(0.2)}),
-        ("The application's messages a second, millions", False,
-         {"delivered": column(rows, "messages_per_s", 1e6)}, {"offered": level(offered / 1e6)}),
-        ("CPU, cores", False,
-         {"nodes and shippers": column(rows, "debugger_cores"),
-          "busiest node": column(rows, "busiest_node_cores")},
-         {"1,250,000 messages a core, on separate machines": level(offered / 1_250_000)}),
+        (
+            "Delay, ms",
+            True,
+            {"longest": column(rows, "delay_max_ms"), "p50": column(rows, "delay_p50_ms")},
+            {"p50 20": level(20), "p99 50": level(50), "longest 1,000 in a fault": level(1000)},
+        ),
+        (
+            "Resident memory of the largest, MiB",
+            False,
+            {"node": column(rows, "node_resident_bytes", MIB), "shipper": column(rows, "shipper_resident_bytes", MIB)},
+            {"node 1,536": level(1536), "shipper 128": level(128)},
+        ),
+        (
+            "Disk, GiB",
+            False,
+            {"the nodes that are up": disk},
+            {"6 bytes a message for each copy": [(0, first_disk), (end, first_disk + disk_allowed)]},
+        ),
+        (
+            "Traffic, as a share of the application's",
+            False,
+            {"stamps and debugger": column(rows, "traffic_share")},
+            {"0.2": level(0.2)},
+        ),
+        (
+            "The application's messages a second, millions",
+            False,
+            {"delivered": column(rows, "messages_per_s", 1e6)},
+            {"offered": level(offered / 1e6)},
+        ),
+        (
+            "CPU, cores",
+            False,
+            {"nodes and shippers": column(rows, "debugger_cores"), "busiest node": column(rows, "busiest_node_cores")},
+            {"1,250,000 messages a core, on separate machines": level(offered / 1_250_000)},
+        ),
     ]
 
 
@@ -80,8 +99,9 @@ def path(points: Points, colour: str, extra: str = "") -> str:
     return f'<path d="{"".join(steps)}" fill="none" stroke="{colour}" {extra}/>'
 
 
-def draw_plot(top: float, x_of: Callable[[float], float], end: float, title: str,
-              logarithmic: bool, lines: Lines, targets: Lines) -> Iterator[str]:
+def draw_plot(
+    top: float, x_of: Callable[[float], float], end: float, title: str, logarithmic: bool, lines: Lines, targets: Lines
+) -> Iterator[str]:
     values = [v for points in (*lines.values(), *targets.values()) for _, v in points if v]
     most = max(values) * 1.15
     if logarithmic:
@@ -109,8 +129,7 @@ def draw_plot(top: float, x_of: Callable[[float], float], end: float, title: str
         yield text(WIDTH - RIGHT - 150 * place, top - 10, name, "end", f'fill="{colour}"')
     for name, points in targets.items():
         yield path(placed(points), TARGET_COLOUR, 'stroke-dasharray="5 4"')
-        yield text(WIDTH - RIGHT, y_of(points[-1][1] or 0) - 3, f"target: {name}", "end",
-                   f'fill="{TARGET_COLOUR}"')
+        yield text(WIDTH - RIGHT, y_of(points[-1][1] or 0) - 3, f"target: {name}", "end", f'fill="{TARGET_COLOUR}"')
 
 
 def draw(rows: Rows, marks: list[tuple[float, str]]) -> Iterator[str]:
@@ -121,8 +140,10 @@ def draw(rows: Rows, marks: list[tuple[float, str]]) -> Iterator[str]:
     def x_of(seconds: float) -> float:
         return LEFT + (WIDTH - LEFT - RIGHT) * seconds / end
 
-    yield (f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{height}" '
-           'font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>')
+    yield (
+        f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{height}" '
+        'font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="white"/>'
+    )
     for place, (seconds, label) in enumerate(marks):
         y = 16 + 14 * (place % 5)
         yield path([(x_of(seconds), y - 10), (x_of(seconds), height - PLOT_GAP)], "#bbb")

@@ -83,8 +83,7 @@ class VectorClock:
         latest = max(self._times.values(), default=0)
         if link is None:
             entries = b"".join(
-                encoding.history_id(entry) + encoding.varint(latest - time)
-                for entry, time in self._times.items()
+                encoding.history_id(entry) + encoding.varint(latest - time) for entry, time in self._times.items()
             )
         else:
             entries = self._difference(link, latest)

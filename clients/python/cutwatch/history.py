@@ -85,7 +85,8 @@ class State:
 class Sink(Protocol):
     """Where a history's bytes go."""
 
-    def is_empty(self) -> bool: ...
+    def is_empty(self) -> bool:
+        ...
 
     def mark_timing(self, length: int) -> None:
         """Says that the wall clock is about to be read for a record after this length, which a pause may hold up."""
@@ -117,12 +118,14 @@ class Sink(Protocol):
     def begin_ending(self) -> bool:
         """Returns whether there is such a mark."""
 
-    def clearing_unrecorded(self) -> Step: ...
+    def clearing_unrecorded(self) -> Step:
+        ...
 
     def was_stamp_lost(self) -> bool:
         """Whether a process of this spool has had to send a message without its stamp."""
 
-    def close(self) -> None: ...
+    def close(self) -> None:
+        ...
 
 
 class Writer:
@@ -155,7 +158,9 @@ class Writer:
         bits = identity.direct + OPEN_UNBORN * identity.unborn + OPEN_ORIGIN * bool(identity.origin)
         self.records += Record.OPEN.head(bits) + encoding.varint(VERSION)
         self.records += encoding.history_id(identity.history) + encoding.text(identity.process)
-        self.records += encoding.text(identity.host) + b"".join(map(encoding.signed, (self.state.wall, *identity.origin)))
+        self.records += encoding.text(identity.host) + b"".join(
+            map(encoding.signed, (self.state.wall, *identity.origin))
+        )
 
     def peer(self, history: int) -> int | None:
         """Returns the peer's number, or None in a gap."""

@@ -85,7 +85,9 @@ public final class Instruments {
     void stamp(ByteBuffer into) { switch (version) { <<case # -> c#.stamp(into);>> } }
     void accept(ByteBuffer from) { switch (version) { <<case # -> c#.accept(from);>> } }
   }
-}""".replace("TICKS_IN_TURN", str(TICKS_IN_TURN))
+}""".replace(
+    "TICKS_IN_TURN", str(TICKS_IN_TURN)
+)
 
 
 def patched(path: Path, changes: dict[str, str]) -> str:

@@ -4,16 +4,14 @@ const PATIENCE_MS = 15000;
 
 // A list gives its name once for each value, and a missing value leaves its name out.
 export function query(values) {
-  const pairs = Object.entries(values).flatMap(([name, value]) =>
-    [value ?? []].flat().map((each) => [name, each]));
+  const pairs = Object.entries(values).flatMap(([name, value]) => [value ?? []].flat().map((each) => [name, each]));
   return new URLSearchParams(pairs).toString();
 }
 
 export class SilentError extends Error {}
 
 // Not relative, since fetch refuses the password that the page's own address may hold.
-export const address = (path, values = {}) =>
-  `${location.origin}${location.pathname}api/${path}?${query(values)}`;
+export const address = (path, values = {}) => `${location.origin}${location.pathname}api/${path}?${query(values)}`;
 
 async function send(path, values, options) {
   const signal = AbortSignal.timeout(PATIENCE_MS);
@@ -29,5 +27,4 @@ async function send(path, values, options) {
 
 export const get = async (path, values) => (await send(path, values)).json();
 
-export const post = (path, values, body) =>
-  send(path, values, { method: "POST", body: body && JSON.stringify(body) });
+export const post = (path, values, body) => send(path, values, { method: "POST", body: body && JSON.stringify(body) });

@@ -10,31 +10,40 @@ export const nodeHealth = (node) =>
 
 // With no status, nothing is shown that may have ceased to be true.
 export function showCluster(status, concerns, here) {
-  update("cluster",
+  update(
+    "cluster",
     html("h2", {}, "Cluster"),
-    concerns.filter((each) => each.advice !== "").map((each) =>
-      html("div", { class: `gap ${each.level}` }, each.title, html("p", {}, advice(each.advice)))),
-    status && tables(status, here));
+    concerns
+      .filter((each) => each.advice !== "")
+      .map((each) => html("div", { class: `gap ${each.level}` }, each.title, html("p", {}, advice(each.advice)))),
+    status && tables(status, here),
+  );
 }
 
 function tables({ nodes, hosts, runs }, here) {
   const processes = runs.find((run) => run.name === here.run && !run.finished)?.processes ?? [];
   return [
     table([["node", "", "disk", "free"], ...nodes.map(nodeRow)]),
-    worst(hosts, ["host", "hosts"],
+    worst(
+      hosts,
+      ["host", "hosts"],
       (host) => (host.connected && !host.problem ? host.spool_bytes : Number.MAX_VALUE),
       ["", "in its spool"],
       (host) => [
-        !host.connected ? badge("down", "away")
-          : host.problem ? badge("down", "failing") : badge("up", "connected"),
+        !host.connected ? badge("down", "away") : host.problem ? badge("down", "failing") : badge("up", "connected"),
         host.connected ? bytes(host.spool_bytes) : "",
-      ]),
-    worst(processes, ["process", "processes"], (process) => process.lag_millis ?? 0,
+      ],
+    ),
+    worst(
+      processes,
+      ["process", "processes"],
+      (process) => process.lag_millis ?? 0,
       ["last news", "confirmed"],
       (process) => [
         process.lag_millis === undefined ? "" : `${duration(process.lag_millis * 1000)} ago`,
         bytes(process.confirmed_bytes),
-      ]),
+      ],
+    ),
   ];
 }
 
@@ -52,6 +61,8 @@ function nodeRow(node) {
 function worst(all, [noun, plural], badness, headings, cells) {
   const rows = all.toSorted((a, b) => badness(b) - badness(a)).slice(0, MAX_ROWS);
   const title = all.length > MAX_ROWS ? `slowest of ${count(all.length, noun, plural)}` : noun;
-  return all.length > 0
-    && table([[title, ...headings], ...rows.map((each) => [html("bdi", { class: "where" }, each.name), ...cells(each)])]);
+  return (
+    all.length > 0 &&
+    table([[title, ...headings], ...rows.map((each) => [html("bdi", { class: "where" }, each.name), ...cells(each)])])
+  );
 }

@@ -24,16 +24,23 @@ export async function showDetections(report, edition, here) {
   if (running?.subject === subject) {
     return;
   }
-  const mine = (running = { subject });
+  const mine = { subject };
+  running = mine;
   // Rows must not move under a pointer that is about to click one.
   const isStill = () => shown.subject === subject && shown.hasRows && isHeld("found");
-  const top = Math.min(total, isStill() ? shown.top : here.through ?? total);
-  await search(filter, edition, top, () => mine === running, (found) => {
-    if (!isStill() || top <= shown.top) {
-      shown = { subject, top, hasRows: found.matches.length > 0 };
-      show(found, total, here);
-    }
-  }).finally(() => {
+  const top = Math.min(total, isStill() ? shown.top : (here.through ?? total));
+  await search(
+    filter,
+    edition,
+    top,
+    () => mine === running,
+    (found) => {
+      if (!isStill() || top <= shown.top) {
+        shown = { subject, top, hasRows: found.matches.length > 0 };
+        show(found, total, here);
+      }
+    },
+  ).finally(() => {
     running = mine === running ? undefined : running;
   });
 }
@@ -49,9 +56,11 @@ function showWatchChoice(report, here) {
   const names = report.watches.map((watch) => watch.name);
   const all = here.watch === undefined || names.includes(here.watch) ? names : [...names, here.watch];
   const choice = document.getElementById("filter-watch");
-  update(choice.id,
+  update(
+    choice.id,
     html("option", { value: "" }, "any watch"),
-    all.map((name) => html("option", { value: name }, name)));
+    all.map((name) => html("option", { value: name }, name)),
+  );
   if (choice.value !== (here.watch ?? "")) {
     choice.value = here.watch ?? "";
   }
@@ -63,20 +72,29 @@ function show({ matches, top, rest }, total, here) {
   const range = `${number(rest + 1)}–${number(top)} of ${number(total)}`;
   const turn = (text, isPossible, through) =>
     html("a", { class: "button", href: isPossible && linkWith({ through }) }, text);
-  update("paging", total > 0 && [
-    html("span", { class: "muted" },
-      here.through === undefined && top < total && "held while you point · ",
-      isFiltered ? `${count(matches.length, "fits", "fit")} in ${range}` : range),
-    turn("Newest", here.through !== undefined, undefined),
-    !isFiltered && turn("Newer", here.through < total, top + PAGE),
-    turn("Older", rest > 0 && !isSearching, rest),
-    !isFiltered && turn("Oldest", rest > 0, PAGE),
-  ]);
+  update(
+    "paging",
+    total > 0 && [
+      html(
+        "span",
+        { class: "muted" },
+        here.through === undefined && top < total && "held while you point · ",
+        isFiltered ? `${count(matches.length, "fits", "fit")} in ${range}` : range,
+      ),
+      turn("Newest", here.through !== undefined, undefined),
+      !isFiltered && turn("Newer", here.through < total, top + PAGE),
+      turn("Older", rest > 0 && !isSearching, rest),
+      !isFiltered && turn("Oldest", rest > 0, PAGE),
+    ],
+  );
   const none = here.watch === undefined ? "Nothing has been detected." : "This watch has no detection.";
   const nothing = total === 0 ? none : "No detection fits the filter.";
-  update("found", matches.length > 0
-    ? table([["#", "watch", "where", "at"], ...matches.map((match) => row(match, here))])
-    : html("p", { class: "empty" }, isSearching ? "Searching…" : nothing));
+  update(
+    "found",
+    matches.length > 0
+      ? table([["#", "watch", "where", "at"], ...matches.map((match) => row(match, here))])
+      : html("p", { class: "empty" }, isSearching ? "Searching…" : nothing),
+  );
 }
 
 function row({ headline, removed, key_variables }, here) {
@@ -86,16 +104,23 @@ function row({ headline, removed, key_variables }, here) {
     .map(([name, value]) => `$${name} = ${value}`);
   const others = width > processes.length ? ` and ${number(width - processes.length)} more` : "";
   return [
-    html("a", {
-      class: "whole-row",
-      href: linkWith({ detection: sequence, process: [], view: undefined }),
-      "aria-current": sequence === here.detection,
-    }, number(sequence)),
+    html(
+      "a",
+      {
+        class: "whole-row",
+        href: linkWith({ detection: sequence, process: [], view: undefined }),
+        "aria-current": sequence === here.detection,
+      },
+      number(sequence),
+    ),
     removed ? html("span", {}, headline.watch, " ", badge("quiet", "removed")) : headline.watch,
-    html("div", { class: "where" },
+    html(
+      "div",
+      { class: "where" },
       keys.length > 0 && html("code", {}, `${keys.join(", ")} `),
       processes.map((process, i) => [i > 0 && ", ", html("bdi", {}, process)]),
-      others),
+      others,
+    ),
     headline.micros === undefined ? "" : time(headline.micros),
   ];
 }

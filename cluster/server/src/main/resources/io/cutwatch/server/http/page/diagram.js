@@ -21,55 +21,76 @@ export function diagram(excerpt, room) {
   const messages = excerpt.messages.map((message) => ({
     send: pointAt(rows.get(message.from), "send", message.sent_at),
     receive: pointAt(rows.get(message.to), "receive", message.received_at),
-    onChain: excerpt.heard.some((news) =>
-      news.chain.some((hop) => JSON.stringify(hop) === JSON.stringify(message))),
+    onChain: excerpt.heard.some((news) => news.chain.some((hop) => JSON.stringify(hop) === JSON.stringify(message))),
   }));
   const lanes = [...rows.values()];
-  const names = shortenNames(lanes.map((row) => row.lane.process), NAME_LETTERS);
+  const names = shortenNames(
+    lanes.map((row) => row.lane.process),
+    NAME_LETTERS,
+  );
   const namesWidth = 24 + Math.max(...names.map((text) => [...text].length)) * LETTER_WIDTH * 1.15;
   const width = spread(lanes, messages, Math.floor(room - namesWidth));
   const height = lanes.at(-1).y + MARGIN + 8;
   const hasCut = lanes[0].lane.cut !== undefined;
-  return html("figure", { class: "diagram" },
-    html("div", { class: "frame" },
-      svg("svg", { width: namesWidth, height, class: "names" },
-        lanes.map((row, i) => name(row, names[i], namesWidth))),
-      html("div", { class: "scroll" },
-        svg("svg", { width, height, role: "img", "aria-label": "Space-time diagram" },
+  return html(
+    "figure",
+    { class: "diagram" },
+    html(
+      "div",
+      { class: "frame" },
+      svg(
+        "svg",
+        { width: namesWidth, height, class: "names" },
+        lanes.map((row, i) => name(row, names[i], namesWidth)),
+      ),
+      html(
+        "div",
+        { class: "scroll" },
+        svg(
+          "svg",
+          { width, height, role: "img", "aria-label": "Space-time diagram" },
           svg("defs", {}, arrowhead("message"), arrowhead("chain")),
           lanes.map((row) => drawLane(row, width)),
           messages.map((message) => drawMessage(message, excerpt.direct, hasCut)),
           hasCut && drawCut(lanes, height),
-          lanes.map((row) => drawEvents(row, width, excerpt))))),
-    html("figcaption", {},
+          lanes.map((row) => drawEvents(row, width, excerpt)),
+        ),
+      ),
+    ),
+    html(
+      "figcaption",
+      {},
       key("interval", "the part holds"),
       hasCut && key("cut", "a cut at which all hold"),
       key("chain", hasCut ? "the last news of each other" : "what kept them apart"),
       key("message", excerpt.direct ? "other messages nearby" : "other clock entries nearby"),
-      html("span", {}, "Across is causal order, not time.")));
+      html("span", {}, "Across is causal order, not time."),
+    ),
+  );
 }
 
 const key = (kind, text) => html("span", { class: `key ${kind}` }, text);
 
 // Lanes go down in the order in which they come into the story, so that chains of messages descend.
 function arrangeRows({ lanes, heard, messages }) {
-  const isMain = (index) => heard.length === 0
-    ? lanes[index].interval !== undefined
-    : heard.some((news) => news.hearer === index || news.about === index);
+  const isMain = (index) =>
+    heard.length === 0
+      ? lanes[index].interval !== undefined
+      : heard.some((news) => news.hearer === index || news.about === index);
   const shown = [...lanes.keys()].filter((index) => lanes[index].detailed);
   const start = (index) => lanes[index].interval.start?.time ?? 0;
   const firstStart = Math.min(...shown.filter(isMain).map(start));
-  const firstSend = (index) =>
-    Math.min(...messages.filter((message) => message.from === index).map((m) => m.sent_at));
-  const entrance = (index) =>
-    isMain(index) ? start(index) : Math.max(firstStart, firstSend(index)) + 0.5;
+  const firstSend = (index) => Math.min(...messages.filter((message) => message.from === index).map((m) => m.sent_at));
+  const entrance = (index) => (isMain(index) ? start(index) : Math.max(firstStart, firstSend(index)) + 0.5);
   const rows = new Map();
   let top = 6;
   for (const index of shown.sort((a, b) => entrance(a) - entrance(b))) {
     const height = isMain(index) ? LANE_HEIGHT : GO_BETWEEN_HEIGHT;
     const lane = lanes[index];
     const row = { lane, isMain: isMain(index), y: top + height / 2 + 6, points: new Map() };
-    lane.events.forEach((event) => (pointAt(row, "event", event.time).event = event));
+    for (const event of lane.events) {
+      pointAt(row, "event", event.time).event = event;
+    }
     rows.set(index, row);
     top += height;
   }
@@ -104,8 +125,12 @@ function spread(rows, messages, room) {
   cut ??= ++last;
   delaySends(points, messages, (point) => (isAfterCut(point) ? last + 1 : cut));
   const step = Math.max(LEAST_COLUMN, (room - MARGIN) / (last + 1));
-  points.forEach((point) => (point.x = point.column * step));
-  rows.forEach((row) => (row.cutX = cut * step));
+  points.forEach((point) => {
+    point.x = point.column * step;
+  });
+  rows.forEach((row) => {
+    row.cutX = cut * step;
+  });
   return step * (last + 1) + MARGIN;
 }
 
@@ -123,14 +148,24 @@ function delaySends(points, messages, limitOf) {
 }
 
 const name = ({ lane, isMain, y }, text, width) =>
-  svg("text", { x: width - 10, y: y + 4, class: isMain ? "member" : "" },
-    text, svg("title", {}, lane.process));
+  svg("text", { x: width - 10, y: y + 4, class: isMain ? "member" : "" }, text, svg("title", {}, lane.process));
 
 const arrowhead = (kind) =>
-  svg("marker", {
-    id: `${kind}-head`, class: kind, viewBox: "0 0 10 10", refX: 10, refY: 5, orient: "auto",
-    markerWidth: 9, markerHeight: 9, markerUnits: "userSpaceOnUse",
-  }, svg("path", { d: "M0 1 10 5 0 9z" }));
+  svg(
+    "marker",
+    {
+      id: `${kind}-head`,
+      class: kind,
+      viewBox: "0 0 10 10",
+      refX: 10,
+      refY: 5,
+      orient: "auto",
+      markerWidth: 9,
+      markerHeight: 9,
+      markerUnits: "userSpaceOnUse",
+    },
+    svg("path", { d: "M0 1 10 5 0 9z" }),
+  );
 
 const xOf = (row, event) => pointAt(row, "event", event.time).x;
 
@@ -145,19 +180,35 @@ function drawLane(row, width) {
   const height = row.isMain ? BAR_HEIGHT : BAR_HEIGHT / 2;
   return [
     line,
-    svg("rect", {
-      class: "interval", x: left, y: row.y - height / 2, width: right - left, height, rx: 4,
-    }, svg("title", {}, interval.terms.join(" AND "))),
+    svg(
+      "rect",
+      {
+        class: "interval",
+        x: left,
+        y: row.y - height / 2,
+        width: right - left,
+        height,
+        rx: 4,
+      },
+      svg("title", {}, interval.terms.join(" AND ")),
+    ),
   ];
 }
 
 function drawMessage({ send, receive, onChain }, direct, hasCut) {
   const kind = onChain ? "chain" : "message";
-  return svg("line", {
-    class: [kind, !direct && "entry", onChain && !hasCut && "focus"].filter(Boolean).join(" "),
-    x1: send.x, y1: send.row.y, x2: receive.x, y2: receive.row.y,
-    "marker-end": `url(#${kind}-head)`,
-  }, svg("title", {}, `${send.row.lane.process} to ${receive.row.lane.process}`));
+  return svg(
+    "line",
+    {
+      class: [kind, !direct && "entry", onChain && !hasCut && "focus"].filter(Boolean).join(" "),
+      x1: send.x,
+      y1: send.row.y,
+      x2: receive.x,
+      y2: receive.row.y,
+      "marker-end": `url(#${kind}-head)`,
+    },
+    svg("title", {}, `${send.row.lane.process} to ${receive.row.lane.process}`),
+  );
 }
 
 function drawCut([{ cutX }], height) {
@@ -184,22 +235,30 @@ function drawEvents(row, width, { lanes, heard }) {
   };
   const ends = [interval?.start, interval?.end].filter(Boolean);
   const isEnd = (event) => ends.some((end) => end.time === event.time);
-  const wasHeard = (event) =>
-    heard.some((news) => lanes[news.about] === row.lane && news.event?.time === event.time);
+  const wasHeard = (event) => heard.some((news) => lanes[news.about] === row.lane && news.event?.time === event.time);
   return [
     // They lean outward, away from the cut.
-    ends.map((event) =>
-      label(event, ["above", "below"], "label end", event === interval.start ? -1 : 1)),
+    ends.map((event) => label(event, ["above", "below"], "label end", event === interval.start ? -1 : 1)),
     events
       .filter((event) => !isEnd(event) && (wasHeard(event) || event.note !== undefined))
       .map((event) => label(event, ["below", "above"], "label")),
     events.map((event, i) => [
       i > 0 && drawSkipped(row, events[i - 1], event),
-      svg("circle", {
-        class: isEnd(event) ? "event end" : "event", cx: xOf(row, event), cy: row.y,
-        r: isEnd(event) && row.isMain ? 5 : 3.5,
-      }, svg("title", {}, `${describe(event)}\nevent ${event.position}`,
-        event.micros !== undefined && ` at ${time(event.micros)}`)),
+      svg(
+        "circle",
+        {
+          class: isEnd(event) ? "event end" : "event",
+          cx: xOf(row, event),
+          cy: row.y,
+          r: isEnd(event) && row.isMain ? 5 : 3.5,
+        },
+        svg(
+          "title",
+          {},
+          `${describe(event)}\nevent ${event.position}`,
+          event.micros !== undefined && ` at ${time(event.micros)}`,
+        ),
+      ),
     ]),
   ];
 }
@@ -207,6 +266,8 @@ function drawEvents(row, width, { lanes, heard }) {
 function drawSkipped(row, before, after) {
   const skipped = after.position - before.position - 1;
   const x = (xOf(row, before) + xOf(row, after)) / 2;
-  return skipped > 0 && svg("text", { class: "skipped", x, y: row.y + 4 }, "//",
-    svg("title", {}, `${count(skipped, "event")} left out`));
+  return (
+    skipped > 0 &&
+    svg("text", { class: "skipped", x, y: row.y + 4 }, "//", svg("title", {}, `${count(skipped, "event")} left out`))
+  );
 }

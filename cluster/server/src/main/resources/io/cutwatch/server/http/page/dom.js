@@ -13,17 +13,34 @@ function fill(element, attributes, children) {
 const present = (children) =>
   children.flat(Infinity).filter((child) => child !== undefined && child !== false && child !== "");
 
-export const html = (tag, attributes = {}, ...children) =>
-  fill(document.createElement(tag), attributes, children);
+export const html = (tag, attributes = {}, ...children) => fill(document.createElement(tag), attributes, children);
 
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
 export const table = ([headings, ...rows]) =>
-  html("div", { class: "scroll" },
-    html("table", {},
-      html("thead", {}, html("tr", {}, headings.map((text) => html("th", {}, text)))),
-      html("tbody", {}, rows.map((row) => html("tr", {}, row.map(cell))))));
+  html(
+    "div",
+    { class: "scroll" },
+    html(
+      "table",
+      {},
+      html(
+        "thead",
+        {},
+        html(
+          "tr",
+          {},
+          headings.map((text) => html("th", {}, text)),
+        ),
+      ),
+      html(
+        "tbody",
+        {},
+        rows.map((row) => html("tr", {}, row.map(cell))),
+      ),
+    ),
+  );
 
 // Short text, such as a name or a time, is never broken across lines.
 const cell = (content) => html("td", { class: content.length > 30 && "long" }, content);
@@ -31,8 +48,7 @@ const cell = (content) => html("td", { class: content.length > 30 && "long" }, c
 export const badge = (kind, text) => html("span", { class: `badge ${kind}` }, text);
 
 // Commands stand between backquotes.
-export const advice = (text) =>
-  text.split("`").map((piece, i) => (i % 2 === 1 ? html("code", {}, piece) : piece));
+export const advice = (text) => text.split("`").map((piece, i) => (i % 2 === 1 ? html("code", {}, piece) : piece));
 
 // Whether the user is about to choose something in it, by pointer or by keyboard.
 export function isHeld(id) {
@@ -44,10 +60,13 @@ const orders = new Map();
 
 // While the list is held, its items keep their places, and new ones come last.
 export function steady(id, items) {
-  const before = new Map((isHeld(id) ? orders.get(id) ?? [] : []).map((name, i) => [name, i]));
+  const before = new Map((isHeld(id) ? (orders.get(id) ?? []) : []).map((name, i) => [name, i]));
   const placeOf = (item) => before.get(item.name) ?? before.size;
   const ordered = items.toSorted((a, b) => placeOf(a) - placeOf(b));
-  orders.set(id, ordered.map((item) => item.name));
+  orders.set(
+    id,
+    ordered.map((item) => item.name),
+  );
   return ordered;
 }
 
@@ -61,8 +80,13 @@ function patchChildren(shown, wanted) {
   while (shown.childNodes.length > children.length) {
     shown.lastChild.remove();
   }
-  children.forEach((child, i) =>
-    i < shown.childNodes.length ? patch(shown.childNodes[i], child) : shown.append(child));
+  children.forEach((child, i) => {
+    if (i < shown.childNodes.length) {
+      patch(shown.childNodes[i], child);
+    } else {
+      shown.append(child);
+    }
+  });
 }
 
 function patch(shown, wanted) {
@@ -73,9 +97,14 @@ function patch(shown, wanted) {
     shown.replaceWith(wanted);
     return;
   }
-  shown.getAttributeNames()
+  shown
+    .getAttributeNames()
     .filter((name) => !wanted.hasAttribute(name))
-    .forEach((name) => shown.removeAttribute(name));
-  wanted.getAttributeNames().forEach((name) => shown.setAttribute(name, wanted.getAttribute(name)));
+    .forEach((name) => {
+      shown.removeAttribute(name);
+    });
+  wanted.getAttributeNames().forEach((name) => {
+    shown.setAttribute(name, wanted.getAttribute(name));
+  });
   patchChildren(shown, wanted);
 }

@@ -29,9 +29,16 @@ export async function showExplanation(report, edition, here) {
   const key = JSON.stringify([
     report.run,
     edition,
-    here.detection
-      ?? [here.watch, watch?.condition, watch?.since_micros, here.view, detected,
-        report.finished, report.settled, report.finished && watch?.gaps],
+    here.detection ?? [
+      here.watch,
+      watch?.condition,
+      watch?.since_micros,
+      here.view,
+      detected,
+      report.finished,
+      report.settled,
+      report.finished && watch?.gaps,
+    ],
     here.process,
   ]);
   const isOutdated = shownMissAt !== undefined && shownMissAt !== watch?.detection_count;
@@ -64,32 +71,53 @@ function centre(line) {
 async function explain(report, watch, detected, here, room) {
   const { run } = report;
   if (here.detection === undefined && here.watch !== undefined && !watch) {
-    return html("p", { class: "empty" },
-      "This run has no watch ", html("bdi", {}, here.watch), ". It may have been removed.");
+    return html(
+      "p",
+      { class: "empty" },
+      "This run has no watch ",
+      html("bdi", {}, here.watch),
+      ". It may have been removed.",
+    );
   }
   const detection = here.detection ?? (detected ? await usualDetection(report, watch, here) : undefined);
   if (detection === undefined && !watch) {
     return html("p", { class: "empty" }, "Choose a watch to see how close it has come to holding.");
   }
-  const subject =
-    detection === undefined ? { run, watch: watch.name } : { run, detection, process: here.process };
+  const subject = detection === undefined ? { run, watch: watch.name } : { run, detection, process: here.process };
   const { words, excerpt } = await get("explain", { ...subject, format: "outline" });
   const [title, ...rest] = words;
   return [
-    html("div", { class: "line" },
+    html(
+      "div",
+      { class: "line" },
       html("h2", { class: "title" }, title.heading),
-      html("div", { class: "tools" },
-        watch && detected && html("a", {
-          class: "button",
-          href: linkWith({ view: detection === undefined ? "first" : "miss", detection: undefined, process: [] }),
-        }, detection === undefined ? "First detection" : "Near miss"),
+      html(
+        "div",
+        { class: "tools" },
+        watch &&
+          detected &&
+          html(
+            "a",
+            {
+              class: "button",
+              href: linkWith({ view: detection === undefined ? "first" : "miss", detection: undefined, process: [] }),
+            },
+            detection === undefined ? "First detection" : "Near miss",
+          ),
         !report.settled && html("span", { class: "muted" }, `as of ${new Date().toISOString().slice(11, 19)}Z`),
         html("button", { "data-action": "refresh" }, "Refresh"),
-        excerpt && html("a", {
-          class: "button",
-          href: address("explain", { ...subject, format: "shiviz" }),
-          download: "cutwatch-shiviz.log",
-        }, "ShiViz log"))),
+        excerpt &&
+          html(
+            "a",
+            {
+              class: "button",
+              href: address("explain", { ...subject, format: "shiviz" }),
+              download: "cutwatch-shiviz.log",
+            },
+            "ShiViz log",
+          ),
+      ),
+    ),
     excerpt && [overview(excerpt, detection), diagram(excerpt, room)],
     html("div", { class: "words" }, rest.map(block)),
   ];
@@ -103,7 +131,8 @@ async function usualDetection(report, watch, { view }) {
   }
   if (watch?.since_micros === undefined || view === "first") {
     // The run's first may be of a watch that is gone.
-    const of = watch ?? (removedDetections(report) > 0 ? report.watches.find((each) => each.detection_count > 0) : undefined);
+    const of =
+      watch ?? (removedDetections(report) > 0 ? report.watches.find((each) => each.detection_count > 0) : undefined);
     return (await get("headlines", { run, watch: of?.name, limit: 1 }))[0].sequence;
   }
   const [newest] = (await get("search", { run, watch: watch.name, limit: 1 })).matches;

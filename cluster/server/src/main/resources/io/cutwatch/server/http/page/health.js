@@ -11,8 +11,7 @@ const LEVELS = ["bad", "late", "warn", "unknown", "good"];
 
 const concern = (level, title, advice) => ({ level, title, advice });
 
-const names = (all) =>
-  all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");
+const names = (all) => all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` and ${all.length - NAMED} more` : "");
 
 export const NO_ROSTER = "roster not known";
 
@@ -30,13 +29,17 @@ export function concernsOf({ silentSince, refusal, status, run, report }) {
   }
   const all = [
     refusal && concern("bad", "This node cannot show the run", refusal),
-    status && run && report &&
-      [ofHosts(status, run), ofCheckers(status, report), ofGaps(report), ofRoster(status, report)],
+    status &&
+      run &&
+      report && [ofHosts(status, run), ofCheckers(status, report), ofGaps(report), ofRoster(status, report)],
     status && ofNodes(status.nodes),
     !status || (run && !report)
       ? concern("unknown", "Asking the node", "")
       : concern("good", !run ? "No run is shown" : report.settled ? "Verdicts are final" : "Keeping up", ""),
-  ].flat(Infinity).filter(Boolean).sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
+  ]
+    .flat(Infinity)
+    .filter(Boolean)
+    .sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
   return all.length > 1 ? all.filter((each) => each.level !== "good") : all;
 }
 
@@ -49,15 +52,28 @@ function ofHosts({ hosts }, run) {
   const away = run.awaited_hosts.filter((name) => !present.has(name));
   const slow = connected.filter((host) => host.spool_bytes > BACKLOG_BYTES);
   return [
-    away.length > 0 && concern("bad", `No shipper on ${names(away)}`,
-      "Nothing from there is being checked. Start `cutwatch ship` there again."),
-    failing.length > 0 && concern("bad", `Shipping fails on ${names(failing.map((host) => host.name))}`,
-      `Some history from there may go unchecked. ${failing[0].name}: ${failing[0].problem}`),
-    !run.finished && awaited.size === 0 && concern("bad", "No shipper feeds this run",
-      "Start `cutwatch ship` on each host of the application."),
-    slow.length > 0 && concern("late", `Shipping is behind on ${names(slow.map((host) => host.name))}`,
-      `${bytes(slow.reduce((sum, host) => sum + host.spool_bytes, 0))} waits in spools, so detections `
-      + "come late. Look at the shippers' CPU and network, and the nodes' disks."),
+    away.length > 0 &&
+      concern(
+        "bad",
+        `No shipper on ${names(away)}`,
+        "Nothing from there is being checked. Start `cutwatch ship` there again.",
+      ),
+    failing.length > 0 &&
+      concern(
+        "bad",
+        `Shipping fails on ${names(failing.map((host) => host.name))}`,
+        `Some history from there may go unchecked. ${failing[0].name}: ${failing[0].problem}`,
+      ),
+    !run.finished &&
+      awaited.size === 0 &&
+      concern("bad", "No shipper feeds this run", "Start `cutwatch ship` on each host of the application."),
+    slow.length > 0 &&
+      concern(
+        "late",
+        `Shipping is behind on ${names(slow.map((host) => host.name))}`,
+        `${bytes(slow.reduce((sum, host) => sum + host.spool_bytes, 0))} waits in spools, so detections ` +
+          "come late. Look at the shippers' CPU and network, and the nodes' disks.",
+      ),
   ];
 }
 
@@ -74,11 +90,18 @@ function ofCheckers({ nodes, runs }, report) {
   const isBehind = jobs.some(({ part }) => jobs.every((job) => job.part !== part || job.behind));
   const lag = Math.max(0, ...checked.watches.map((watch) => watch.lag_bytes));
   return [
-    isBehind && concern("late", `Checking is behind${lag > 0 ? ` by ${bytes(lag)}` : ""}`,
-      "Detections come late, and none is dropped. If this lasts, give the nodes more cores."),
-    unchecked.length > 0
-      && concern("late", `No checker yet for ${names(unchecked.map((watch) => watch.name))}`,
-        "One should start within seconds. If not, look at the nodes' logs."),
+    isBehind &&
+      concern(
+        "late",
+        `Checking is behind${lag > 0 ? ` by ${bytes(lag)}` : ""}`,
+        "Detections come late, and none is dropped. If this lasts, give the nodes more cores.",
+      ),
+    unchecked.length > 0 &&
+      concern(
+        "late",
+        `No checker yet for ${names(unchecked.map((watch) => watch.name))}`,
+        "One should start within seconds. If not, look at the nodes' logs.",
+      ),
   ];
 }
 
@@ -92,10 +115,18 @@ function ofRoster({ runs }, report) {
   const live = runs.find((run) => run.name === report.run);
   const strangers = [...new Set([report.off_roster, live?.off_roster].flat().filter(Boolean))];
   return [
-    undecided.length > 0 && concern("warn", `${names(undecided)} cannot be decided without the roster`,
-      "It may hold already. `cutwatch start` or `cutwatch finish` takes the roster."),
-    strangers.length > 0 && concern("warn", `Not on the roster: ${names(strangers)}`,
-      "ALL leaves such a process out. Check its name, and the roster."),
+    undecided.length > 0 &&
+      concern(
+        "warn",
+        `${names(undecided)} cannot be decided without the roster`,
+        "It may hold already. `cutwatch start` or `cutwatch finish` takes the roster.",
+      ),
+    strangers.length > 0 &&
+      concern(
+        "warn",
+        `Not on the roster: ${names(strangers)}`,
+        "ALL leaves such a process out. Check its name, and the roster.",
+      ),
   ];
 }
 
@@ -106,17 +137,28 @@ function ofNodes(nodes) {
   // A problem, such as a full disk or a checker with no memory, may stop that node's work.
   const othersCarryOn = 2 * up.filter((node) => node.problems.length === 0).length > nodes.length;
   return [
-    down.length > 0 && concern(hasMajority ? "warn" : "bad", `${names(down)} down`,
-      hasMajority
-        ? "The others carry on. Restart it, or take it out with `cutwatch cluster leave`."
-        : "Nothing is confirmed without a majority of the nodes. Restart them."),
+    down.length > 0 &&
+      concern(
+        hasMajority ? "warn" : "bad",
+        `${names(down)} down`,
+        hasMajority
+          ? "The others carry on. Restart it, or take it out with `cutwatch cluster leave`."
+          : "Nothing is confirmed without a majority of the nodes. Restart them.",
+      ),
     up.map((node) => [
       node.problems.map((problem) =>
-        concern(othersCarryOn ? "warn" : "late", `${node.address}: ${problem}`,
-          "If this lasts, look at that node's log.")),
-      node.missing_copies > 0
-        && concern("warn", `${node.address} lacks ${count(node.missing_copies, "copy", "copies")}`,
-          "It is fetching them. Stop no other node until it is done."),
+        concern(
+          othersCarryOn ? "warn" : "late",
+          `${node.address}: ${problem}`,
+          "If this lasts, look at that node's log.",
+        ),
+      ),
+      node.missing_copies > 0 &&
+        concern(
+          "warn",
+          `${node.address} lacks ${count(node.missing_copies, "copy", "copies")}`,
+          "It is fetching them. Stop no other node until it is done.",
+        ),
     ]),
   ];
 }

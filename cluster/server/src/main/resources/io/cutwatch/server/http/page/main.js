@@ -44,8 +44,8 @@ function showKnown() {
   const run = known.runs.find((each) => each.name === here.run);
   const report = run && known.report?.run === run.name ? known.report : undefined;
   const errors = [...failures.values()];
-  const isSilent = errors.some((error) => error instanceof SilentError)
-    || [...askedAt.values()].some((at) => now - at > SILENCE_MS);
+  const isSilent =
+    errors.some((error) => error instanceof SilentError) || [...askedAt.values()].some((at) => now - at > SILENCE_MS);
   const concerns = concernsOf({
     silentSince: isSilent ? answeredAt : undefined,
     refusal: errors[0]?.message,
@@ -56,7 +56,9 @@ function showKnown() {
   const isStale = isSilent || failures.has(refreshRun);
   if (isStale && drawnPlace !== undefined && drawnPlace !== location.hash) {
     drawnPlace = undefined;
-    [withdrawExplanation, withdrawDetections].forEach((withdraw) => withdraw("This node cannot show it now."));
+    for (const withdraw of [withdrawExplanation, withdrawDetections]) {
+      withdraw("This node cannot show it now.");
+    }
   }
   document.body.classList.toggle("stale", isStale);
   document.body.classList.toggle("has-run", report !== undefined);
@@ -157,9 +159,8 @@ function applyFilter(event) {
   event.preventDefault();
   const value = (name) => filter.elements[name].value || undefined;
   const chosen = { key: value("key"), with: value("with"), through: undefined };
-  location.hash = event.target.name === "watch"
-    ? linkTo({ ...chosen, run: place().run, watch: value("watch") })
-    : linkWith(chosen);
+  location.hash =
+    event.target.name === "watch" ? linkTo({ ...chosen, run: place().run, watch: value("watch") }) : linkWith(chosen);
 }
 
 function followAddress() {

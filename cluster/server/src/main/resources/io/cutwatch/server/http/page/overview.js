@@ -22,21 +22,36 @@ export function overview({ lanes }, detection) {
     const { start, end } = lane.interval;
     const left = start ? x(start.time) : 0;
     const right = end ? x(end.time) : WIDTH;
-    return svg("a", { href: linkWith({ detection, process: [lane.process] }), tabindex: -1 },
+    return svg(
+      "a",
+      { href: linkWith({ detection, process: [lane.process] }), tabindex: -1 },
       svg("title", {}, lane.process),
       svg("rect", {
-        class: lane.detailed ? "chosen" : "", x: left, y: i * rowHeight,
-        width: Math.max(2, right - left), height: Math.max(rowHeight * 0.8, lane.detailed ? 2 : 0.5),
-      }));
+        class: lane.detailed ? "chosen" : "",
+        x: left,
+        y: i * rowHeight,
+        width: Math.max(2, right - left),
+        height: Math.max(rowHeight * 0.8, lane.detailed ? 2 : 0.5),
+      }),
+    );
   };
   const cut = members.map((lane, i) => `${x(lane.cut + 0.5)},${(i + 0.4) * rowHeight}`);
-  return html("figure", { class: "overview" },
-    svg("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none" },
+  return html(
+    "figure",
+    { class: "overview" },
+    svg(
+      "svg",
+      { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, preserveAspectRatio: "none" },
       members.map(bar),
-      svg("polyline", { class: "cut", points: cut.join(" ") })),
-    html("figcaption", {},
+      svg("polyline", { class: "cut", points: cut.join(" ") }),
+    ),
+    html(
+      "figcaption",
+      {},
       `All ${number(members.length)} intervals and the cut through them, by Lamport time. `,
-      "The dark ones are shown in detail below; click another to show it."));
+      "The dark ones are shown in detail below; click another to show it.",
+    ),
+  );
 }
 
 function scale(members) {

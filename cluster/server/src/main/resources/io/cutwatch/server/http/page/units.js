@@ -7,8 +7,7 @@ const rounded = (value) => String(Math.round(value * 10) / 10);
 
 export const number = (value) => value.toLocaleString("en-US");
 
-export const count = (value, noun, plural = `${noun}s`) =>
-  `${number(value)} ${value === 1 ? noun : plural}`;
+export const count = (value, noun, plural = `${noun}s`) => `${number(value)} ${value === 1 ? noun : plural}`;
 
 export function time(micros) {
   if (Math.abs(micros) < RELATIVE_MICROS) {
@@ -21,8 +20,11 @@ export function time(micros) {
 export const date = (micros) => `${new Date(micros / 1000).toISOString().slice(0, 16).replace("T", " ")}Z`;
 
 export function duration(micros) {
-  const [limit, unit] = [[6e7, "min"], [1e6, "s"], [1e3, "ms"]].find(([least]) => micros >= least)
-    ?? [1, "us"];
+  const [limit, unit] = [
+    [6e7, "min"],
+    [1e6, "s"],
+    [1e3, "ms"],
+  ].find(([least]) => micros >= least) ?? [1, "us"];
   return `${rounded(micros / limit)} ${unit}`;
 }
 
@@ -43,5 +45,4 @@ export function shortenNames(names, most) {
   return short.map((name, i) => (short.indexOf(name) === short.lastIndexOf(name) ? name : names[i]));
 }
 
-export const shorten = (text, most) =>
-  [...text].length > most ? `${[...text].slice(0, most - 1).join("")}…` : text;
+export const shorten = (text, most) => ([...text].length > most ? `${[...text].slice(0, most - 1).join("")}…` : text);

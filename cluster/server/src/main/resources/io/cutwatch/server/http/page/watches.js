@@ -15,15 +15,27 @@ export const removedDetections = (report) =>
 
 export function showRuns(runs, here) {
   const row = (run) =>
-    html("a", { class: "row", href: linkTo({ run: run.name }), "aria-current": run.name === here.run },
-      html("div", { class: "line" },
+    html(
+      "a",
+      { class: "row", href: linkTo({ run: run.name }), "aria-current": run.name === here.run },
+      html(
+        "div",
+        { class: "line" },
         html("bdi", { class: "name" }, run.name),
-        run.finished ? badge("quiet", "finished") : badge("live", "live")),
-      html("div", { class: "muted" },
-        `${date(run.started_micros)} · ${count(run.detections - run.removed_detections, "detection")}`));
-  update("runs", runs.length > 0
-    ? steady("runs", runs.toReversed()).map(row)
-    : html("p", { class: "empty" }, "No run yet. ", html("code", {}, "cutwatch start"), " starts one."));
+        run.finished ? badge("quiet", "finished") : badge("live", "live"),
+      ),
+      html(
+        "div",
+        { class: "muted" },
+        `${date(run.started_micros)} · ${count(run.detections - run.removed_detections, "detection")}`,
+      ),
+    );
+  update(
+    "runs",
+    runs.length > 0
+      ? steady("runs", runs.toReversed()).map(row)
+      : html("p", { class: "empty" }, "No run yet. ", html("code", {}, "cutwatch start"), " starts one."),
+  );
 }
 
 // While the debugger is blind to some of the run, no watch may pass for one that has not held.
@@ -31,7 +43,14 @@ export function showWatches(report, status, isBlind, here) {
   const checked = status?.runs.find((run) => run.name === report.run)?.watches ?? [];
   const detectedFirst = (a, b) => (b.detection_count > 0) - (a.detection_count > 0);
   const rows = steady("watches", report.watches.toSorted(detectedFirst)).map((watch) =>
-    watchRow(report, watch, checked.find((each) => each.name === watch.name), isBlind, here));
+    watchRow(
+      report,
+      watch,
+      checked.find((each) => each.name === watch.name),
+      isBlind,
+      here,
+    ),
+  );
   update("watches", rows.length > 0 ? rows : html("p", { class: "empty" }, "No watch yet."));
 }
 
@@ -45,30 +64,59 @@ function watchRow(report, watch, progress, isBlind, here) {
   const facts = [
     watch.detection_count > 0 && count(watch.detection_count, "detection"),
     watch.since_micros !== undefined && `since ${time(watch.since_micros)}`,
-    !report.settled && (progress?.lag_bytes > 0 || (chosen && !isBlind && progress))
-      && `lag ${bytes(progress.lag_bytes)}`,
+    !report.settled &&
+      (progress?.lag_bytes > 0 || (chosen && !isBlind && progress)) &&
+      `lag ${bytes(progress.lag_bytes)}`,
     !chosen && gaps.length > 0 && atLeast + count(gaps.length, "gap"),
     chosen && !report.settled && progress?.waiting_for && `waits for ${progress.waiting_for}`,
   ];
   const isWatching = watch.verdict === "incomplete" && !report.finished && gaps.length === 0;
-  return html("div", { class: "row watch", "aria-current": chosen },
-    html("a", { href: linkTo({ run: report.run, watch: watch.name }) },
-      html("div", { class: "line" },
+  return html(
+    "div",
+    { class: "row watch", "aria-current": chosen },
+    html(
+      "a",
+      { href: linkTo({ run: report.run, watch: watch.name }) },
+      html(
+        "div",
+        { class: "line" },
         html("bdi", { class: "name" }, watch.name),
-        !isWatching ? badge(watch.verdict, watch.verdict)
-          : isBlind ? badge("incomplete", "not known") : badge("quiet", "not so far")),
+        !isWatching
+          ? badge(watch.verdict, watch.verdict)
+          : isBlind
+            ? badge("incomplete", "not known")
+            : badge("quiet", "not so far"),
+      ),
       html("code", { title: watch.condition }, watch.condition),
-      html("div", { class: "muted facts" }, facts.filter(Boolean).join(" · "))),
-    chosen && gaps.slice(0, MAX_GAPS).map((gap, i) =>
-      html("div", { class: "gap" }, gap.process === "*" ? "" : `${gap.process}: `, gap.reason,
-        gap.history !== undefined && ` (history ${gap.history})`,
-        gap.advice !== gaps[i + 1]?.advice || i === MAX_GAPS - 1 ? html("p", {}, advice(gap.advice)) : "")),
-    chosen && gaps.length > MAX_GAPS
-      && html("div", { class: "gap" }, `and ${atLeast}${count(gaps.length - MAX_GAPS, "more gap")}`),
-    chosen && !report.finished && html("button", {
-      class: "changes",
-      "data-action": "rearm",
-      "data-watch": watch.name,
-      title: "Check afresh, for intervals that have not ended by now. Earlier detections stay.",
-    }, "Re-arm from now"));
+      html("div", { class: "muted facts" }, facts.filter(Boolean).join(" · ")),
+    ),
+    chosen &&
+      gaps
+        .slice(0, MAX_GAPS)
+        .map((gap, i) =>
+          html(
+            "div",
+            { class: "gap" },
+            gap.process === "*" ? "" : `${gap.process}: `,
+            gap.reason,
+            gap.history !== undefined && ` (history ${gap.history})`,
+            gap.advice !== gaps[i + 1]?.advice || i === MAX_GAPS - 1 ? html("p", {}, advice(gap.advice)) : "",
+          ),
+        ),
+    chosen &&
+      gaps.length > MAX_GAPS &&
+      html("div", { class: "gap" }, `and ${atLeast}${count(gaps.length - MAX_GAPS, "more gap")}`),
+    chosen &&
+      !report.finished &&
+      html(
+        "button",
+        {
+          class: "changes",
+          "data-action": "rearm",
+          "data-watch": watch.name,
+          title: "Check afresh, for intervals that have not ended by now. Earlier detections stay.",
+        },
+        "Re-arm from now",
+      ),
+  );
 }
