@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that cannot be recorded must leave a gap. */
 class UnrecordedChangesTest {
@@ -122,18 +121,18 @@ class UnrecordedChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing tells a receiver on another host that an empty stamp is a lost one",
-      withExceptions = AssertionError.class)
-  void aStampWithNoRoomAtAllIsDamageOnAnotherHostToo(@TempDir Path otherHost) throws IOException {
+  void onAnotherHostItPassesForAnOutsidersAndItsSenderHasTheGap(@TempDir Path otherHost)
+      throws IOException {
     try (Probe sender = Shipment.probe(root, "a", DIRECT).open();
         Probe receiver = Shipment.probe(otherHost, "b", DIRECT).open();
+        Shipment sent = new Shipment(root, "a");
         Shipment received = new Shipment(otherHost, "b")) {
       ByteBuffer full = ByteBuffer.allocate(8).position(8);
       sender.stamp(full);
       receiver.accept(full);
 
-      assertThat(received.shipAll().records).contains("damage");
+      assertThat(sent.shipAll().count("gap")).isOne();
+      assertThat(received.shipAll().records).contains("unstamped 1");
     }
   }
 

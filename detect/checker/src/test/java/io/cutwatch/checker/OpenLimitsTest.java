@@ -1,10 +1,8 @@
 package io.cutwatch.checker;
 
-import static io.cutwatch.checker.ScriptedRun.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
-import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,28 +12,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenLimitsTest {
   static final String UNREPORTED =
       "too many separate processes share names to report each combination";
-
-  @Test
-  @ExpectedToFail(
-      value = "the lost records may have carried the end to the start",
-      withExceptions = AssertionError.class)
-  void aMatchOfHealthyProcessesSurvivesTheLossOfASender() {
-    var run = new ScriptedRun("up@a AND up@b");
-    ScriptedProbe a = run.open("a");
-    ScriptedProbe b = run.open("b");
-    ScriptedProbe lost = run.open("c");
-    a.probe().flag("up").set(true);
-    a.probe().flag("up").set(false);
-    for (int change = 0; change < 5; change++) {
-      lost.probe().flag("busy").set(change % 2 == 0);
-    }
-    send(lost, b);
-    b.probe().flag("up").set(true);
-    run.finish(List.of(new RunFacts.Loss(lost.id(), "c", "abandoned")), a, b);
-    run.ship(a, b);
-    run.settle();
-    assertThat(run.detections).hasSize(1);
-  }
 
   @Test
   @ExpectedToFail(
@@ -61,28 +37,6 @@ class OpenLimitsTest {
       withExceptions = AssertionError.class)
   void aCountedCutIsTheSameWhicheverHistoryComesLast() {
     assertThat(countedCut(true)).isEqualTo(countedCut(false));
-  }
-
-  @Test
-  void aProcessThatStartsAfterAHostWasLostMatchesAtOnce() {
-    var run = new ScriptedRun("up@new AND up@b");
-    ScriptedProbe lost = run.openLive("lost");
-    ScriptedProbe b = run.openLive("b");
-    for (int change = 0; change < 50; change++) {
-      lost.probe().flag("busy").set(change % 2 == 0);
-    }
-    run.ship(lost);
-    lost.probe().flag("busy").set(true);
-    send(lost, b);
-    ScriptedProbe newcomer = run.openLive("new");
-    newcomer.setWall(60_000_000);
-    newcomer.probe().flag("up").set(true);
-    newcomer.probe().flag("up").set(false);
-    b.probe().flag("up").set(true);
-    run.finish(List.of(new RunFacts.Loss(lost.id(), "lost", "abandoned")), newcomer, b);
-    run.ship(newcomer, b);
-    run.settle();
-    assertThat(run.detections).hasSize(1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.Inquiry;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
@@ -25,6 +26,7 @@ final class ScriptedRun implements Findings {
   final List<Conclusion> conclusions = new ArrayList<>();
   final MemoryPageFile scratch = new MemoryPageFile();
   Checker checker;
+  Clocks clocks = Clocks.EXACT;
   Predicate<Detection> fits = found -> true;
 
   private final List<String> names = new ArrayList<>();
@@ -56,8 +58,12 @@ final class ScriptedRun implements Findings {
 
   /** Its wall clock starts at 0, and {@link #sight} says how long it has lived. */
   ScriptedProbe openLive(String process) {
+    return openLive(process, "host");
+  }
+
+  ScriptedProbe openLive(String process, String host) {
     names.add(process);
-    return ScriptedProbe.openLive("run", process, "host", names.size(), StampKind.DIRECT, 0);
+    return ScriptedProbe.openLive("run", process, host, names.size(), StampKind.DIRECT, 0);
   }
 
   /** Ships the histories, and says that their processes were alive at this time. */
@@ -101,7 +107,8 @@ final class ScriptedRun implements Findings {
           new RunFacts.Listed(probe.id(), names.get((int) probe.id() - 1), probe.length(), 0));
     }
     List<String> roster = names.stream().distinct().toList();
-    checker.factsChanged(new RunFacts(++factsVersion, roster, true, List.of(), listed, losses));
+    checker.factsChanged(
+        new RunFacts(++factsVersion, roster, true, List.of(), listed, losses, clocks));
   }
 
   Conclusion conclude(ScriptedProbe... probes) {

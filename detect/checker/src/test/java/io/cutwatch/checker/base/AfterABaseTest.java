@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.sun.management.ThreadMXBean;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.scripted.ScriptedProbe;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a checker makes of the plain flags in a base's cut. */
 class AfterABaseTest extends ScriptedBases {
@@ -166,22 +166,27 @@ class AfterABaseTest extends ScriptedBases {
   /** The news of that gap is in no prelude, and the gap may have had the end's stamp. */
   @Test
   void aLateMessageFromBetweenManyTrimmedGapsMayBringAnEnd() {
-    assertThat(matchesOnceBHearsOfGap(3)).isZero();
+    assertThat(matchesOnceBHearsOfGap(3, false)).isZero();
   }
 
+  /** A base does not say which of the older gaps the stamp came after. */
   @Test
-  @ExpectedToFail(
-      value = "whoever follows one of a process's older gaps is taken to follow them all",
-      withExceptions = AssertionError.class)
-  void oneFromBeforeTheGapsThatCouldHideTheEndBringsNone() {
-    assertThat(matchesOnceBHearsOfGap(0)).isOne();
+  void soMayOneFromBeforeThemAll() {
+    assertThat(matchesOnceBHearsOfGap(0, false)).isZero();
+    assertThat(checker.progress("w").gaps()).anyMatch(Gap::lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 15})
+  void noTrimmedGapHidesAnOverlapInRealTime(int heardOf) {
+    assertThat(matchesOnceBHearsOfGap(heardOf, true)).isOne();
   }
 
   /** By its Lamport time, the end of a's interval can be in any of p's gaps but the first two. */
-  private int matchesOnceBHearsOfGap(int heardOf) {
+  private int matchesOnceBHearsOfGap(int heardOf, boolean overlapping) {
     checker.addWatch(new WatchSpec("w", "up@a AND up@b", null));
-    ScriptedProbe a = open("a");
-    ScriptedProbe b = open("b");
+    ScriptedProbe a = openLive("a");
+    ScriptedProbe b = openLive("b");
     ScriptedProbe p = open("p");
     ScriptedProbe relay = open("relay");
     blink(a, "busy", 50);
@@ -197,6 +202,8 @@ class AfterABaseTest extends ScriptedBases {
     checker = checkerAt(makeBase());
 
     checker.addWatch(new WatchSpec("w", "up@a AND up@b", null));
+    b.setWall(2);
+    a.setWall(overlapping ? 3 : 1);
     a.probe().flag("up").set(false);
     b.probe().accept(stamps.get(heardOf));
     b.probe().flag("up").set(true);

@@ -41,6 +41,12 @@ abstract class ScriptedBases implements Findings {
     return probes.get(probes.size() - 1);
   }
 
+  ScriptedProbe openLive(String process) {
+    long id = probes.size() + 1;
+    probes.add(ScriptedProbe.openLive("run", process, "host", id, StampKind.DIRECT, 0));
+    return probes.get(probes.size() - 1);
+  }
+
   ScriptedProbe fork(String process, ScriptedProbe parent) {
     byte[] stamp = parent.probe().stamp();
     probes.add(

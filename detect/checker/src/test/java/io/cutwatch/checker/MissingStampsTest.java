@@ -1,0 +1,283 @@
+package io.cutwatch.checker;
+
+import static io.cutwatch.checker.ScriptedRun.send;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A missing stamp is a gap only where a match depends on it. */
+class MissingStampsTest {
+  private static final long SECOND = 1_000_000;
+
+  private long now = SECOND;
+
+  static Stream<Consumer<Probe>> waysToMissAStamp() {
+    return Stream.of(
+        Probe::acceptLost,
+        probe -> probe.accept(new byte[] {(byte) 0xff}),
+        probe -> probe.accept(new byte[16]));
+  }
+
+  static Stream<String> watches() {
+    return Stream.of(
+        "up@a AND up@b",
+        "up@$x AND up@$y",
+        "AT LEAST 2 up@*",
+        "up@a AND up@b WITHIN 0ms",
+        "up@$x AND up@$y FOR 30s",
+        "up@$x AND up@$y WHILE ALIVE");
+  }
+
+  @ParameterizedTest
+  @MethodSource("watches")
+  void anOverlapInRealTimeIsReportedAsSoonAsItIsSeen(String watch) {
+    var run = new ScriptedRun(watch);
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    at(b).acceptLost();
+    now += 60 * SECOND;
+    at(a).flag("up").set(true);
+    at(b).flag("up").set(true);
+    run.sight(now + 59 * SECOND, a, b);
+
+    assertThat(run.detections).singleElement().returns(List.of(), Detection::afterGaps);
+    assertThat(run.conclude(a, b).gaps()).isEmpty();
+  }
+
+  @Test
+  void anOpenIntervalMatchesOnceItIsSeenToOutlastTheDoubt() {
+    var run = new ScriptedRun("up@a AND up@b", "up@$x AND up@$y");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    at(a).flag("up").set(true);
+    long beforeTheDoubt = now;
+    at(b).acceptLost();
+    at(b).flag("up").set(true);
+    for (int tries = 0; tries < 20; tries++) {
+      run.sight(beforeTheDoubt, a);
+      run.sight(++now, b);
+    }
+    assertThat(run.detections).isEmpty();
+
+    run.sight(now, a);
+    assertThat(run.detections).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToMissAStamp")
+  void oneThatNoMatchDependsOnIsNoGap(Consumer<Probe> missing) {
+    var run = new ScriptedRun("up@a AND up@b");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    hold(a);
+    send(a, b);
+    missing.accept(at(b));
+    hold(b);
+
+    assertThat(run.conclude(a, b).gaps()).isEmpty();
+    assertThat(run.detections).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysToMissAStamp")
+  void aMatchThatItCouldRuleOutIsAGapWhichALaterDetectionNames(Consumer<Probe> missing) {
+    var run = new ScriptedRun("up@a AND up@b");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    hold(a);
+    missing.accept(at(b));
+    long doubted = now;
+    hold(b);
+    hold(a);
+
+    var gap =
+        Gap.ofDoubt(
+            "b", HistoryIds.format(b.id()), doubted, "interval 1 of up@a with interval 1 of up@b");
+    assertThat(run.conclude(a, b).gaps()).containsExactly(gap);
+    assertThat(gap.advice()).startsWith("Send the message with its stamp");
+    assertThat(run.detections).singleElement().returns(List.of(gap), Detection::afterGaps);
+    assertThat(run.detections.get(0).cut()).map(CutEntry::interval).containsExactly(2L, 1L);
+  }
+
+  @Test
+  void aDetectionOfAnotherKeyNamesNoGap() {
+    var run = new ScriptedRun("lock[$k]@$x AND lock[$k]@$y");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    hold(a, 1);
+    at(b).acceptLost();
+    hold(b, 1);
+    hold(a, 2);
+    hold(b, 2);
+
+    assertThat(run.conclude(a, b).gaps())
+        .singleElement()
+        .matches(gap -> gap.reason().endsWith("1 of lock[1]@a with interval 1 of lock[1]@b"));
+    assertThat(run.detections).singleElement().returns(List.of(), Detection::afterGaps);
+  }
+
+  /** The end is so long after the doubt, on a clock that may differ by 10 ms. */
+  @ParameterizedTest
+  @CsvSource({"host, 0, false", "host, 1, true", "far, 10000, false", "far, 10001, true"})
+  void anotherHostsClockMustBeLaterByMoreThanTheTolerance(String host, long later, boolean found) {
+    var run = new ScriptedRun("up@a AND up@b");
+    run.clocks = new Clocks(10_000, List.of());
+
+    assertThat(endsAfterADoubt(run, host, later)).isEqualTo(found);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"host, true", "far, false"})
+  void aBreachLeavesOnlyOneHostsClockToGoBy(String host, boolean found) {
+    var run = new ScriptedRun("up@a AND up@b");
+    run.clocks = new Clocks(10_000, List.of(new Clocks.Breach(0, 100 * SECOND, "far is fast")));
+
+    assertThat(endsAfterADoubt(run, host, 10 * SECOND)).isEqualTo(found);
+  }
+
+  private boolean endsAfterADoubt(ScriptedRun run, String host, long laterMicros) {
+    ScriptedProbe a = run.openLive("a", host);
+    ScriptedProbe b = run.openLive("b");
+    at(a).flag("up").set(true);
+    at(b).acceptLost();
+    a.setWall(now + laterMicros);
+    a.probe().flag("up").set(false);
+    hold(b);
+    assertThat(run.conclude(a, b).gaps().size() + run.detections.size()).isOne();
+    return !run.detections.isEmpty();
+  }
+
+  @Test
+  void theTimesOfATraceProveNothing() {
+    var run = new ScriptedRun("up@a AND up@b");
+    ScriptedProbe a = run.open("a");
+    ScriptedProbe b = run.open("b");
+    at(b).acceptLost();
+    hold(b);
+    hold(a);
+
+    assertThat(run.conclude(a, b).gaps()).singleElement().matches(Gap::hasADoubt);
+    assertThat(run.detections).isEmpty();
+  }
+
+  /** The gap is written later than the doubt, but the flag fell before it. */
+  @Test
+  void aChangeAfterTheCloseRaisesNoFalseAlarm() {
+    var run = new ScriptedRun("up@a AND up@b");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    at(a).flag("up").set(true);
+    at(a).close();
+    at(a).flag("up").set(false);
+    at(b).accept(a.probe().stamp());
+    hold(b);
+    at(a);
+    a.seal();
+
+    assertThat(run.conclude(a, b).gaps()).isNotEmpty();
+    assertThat(run.detections).isEmpty();
+  }
+
+  @Test
+  void theGapsOfManyKeysAreFewAndShort() {
+    var run = new ScriptedRun(16 << 20, "lock[$k]@$x AND lock[$k]@$y");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    for (int key = 0; key < 1_000; key++) {
+      hold(a, "k".repeat(900) + key);
+      at(b).acceptLost();
+      hold(b, "k".repeat(900) + key);
+    }
+    hold(a, "clash");
+    hold(b, "clash");
+
+    assertThat(run.conclude(a, b).gaps())
+        .hasSize(17)
+        .contains(Gap.FURTHER_DOUBTS)
+        .allMatch(gap -> gap.reason().length() < 600);
+    assertThat(run.detections).flatMap(Detection::afterGaps).containsExactly(Gap.FURTHER_DOUBTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "up@p0 AND up@p1, false",
+    "up@$x AND up@$y, false",
+    "up@$x AND up@$y, true",
+    "AT LEAST 2 up@p*, false",
+    "AT LEAST 2 up@p*, true"
+  })
+  void aLockThatNeverHasItsStampCostsTheSameAtEachTurn(String watch, boolean byAServer) {
+    assertThat(effortOfTurns(watch, byAServer, 8_000))
+        .as("for eight times the turns")
+        .isLessThan(12 * effortOfTurns(watch, byAServer, 1_000));
+  }
+
+  /** Four processes take turns. Each misses the release's stamp itself, or their server does. */
+  private long effortOfTurns(String watch, boolean byAServer, int turns) {
+    var run = new ScriptedRun(16 << 20, watch);
+    ScriptedProbe[] all =
+        IntStream.range(0, 5)
+            .mapToObj(i -> run.openLive(i < 4 ? "p" + i : "server"))
+            .toArray(ScriptedProbe[]::new);
+    for (int turn = 0; turn < turns; turn++) {
+      ScriptedProbe holder = all[turn % 4];
+      at(byAServer ? all[4] : holder).acceptLost();
+      send(all[4], holder);
+      hold(holder);
+    }
+    assertThat(run.conclude(all).gaps()).hasSizeBetween(1, 17);
+    assertThat(run.detections).isEmpty();
+    return run.checker.effort();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"up@p0 AND up@p1", "up@$x AND up@$y", "AT LEAST 2 up@p*"})
+  void doubtsThatNoMatchDependsOnCostNoSearch(String watch) {
+    assertThat(effortOfStampedTurns(watch, 1)).isLessThan(2 * effortOfStampedTurns(watch, 0));
+  }
+
+  private long effortOfStampedTurns(String watch, int doubtsEachTurn) {
+    var run = new ScriptedRun(16 << 20, watch);
+    ScriptedProbe[] both = {run.openLive("p0"), run.openLive("p1")};
+    for (int turn = 0; turn < 2_000; turn++) {
+      ScriptedProbe holder = both[turn % 2];
+      send(both[1 - turn % 2], holder);
+      IntStream.range(0, doubtsEachTurn).forEach(doubt -> at(holder).acceptLost());
+      hold(holder);
+    }
+    assertThat(run.conclude(both).gaps()).isEmpty();
+    return run.checker.effort();
+  }
+
+  private void hold(ScriptedProbe process) {
+    at(process).flag("up").set(true);
+    at(process).flag("up").set(false);
+  }
+
+  private void hold(ScriptedProbe process, Object key) {
+    at(process).keyedFlag("lock").set(key.toString(), true);
+    at(process).keyedFlag("lock").set(key.toString(), false);
+  }
+
+  /** The process's probe, a millisecond after the last call of any. */
+  private Probe at(ScriptedProbe process) {
+    now += 1_000;
+    process.setWall(now);
+    return process.probe();
+  }
+}
