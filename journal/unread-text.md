@@ -16,6 +16,33 @@ A clock is told from other JSON by its shape (names with counts), and by a name 
 only known hosts. The first version gave the third execution of `ewd998` seven gaps: its initial state has a clock of
 zeros, which names no event. With that left out, the thirteen valid public logs have no gap and keep their counts.
 
+## Text with no clock
+
+The reader then learnt to try unread lines on the flags' patterns, and to excuse those that looked harmless: an echo of the next event, a prefix
+with as many words as the last one or the same kind of first character. Each excuse had a log that defeated it.
+An echo and a message's second line have the same bytes, and so do a thread's name and other output before a prefix. One piece of noise passed for the usual
+prefix, and hid the next. The events beside such a line were still played as read, so an unread release raised a false alarm.
+
+| option | result |
+| --- | --- |
+| More excuses | Four rows of known issues had come from the last ones |
+| A gap for any unread text that a pattern matches | Not built. It would also cover text of a third host, but a pattern that every event matches would give `ewd998` a gap for each of its 1,000 other lines |
+| Unknown on every host of the file | Not built. One echo of a release would erase every holder's interval, at a cost of hosts times lines |
+| A stand-in event, as for a skipped count | Not built. It forgets all flags of the host, and so loses matches on other keys |
+| Try the text on the two events beside it, and compare with the flags as they are played | Chosen. Only the flag or key that would differ is unknown. An echo that changes nothing needs no excuse, and any other needs `--ignore` |
+
+Patterns that match empty text were tried too at first, as the rule seemed to ask. But `^(?!SendMsg)` then matches each of the other lines of `ewd998`.
+
+An unknown flag is played as false. The gap that records it is empty, so it hides no receive, and later matches stay provable. Only
+a flag under `NOT` keeps its host in the gap until an event sets it.
+
+Lines are now found from the event's own text, and not from the bounds of the match. An expression that ended in `\s*` had hidden an indented
+line, and one that ended in `\n` a swallowed clock. With the text first, a clock that was taken for the next event's text had not been looked for at all.
+
+A lost text and an empty one are the same to `(?<event>.*?)\s*`, so that is a gap. An expression with ` *` says that no line can be lost.
+
+`LogPropertiesTest` parts random events from their text, and holds the result to a search of all cuts: 6,000 logs for each kind of stamp gave no false alarm and no false `never-held`.
+
 ## A last line without a line break
 
 Programs end their lines, but editors and scripts often do not. At first the lack counted only if the last text was the start
@@ -26,3 +53,10 @@ of another event's, which [missed most cuts](bugs/log-cut-in-its-last-text.md). 
 `raise: error` on a clean log matches nothing, and `never-held` is right, so that alone is no gap. A pattern is refused
 when the same pattern without a known slip (`PatternSlips`) does match. The correction is never applied, since `/api/`
 may be meant as written.
+
+A misspelt word stays a limit. Take a log with `took door` and the flags file `raise: tok`. For a program that logs `tok` when it gets a token, and
+never got one, `never-held` is right. For a user who meant `took`, it is wrong. The log and the flags are the same bytes. A gap for every pattern that matches
+nothing would make `raise: FATAL` incomplete on each healthy log, which is the ordinary answer of a watch on errors.
+
+A pattern's escapes were once analysed for characters that NFC replaces, which missed those inside a range. Now the pattern is tried on the text as written too,
+wherever NFC changes it, and is refused if the answers differ because of such a character. Counting that as a match would find `cafe` in a decomposed `café`.

@@ -11,6 +11,8 @@ Found by a tester of the changes to the reading of logs, a model. No release has
 A stray line was also missed if the next match started with that line's break. It is now tried.
 
 **Cost.** Two kinds of damage look like these whole logs, and can give `never-held` as in 0.3.0: other output before a prefix that starts with the same kind of character,
-and a lost line of text where the expression also takes a clock alone on its line. Each has a test that is expected to fail.
+and a lost line of text where the expression also takes a clock alone on its line.
 
-**Tests.** In `UnreadTextTest`: cases of `otherTextIsNoGap`, `anEmptyTextThatHasItsLineIsNotLost`, `anEmptyTextOnItsClocksLineIsNotLost` and `aStrayLineIsFoundThoughTheExpressionStartsWithItsLineBreak`. No test times the log on one line.
+**Later.** Under [one rule for unread text](../unread-text.md#text-with-no-clock) both are gaps. A prefix that matches a pattern needs `--ignore`.
+
+**Tests.** In `UnreadTextTest`: cases of `otherTextIsNoGap`, `anEmptyTextThatHasItsLineIsNotLost`, `anEmptyTextIsNotLostIfTheExpressionKeepsItOnItsClocksLine` and `aStrayLineIsFoundThoughTheExpressionStartsWithItsLineBreak`. No test times the log on one line.

@@ -8,8 +8,7 @@ Found by a model that reviewed the reading of logs.
 
 **Fix.** Such a pattern is refused, with what to write instead. A class that has both forms is taken.
 
-**Limit.** Only the ends of a range are looked at, and a mark only together with the character just before it. So `[\u2100-\u214f]` finds no ohm sign, and `e[\u0301]` no `é`.
-
-**Cost.** `\u2126|\u03a9` is refused too, though it would work.
+**Later.** That looked only at the ends of a range, so `[\u2100-\u214f]` found no ohm sign, and it refused `\u2126|\u03a9`, which works.
+The pattern is now [tried on the text as written](../unread-text.md#patterns-that-match-nothing), in place of that analysis.
 
 **Test.** `PatternEscapesTest`.

@@ -14,4 +14,4 @@ So it did when the line's key was too long or not UTF-8, or when `${host}` stood
 A tester, a model, then found that `.*acquired.*` made a gap of a classpath of 5,000 characters. A pattern that starts with `.*` and runs out of steps
 is now tried without it. If that finds nothing, the text does not match, be it a stray line or an event.
 
-**Tests.** `StrayLinesTest`, and `UnreadTextTest.aLongLineIsNoGapIfOnlyALeadingWildcardMakesThePatternSlow`.
+**Tests.** `StrayTextTest`, and `UnreadTextTest.aLongLineIsNoGapIfOnlyALeadingWildcardMakesThePatternSlow`.

@@ -8,4 +8,4 @@ Found by the tester of the changes to the reading of logs, a model. Only the las
 | `^(?!...)` made each such line of a TLA+ log a gap | It matches nearly any text, and groups other than `event` read as empty | A line counts only through a pattern for `event` that does not match empty text |
 | With `${host}` or a map of groups, a line that would set a flag gave `never-held` | It was tried with no other groups, and with the earlier event's host only | It is tried as the text of each event beside it |
 
-**Test.** `StrayLinesTest`.
+**Test.** `StrayTextTest`.

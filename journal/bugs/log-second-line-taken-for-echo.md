@@ -8,8 +8,6 @@ Found by a tester of the reading of logs, a model.
 
 **Fix.** A later event excuses a line only if the line has its whole text, and it receives nothing. Text before an event on its line is tried unless it [looks like a prefix](log-clean-lines-gave-gaps.md).
 
-**Limit.** A second line that repeats the next event's whole text still passes for its echo, whose bytes are the same. That can hide a match or raise a false alarm, as `StrayLinesTest.aSecondLineThatRepeatsTheNextEventHidesNoMatch` and `norDoesItRaiseAFalseAlarmWithNoGap` show.
+**Later.** A second line that repeated the next event's whole text still passed for its echo, and hid a match or raised a false alarm. The excuses gave way to [one rule for unread text](../unread-text.md#text-with-no-clock).
 
-**Cost.** An echo that is printed before an event that receives is a gap.
-
-**Tests.** Cases of `UnreadTextTest.anEventThatWasNotReadIsAGap`, and `StrayLinesTest.aLineMayKeepAFlagTrueThatTheEventBeforeItRaised`.
+**Tests.** Cases of `UnreadTextTest.anEventThatWasNotReadIsAGap`, and `StrayTextTest.aSecondLineThatRepeatsTheNextEventHidesNoMatch`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,13 @@ class CheckLogTest {
     assertThat(outcome.json().at("/watches/0/gaps/0/reason").asText())
         .isEqualTo("the log lacks events");
     assertThat(outcome.err()).contains("b-Log.txt:1: this clock shows that the log lacks event 3");
+  }
+
+  @Test
+  void unreadTextIsAGapUntilItIsIgnored() throws IOException {
+    String log = "b {\"b\":1, \"a\":1}\nidle\nconsole: acquired 7\n";
+    assertThat(check(log).expect(3).err()).contains("b-Log.txt:3: this text", "--ignore");
+    check(log, "--ignore=^debug:", "--ignore=^console:").expect(0);
   }
 
   @ParameterizedTest
@@ -88,14 +96,16 @@ class CheckLogTest {
         "--watches=" + file("watches.yaml", "two: lock[$k]@$a AND lock[$k]@$b"));
   }
 
-  private Outcome check(String logOfB) throws IOException {
-    return Outcome.of(
-        "check",
-        file("a-Log.txt", "a {\"a\":1}\nacquired 7\na {\"a\":2}\nreleased 7\n"),
-        file("b-Log.txt", logOfB),
-        "--flags=" + file("flags.yaml", FLAGS),
-        "--watches=" + file("watches.yaml", "two: lock[$k]@$a AND lock[$k]@$b"),
-        "--json");
+  private Outcome check(String logOfB, String... options) throws IOException {
+    Stream<Object> arguments =
+        Stream.of(
+            "check",
+            file("a-Log.txt", "a {\"a\":1}\nacquired 7\na {\"a\":2}\nreleased 7\n"),
+            file("b-Log.txt", logOfB),
+            "--flags=" + file("flags.yaml", FLAGS),
+            "--watches=" + file("watches.yaml", "two: lock[$k]@$a AND lock[$k]@$b"),
+            "--json");
+    return Outcome.of(Stream.concat(arguments, Stream.of(options)).toArray());
   }
 
   private Path file(String name, String text) throws IOException {

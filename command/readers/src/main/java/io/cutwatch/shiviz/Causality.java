@@ -132,8 +132,10 @@ final class Causality {
       gaps.add(
           witness.place()
               + ": this clock shows that the log lacks "
-              + (standIn.number == through ? "event " : "events " + standIn.number + " to ")
-              + through
+              + (standIn.number == through
+                  ? "event "
+                  : "events " + hosts.written(host, standIn.number) + " to ")
+              + hosts.written(host, through)
               + " of "
               + hosts.spell(host));
     }
@@ -194,9 +196,9 @@ final class Causality {
         "not a vector clock: the entry for "
             + hosts.spell(host)
             + " goes back to "
-            + event.clock.get(host)
+            + hosts.written(host, event.clock.get(host))
             + ", from "
-            + cause.clock.get(host)
+            + hosts.written(host, cause.clock.get(host))
             + " in the earlier "
             + describe(cause)
             + " ("
@@ -205,7 +207,7 @@ final class Causality {
   }
 
   private String describe(Event event) {
-    return "event " + event.number + " of " + hosts.spell(event.host);
+    return "event " + hosts.written(event.host, event.number) + " of " + hosts.spell(event.host);
   }
 
   private @Nullable Event latestPresent(int host, int number) {

@@ -20,6 +20,10 @@ final class CompiledFlag {
       raised = raised.isEmpty() ? Set.of() : raised;
       lowered = lowered.isEmpty() ? Set.of() : lowered;
     }
+
+    boolean isEmpty() {
+      return !lowersTheRest && raised.isEmpty() && lowered.isEmpty();
+    }
   }
 
   CompiledFlag(RegexEngine engine, FlagRule rule) {
@@ -44,19 +48,16 @@ final class CompiledFlag {
     return triggers().flatMap(trigger -> trigger.checkMatched().stream()).toList();
   }
 
-  Stream<CompiledPattern> patterns() {
-    return triggers().flatMap(trigger -> trigger.patterns().stream());
-  }
-
   boolean isTriggeredBy(Regex.Match event, String host) {
     return triggers().anyMatch(trigger -> !trigger.match(event, host).isEmpty());
   }
 
-  /** Whether the event's text has what a pattern looks for, and the other patterns agree. */
-  boolean isTriggeredByText(Regex.Match event, String host) {
-    return triggers()
-        .filter(trigger -> trigger.patterns().stream().anyMatch(CompiledPattern::needsEventText))
-        .anyMatch(trigger -> !trigger.match(event, host).isEmpty());
+  /** What more an event would do if it had this text beside its own. */
+  Effect effectOfFurtherText(Regex.Match event, String host) {
+    Set<FlagName> raised = raise.readsText() ? raise.match(event, host) : Set.of();
+    return lower == null || !lower.readsText()
+        ? new Effect(raised, Set.of(), false)
+        : effect(raised, lower, lower.match(event, host));
   }
 
   private Stream<Trigger> triggers() {
@@ -75,6 +76,10 @@ final class CompiledFlag {
             "this event matches both `raise` and `lower` of " + flag + " (" + rule.origin() + ")");
       }
     }
+    return effect(raised, lower, lowered);
+  }
+
+  private static Effect effect(Set<FlagName> raised, Trigger lower, Set<FlagName> lowered) {
     return lower.isKeyed()
         ? new Effect(raised, lowered, false)
         : new Effect(raised, Set.of(), !lowered.isEmpty());

@@ -23,7 +23,7 @@ final class CompiledPattern {
   private final Map<String, Regex> withHosts = new HashMap<>();
   private final PatternSlips.@Nullable Correction correction;
   private final boolean isAscii;
-  private final boolean needsEventText;
+  private final boolean hasEscapeThatNfcReplaces;
   private boolean matched;
 
   /** Why it failed to match an event that it was plainly meant for. */
@@ -33,10 +33,10 @@ final class CompiledPattern {
     this.engine = engine;
     this.pattern = pattern;
     regex = new Regex(engine, pattern.source(), pattern.origin());
-    PatternEscapes.requireNfc(pattern);
+    hasEscapeThatNfcReplaces =
+        !Normalizer.isNormalized(PatternSlips.unescaped(pattern.source()), NFC);
     correction = validCorrection(engine, pattern);
     isAscii = pattern.source().chars().allMatch(c -> c < 0x80);
-    needsEventText = pattern.group().equals("event") && regex.find("", 0) == null;
   }
 
   private static PatternSlips.@Nullable Correction validCorrection(
@@ -61,8 +61,8 @@ final class CompiledPattern {
    * matches, and only for a pattern that asks for them: {@code [^f]} would match any filler.
    */
   List<Regex.Match> find(Regex.Match event, String host, boolean all) {
-    String coloured =
-        TerminalText.withoutStrings(Normalizer.normalize(event.group(pattern.group()), NFC));
+    String written = TerminalText.withoutStrings(event.group(pattern.group()));
+    String coloured = Normalizer.normalize(written, NFC);
     String plain = TerminalText.plain(coloured);
     String text = TerminalText.overtyped(plain);
     List<Regex.Match> matches = find(text, host, all);
@@ -77,6 +77,13 @@ final class CompiledPattern {
       throw new BadInputException(
           InputFiles.STRAY_BYTE + ", so the pattern at " + pattern.origin() + " cannot be tested");
     }
+    if (!coloured.equals(written) && dependsOnNfc(TerminalText.plain(written), host, matches)) {
+      throw new BadInputException(
+          "the pattern at "
+              + pattern.origin()
+              + " gives another answer for this text as it is written than in Unicode NFC, in which"
+              + " text is compared; write the pattern for that form");
+    }
     if (!matched
         && correction != null
         && slip == null
@@ -85,6 +92,17 @@ final class CompiledPattern {
           correction.cause() + "; '" + correction.source() + "' would match " + Names.excerpt(text);
     }
     return matches;
+  }
+
+  /** As {@code [\\u2100-\\u214f]} finds the ohm sign, which NFC turns into a letter. */
+  private boolean dependsOnNfc(String written, String host, List<Regex.Match> inNfc) {
+    if (!inNfc.isEmpty()) {
+      return hasEscapeThatNfcReplaces && find(written, host, false).isEmpty();
+    }
+    return (!isAscii || pattern.source().contains("\\u"))
+        && find(written, host, false).stream()
+            .map(match -> "a" + written.substring(match.start(), match.end())) // A mark joins it.
+            .anyMatch(found -> !Normalizer.isNormalized(found, NFC));
   }
 
   private List<Regex.Match> findInColour(String coloured, String host, boolean all) {
@@ -129,11 +147,6 @@ final class CompiledPattern {
     }
   }
 
-  /** Whether it looks for something in the group {@code event}, unlike {@code ^(?!ERROR)}. */
-  boolean needsEventText() {
-    return needsEventText;
-  }
-
   boolean hasMatched() {
     return matched;
   }
@@ -142,21 +155,6 @@ final class CompiledPattern {
   void refuseSlip() {
     if (!matched && slip != null) {
       throw new BadInputException(matchesNothing() + ", because " + slip);
-    }
-  }
-
-  /** Tries it on an event's text together with the rest of the line, which the expression left. */
-  void tryOnWholeText(String text, Event event, String host) {
-    if (!matched
-        && slip == null
-        && pattern.group().equals("event")
-        && withHost(pattern.source(), host).find(text, 0) != null) {
-      slip =
-          "the expression's group `event` takes only the start of "
-              + Names.excerpt(text)
-              + " ("
-              + event.place()
-              + "); end the expression with (?<event>.*)";
     }
   }
 

@@ -18,7 +18,7 @@ record Effects(Map<CompiledFlag, CompiledFlag.Effect> byFlag, String text) {
     Map<CompiledFlag, CompiledFlag.Effect> byFlag = new HashMap<>();
     for (CompiledFlag flag : flags) {
       CompiledFlag.Effect effect = flag.effectOf(event, host);
-      if (effect.lowersTheRest() || !effect.raised().isEmpty() || !effect.lowered().isEmpty()) {
+      if (!effect.isEmpty()) {
         byFlag.put(flag, effect);
       }
     }

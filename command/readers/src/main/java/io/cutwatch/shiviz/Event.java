@@ -2,6 +2,7 @@ package io.cutwatch.shiviz;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.InputFiles;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class Event {
   /** The events of other hosts from which it has its news. */
   List<Event> senders = List.of();
 
+  /** What the unread text beside it would do. */
+  List<Stray> strays = List.of();
+
   boolean sends;
 
   /** The number of its message, once it has been played. */
@@ -38,6 +42,13 @@ final class Event {
     this.line = line;
     this.micros = micros;
     this.effects = effects;
+  }
+
+  void add(Stray stray) {
+    if (strays.isEmpty()) {
+      strays = new ArrayList<>();
+    }
+    strays.add(stray);
   }
 
   boolean isMissing() {

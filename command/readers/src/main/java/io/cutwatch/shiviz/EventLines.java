@@ -23,15 +23,16 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
   static EventLines of(Section section, Window window, int unreadFrom, Regex.Match event) {
     var around = new Surroundings(section.source(), window);
     Regex regex = section.events();
-    String own = around.text(event.start(), event.end());
+    String own = window.between(event.start(), event.end());
     EventLines lines = new EventLines(regex, own, event, event.start(), event.end());
     int end = event.end() - (own.endsWith("\n") && around.isReturn(event.end() - 1) ? 1 : 0);
-    if (around.isReturn(end) && lines.takesMore(around.text(event.start(), end) + RETURN + "x")) {
+    if (around.isReturn(end)
+        && lines.takesMore(window.between(event.start(), end) + RETURN + "x")) {
       Regex.Match next = regex.find(window.text, event.next() - window.offset);
       int to = around.lineEnd(end, next == null ? window.end() : window.offset + next.start());
       lines =
           lines.widenedTo(
-              around.text(event.start(), end) + around.joined(end, to), lines.start, to);
+              window.between(event.start(), end) + around.joined(end, to), lines.start, to);
     }
     if (around.isReturn(event.start() - 1) && lines.takesMore("x" + RETURN + lines.text)) {
       int from = around.lineStart(event.start(), Math.max(unreadFrom, window.offset));
@@ -49,16 +50,21 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
         .toList();
   }
 
-  /** Whether its first line is blank, and is the only place that it has for the event's text. */
-  boolean needsBlankFirstLineForText() {
-    int firstEnd = text.indexOf('\n');
-    if (firstEnd < 0 || !TerminalText.isBlank(text.substring(0, firstEnd))) {
-      return false;
-    }
-    Regex.Match filled = longerEventIn("x" + text);
-    return filled != null
-        && filled.group("event").startsWith("x")
-        && sameEventIn(text.substring(firstEnd + 1)) == null;
+  /** Where it ends, but for white space. */
+  int shownEnd() {
+    return start + text.stripTrailing().length();
+  }
+
+  /** Unread text that starts at an index, after the event's text if that ends there. */
+  String textWithRest(int index, String rest) {
+    String own = match.group("event").stripTrailing();
+    return index == shownEnd() && text.stripTrailing().endsWith(own) ? own + rest : rest;
+  }
+
+  /** Unread text that ends at an index, before the event's text if that starts there. */
+  String textWithPrefix(int index, String prefix) {
+    String own = match.group("event");
+    return index == start && text.startsWith(own) ? prefix + own : prefix;
   }
 
   private EventLines widenedTo(String wider, int widerStart, int widerEnd) {
@@ -79,15 +85,11 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
 
   /** The same event, if one of its groups has more in these lines. */
   private Regex.@Nullable Match longerEventIn(String lines) {
-    Regex.Match found = sameEventIn(lines);
-    return found != null && !groupsOf(found).equals(groupsOf(match)) ? found : null;
-  }
-
-  private Regex.@Nullable Match sameEventIn(String lines) {
     Regex.Match found = regex.find(lines + "\n", 0);
     return found != null
             && found.group("host").equals(match.group("host"))
             && found.group("clock").equals(match.group("clock"))
+            && !groupsOf(found).equals(groupsOf(match))
         ? found
         : null;
   }
@@ -98,10 +100,6 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
 
   /** A window's text, by the indexes of its file. */
   private record Surroundings(LogText file, Window window) {
-    String text(int from, int to) {
-      return window.text.substring(from - window.offset, to - window.offset);
-    }
-
     /** JavaScript ends a line at Unicode's separators too. */
     boolean isReturn(int index) {
       return index >= window.offset
@@ -126,7 +124,7 @@ record EventLines(Regex regex, String text, Regex.Match match, int start, int en
     }
 
     String joined(int from, int to) {
-      return text(from, to).replaceAll("[\\n\\u2028\\u2029]", RETURN);
+      return window.between(from, to).replaceAll("[\\n\\u2028\\u2029]", RETURN);
     }
 
     private boolean isInLine(int index) {

@@ -8,9 +8,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.StringTokenizer;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Turns each match of a section's expression into an {@link Event}. */
@@ -20,36 +20,31 @@ final class EventReader {
       "the file seems cut off in this event's text; if it is whole, end it with a line break";
 
   private final Hosts hosts;
-  private final Function<String, HostFlags> flagsOf;
+  private final IntFunction<HostFlags> flagsOf;
   private final Collection<CompiledFlag> flags;
   private final Map<CompiledFlag, CompiledFlag> copies = new LinkedHashMap<>();
-  private final List<CompiledPattern> patterns;
+  private final Predicate<String> ignored;
   private final @Nullable TimeFormat times;
   private final IntConsumer progress;
   private final List<Event> events = new ArrayList<>();
-  private final Map<Section, UnreadText> sections = new LinkedHashMap<>();
-  private final List<LastEvent> unterminated = new ArrayList<>();
-
-  /**
-   * An event whose text runs to the end of a file that has no final line break.
-   *
-   * @param isDecided it sets a flag, and would do the same if its text went on
-   */
-  private record LastEvent(Event event, String text, boolean isDecided, UnreadText unread) {}
+  private final List<UnreadText> sections = new ArrayList<>();
 
   EventReader(
       RegexEngine engine,
       Hosts hosts,
-      Function<String, HostFlags> flagsOf,
+      IntFunction<HostFlags> flagsOf,
       Collection<CompiledFlag> flags,
-      @Nullable String timeFormat,
+      LogFormat format,
       IntConsumer progress) {
     this.hosts = hosts;
     this.flagsOf = flagsOf;
     this.flags = flags;
     flags.forEach(flag -> copies.put(flag, new CompiledFlag(engine, flag.rule())));
-    patterns = flags.stream().flatMap(CompiledFlag::patterns).toList();
-    this.times = timeFormat == null ? null : new TimeFormat(timeFormat);
+    List<Regex> excuses =
+        format.ignore().stream().map(source -> new Regex(engine, source, "--ignore")).toList();
+    ignored =
+        text -> excuses.stream().anyMatch(each -> each.find(TerminalText.plain(text), 0) != null);
+    this.times = format.timeFormat() == null ? null : new TimeFormat(format.timeFormat());
     this.progress = progress;
   }
 
@@ -64,13 +59,7 @@ final class EventReader {
 
   /** The lines that show further events. Call it once, after the last section. */
   List<Unread> unread() {
-    for (LastEvent last : unterminated) {
-      if (!last.isDecided() || isStartOfOtherText(last.text())) {
-        events.remove(last.event());
-      }
-      last.unread().wasCutOff(last.event(), CUT_TEXT);
-    }
-    return sections.values().stream().flatMap(text -> text.events().stream()).toList();
+    return sections.stream().flatMap(text -> text.events().stream()).toList();
   }
 
   void read(Section section) {
@@ -78,41 +67,31 @@ final class EventReader {
     flags.forEach(flag -> flag.rule().requireGroups(regex.groups()));
     String timeGroup = times == null ? "" : timeGroup(section);
     LogText file = section.source();
-    UnreadText unread = new UnreadText(section, hosts, new StrayLines(hosts, copies, flagsOf));
-    sections.put(section, unread);
+    UnreadText unread =
+        new UnreadText(section, hosts, new StrayText(copies, flagsOf, ignored), ignored);
+    sections.add(unread);
     Search search = new Search(section, regex, section.start());
     Regex.Match last = null;
     for (Regex.Match match = search.next(); match != null; match = search.next()) {
       Window window = search.window();
-      unread.skipTo(match, window);
       int unreadFrom = last == null ? section.start() : last.end();
       last = match;
       int clockIndex = window.text.indexOf(match.group("clock"), match.start() - window.offset);
-      int line = window.lineAt(Math.max(match.start(), window.offset + clockIndex));
+      int clock = Math.max(match.start(), window.offset + clockIndex);
+      int line = window.lineAt(clock);
       try {
         EventLines lines = EventLines.of(section, window, unreadFrom, match);
         Event event = event(lines.match(), file.file(), line, micros(match, timeGroup));
-        if (scanSwallowed(match, window, regex, unread) || lacksLineBefore(lines, window)) {
+        unread.skipTo(event, lines, match, window);
+        if (LostText.shows(regex, match, clock, window, unread)) {
           unread.wasCutOff(event, "this clock has no line of text");
-          continue;
-        }
-        tryRestOfLine(match, window, event);
-        if (!hasText(lines.match())
-            && !setsAFlag(lines.match())
-            && PartedText.readings(regex, window, unreadFrom, match).stream()
-                .anyMatch(joined -> hasText(joined) && setsAFlag(joined))) {
-          unread.wasCutOff(event, "a blank line parts this clock from text that sets a flag");
-          continue;
-        }
-        if (match.group("event").isEmpty() && match.end() == section.end()) {
+        } else if (match.group("event").isEmpty() && match.end() == section.end()) {
           unread.wasCutOff(event, "the log is cut off after this clock, before the event's text");
-          continue;
+        } else if (file.isUnterminated() && lines.end() >= file.length() - 1) {
+          addLastEvent(event, lines, unread);
+        } else {
+          events.add(event);
         }
-        if (file.isUnterminated() && lines.end() >= file.length() - 1) {
-          noteLastEvent(event, lines, unread);
-        }
-        events.add(event);
-        unread.wasRead(event, lines);
       } catch (BadInputException e) {
         throw InputFiles.refusal(file.file(), line, String.valueOf(e.getMessage()));
       }
@@ -126,13 +105,14 @@ final class EventReader {
     }
   }
 
-  private void noteLastEvent(Event event, EventLines lines, UnreadText unread) {
+  /** Its text may be cut off, so it counts only if it sets a flag, whatever more it had. */
+  private void addLastEvent(Event event, EventLines lines, UnreadText unread) {
     List<Regex.Match> longer = lines.continuations();
     if (!longer.isEmpty()) {
-      boolean isDecided =
-          setsAFlag(lines.match())
-              && longer.stream().allMatch(other -> setsTheSame(other, lines.match()));
-      unterminated.add(new LastEvent(event, lines.match().group("event"), isDecided, unread));
+      unread.wasCutOff(event, CUT_TEXT);
+    }
+    if (longer.stream().allMatch(other -> setsTheSame(other, lines.match()) && setsAFlag(other))) {
+      events.add(event);
     }
   }
 
@@ -145,23 +125,9 @@ final class EventReader {
     }
   }
 
-  private static boolean hasText(Regex.Match event) {
-    return !TerminalText.isBlank(event.group("event"));
-  }
-
   /** A code that ends one line's colour often stands at the start of the next. */
   static String hostOf(Regex.Match event) {
     return TerminalText.plain(event.group("host"));
-  }
-
-  private void tryRestOfLine(Regex.Match match, Window window, Event event) {
-    int end = match.end() - window.offset;
-    int lineEnd = window.text.indexOf('\n', end - 1);
-    String text = match.group("event");
-    if (lineEnd > end && window.text.startsWith(text, end - text.length())) {
-      String whole = window.text.substring(end - text.length(), lineEnd);
-      patterns.forEach(each -> each.tryOnWholeText(whole, event, hosts.names().get(event.host)));
-    }
   }
 
   /**
@@ -170,19 +136,18 @@ final class EventReader {
    */
   private void findTextWithoutClock(Section section, Regex.Match last, UnreadText unread) {
     Window tail = section.around(section.end());
-    String text = tail.text.stripTrailing();
-    int lastLine = text.lastIndexOf('\n') + 1;
-    int end = last.end() - tail.offset;
-    if (end <= 0 || end > lastLine) {
+    int start = tail.lineStart(tail.shownEnd(tail.offset, tail.end()));
+    if (last.start() < tail.offset || tail.shownEnd(last.start(), last.end()) > start) {
       return;
     }
-    String clockLine = text.substring(text.lastIndexOf('\n', end - 2) + 1, end);
-    String lone = text.substring(lastLine);
-    int line = tail.lineAt(tail.offset + lastLine);
+    int end = tail.shownEnd(last.start(), last.end());
+    String clockLine = tail.between(tail.lineStart(end), end);
+    String lone = tail.between(start, tail.lineEnd(start)).stripTrailing();
+    int line = tail.lineAt(start);
     try {
       Regex.Match joined = section.events().find(lone + "\n" + clockLine + "\n", 0);
       if (joined != null && joined.start() < lone.length() && setsAFlag(joined)) {
-        unread.lacksClock(line);
+        unread.lacksClock(lone, line);
       }
     } catch (BadInputException e) {
       throw InputFiles.refusal(section.source().file(), line, String.valueOf(e.getMessage()));
@@ -191,78 +156,6 @@ final class EventReader {
 
   private boolean setsAFlag(Regex.Match event) {
     return flags.stream().anyMatch(flag -> flag.isTriggeredBy(event, hostOf(event)));
-  }
-
-  /**
-   * Where an event's line of text is missing or out of turn, another event's line is taken for it.
-   * An event's text may quote a clock too, so there must be a further sign.
-   *
-   * @return whether the event has no text but that line
-   */
-  private static boolean scanSwallowed(
-      Regex.Match match, Window window, Regex regex, UnreadText unread) {
-    String text = window.colourless();
-    int start = match.start() - window.offset;
-    int end = match.end() - window.offset;
-    int lastLine = text.lastIndexOf('\n', end - 1) + 1;
-    if (lastLine <= start || match.group("event").indexOf('{') < 0) {
-      return false;
-    }
-    String line = text.substring(lastLine, end);
-    if (ClockText.findOfEvent(line) != null) {
-      Regex.Match next = regex.find(window.text, lastLine);
-      if (next != null
-          && next.start() < end
-          && wordsBefore(text, next.start()) == wordsBefore(text, start)) {
-        unread.scan(window, window.offset + lastLine, match.end());
-        return match.group("event").length() <= line.length();
-      }
-    }
-    ClockText last = ClockText.findAtEndAfterItsName(line);
-    int nextLineEnd = text.indexOf('\n', end + 1);
-    if (last != null
-        && match.group("event").length() >= line.length()
-        && nextLineEnd > 0
-        && !text.substring(end, nextLineEnd).isBlank()) {
-      Regex.Match next = regex.find(window.text, end);
-      if (next == null || next.start() > nextLineEnd) {
-        unread.wasSwallowed(last, line, window.lineAt(window.offset + lastLine));
-      }
-    }
-    return false;
-  }
-
-  /** Where text comes before its clock, the empty end of an earlier line is taken for it. */
-  private static boolean lacksLineBefore(EventLines lines, Window window) {
-    int start = lines.start() - window.offset;
-    return !hasText(lines.match())
-        && start > 0
-        && window.text.charAt(start - 1) != '\n'
-        && lines.needsBlankFirstLineForText();
-  }
-
-  /** Those of a prefix, such as a container runner puts on each line. */
-  private static int wordsBefore(String text, int index) {
-    return new StringTokenizer(text.substring(text.lastIndexOf('\n', index - 1) + 1, index))
-        .countTokens();
-  }
-
-  /** Whether other events go on after this text, and none stops there. */
-  private boolean isStartOfOtherText(String text) {
-    int equal = 0;
-    boolean longer = false;
-    for (Section section : sections.keySet()) {
-      Search search = new Search(section, section.events(), section.start());
-      for (Regex.Match match = search.next(); match != null; match = search.next()) {
-        String other = match.group("event").stripTrailing();
-        equal += other.equals(text.stripTrailing()) ? 1 : 0;
-        longer |= other.length() > text.length() && other.startsWith(text);
-        if (equal > 1) {
-          return false;
-        }
-      }
-    }
-    return longer;
   }
 
   private long micros(Regex.Match match, String timeGroup) {
@@ -279,12 +172,15 @@ final class EventReader {
 
   private Event event(Regex.Match match, String file, int line, long micros) {
     int host = hosts.numberOf(hostOf(match));
-    Clock clock = hosts.parseClock(match.group("clock"));
+    Clock clock = hosts.parseClock(match.group("clock"), hostOf(match));
     if (clock.get(host) == 0) {
+      if (Numbering.isEventZero(match)) {
+        throw new Numbering.StartsAtZero();
+      }
       throw new BadInputException(
           "the clock has no entry for its own host " + hosts.spell(host) + hint(host, clock));
     }
-    Effects effects = flagsOf.apply(hosts.names().get(host)).effectsOf(match);
+    Effects effects = flagsOf.apply(host).effectsOf(match);
     return new Event(host, clock, file, line, micros, effects);
   }
 

@@ -4,19 +4,20 @@ import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import io.cutwatch.watch.Watch;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * The watched flags of one host. Missing events may have changed any of them, so each is unknown
- * from there until an event sets it. An unknown flag is played as false, which can only hide a
- * match, unless a watch has it under NOT.
+ * The watched flags of one host. Missing events may have changed any of them, and unread text those
+ * that it would change, so each is unknown from there until an event sets it. An unknown flag is
+ * played as false, which can only hide a match, unless a watch has it under NOT.
  */
 final class HostFlags {
   private final String host;
@@ -45,26 +46,65 @@ final class HostFlags {
   }
 
   /** Takes every flag as unknown, and returns the changes that make them all false. */
-  List<Change> forget() {
-    negatedAndUnknown.addAll(negated);
-    List<Change> changes = new ArrayList<>();
-    for (Set<FlagName> flags : trueFlags.values()) {
-      flags.forEach(flag -> changes.add(new Change(flag, false)));
-      flags.clear();
-    }
+  Set<Change> forget() {
+    Set<Change> changes = new LinkedHashSet<>();
+    trueFlags.keySet().forEach(flag -> forget(flag, changes));
     return changes;
   }
 
-  boolean isWatched(CompiledFlag flag) {
-    return trueFlags.containsKey(flag);
+  /**
+   * Takes what unread text would change as unknown, and amends an event's changes to make it false.
+   *
+   * @return whether it would change anything
+   */
+  boolean forget(Stray stray, Set<Change> changes) {
+    CompiledFlag.Effect effect = stray.effect();
+    if (effect == null) {
+      forget(stray.flag(), changes);
+      return true;
+    }
+    Set<FlagName> holding = Objects.requireNonNull(trueFlags.get(stray.flag()));
+    List<FlagName> unknown =
+        Stream.concat(
+                effect.raised().stream().filter(name -> !holding.contains(name)),
+                (effect.lowersTheRest() ? holding : effect.lowered())
+                    .stream().filter(holding::contains))
+            .toList();
+    for (FlagName name : unknown) {
+      lower(name, holding, changes);
+      negated.stream().filter(term -> term.isAbout(name)).forEach(negatedAndUnknown::add);
+    }
+    return !unknown.isEmpty();
+  }
+
+  private void forget(CompiledFlag flag, Set<Change> changes) {
+    Set<FlagName> holding = Objects.requireNonNull(trueFlags.get(flag));
+    List.copyOf(holding).forEach(name -> lower(name, holding, changes));
+    negated.stream()
+        .filter(term -> term.flag().equals(flag.rule().name()))
+        .forEach(negatedAndUnknown::add);
+  }
+
+  private static void lower(FlagName name, Set<FlagName> holding, Set<Change> changes) {
+    if (holding.remove(name) && !changes.remove(new Change(name, true))) {
+      changes.add(new Change(name, false));
+    }
+  }
+
+  String host() {
+    return host;
+  }
+
+  Set<CompiledFlag> watched() {
+    return trueFlags.keySet();
   }
 
   Effects effectsOf(Regex.Match event) {
     return Effects.of(event, host, trueFlags.keySet());
   }
 
-  List<Change> apply(Effects effects) {
-    List<Change> changes = new ArrayList<>();
+  Set<Change> apply(Effects effects) {
+    Set<Change> changes = new LinkedHashSet<>();
     trueFlags.forEach(
         (flag, holding) -> {
           CompiledFlag.Effect effect = effects.byFlag().get(flag);

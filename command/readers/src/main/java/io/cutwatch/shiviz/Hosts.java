@@ -22,6 +22,20 @@ final class Hosts {
   private final Map<String, Integer> byName = new HashMap<>();
   private final List<String> names = new ArrayList<>();
   private long[] entries = new long[16];
+  private final Numbering numbering;
+
+  Hosts(Numbering numbering) {
+    this.numbering = numbering;
+  }
+
+  Numbering numbering() {
+    return numbering;
+  }
+
+  /** The entry as the log would write it. */
+  int written(int host, int count) {
+    return count > 0 && numbering.fromZero().contains(names.get(host)) ? count - 1 : count;
+  }
 
   List<String> names() {
     return names;
@@ -51,12 +65,12 @@ final class Hosts {
     return number;
   }
 
-  Clock parseClock(String text) {
+  Clock parseClock(String text, String owner) {
     // TLA+ prints a clock inside a string, with a backslash before each quote.
     boolean escaped = text.startsWith("\\\"", text.indexOf('"') - 1);
     Clock clock;
     try (JsonParser parser = json.createParser(escaped ? text.replace("\\\"", "\"") : text)) {
-      clock = parser.nextToken() == JsonToken.START_OBJECT ? entries(parser) : null;
+      clock = parser.nextToken() == JsonToken.START_OBJECT ? entries(parser, owner) : null;
       if (clock == null || parser.nextToken() != null) {
         throw notAClock(text);
       }
@@ -73,7 +87,7 @@ final class Hosts {
     return clock;
   }
 
-  private Clock entries(JsonParser parser) throws IOException {
+  private Clock entries(JsonParser parser, String owner) throws IOException {
     int size = 0;
     for (String host = parser.nextFieldName(); host != null; host = parser.nextFieldName()) {
       if (parser.nextToken() != JsonToken.VALUE_NUMBER_INT
@@ -85,11 +99,12 @@ final class Hosts {
                 + " must be a whole number from 0 to "
                 + Integer.MAX_VALUE);
       }
-      if (parser.getIntValue() > 0) {
+      int count = numbering.count(host, parser.getIntValue(), owner);
+      if (count > 0) {
         if (size == entries.length) {
           entries = Arrays.copyOf(entries, 2 * size);
         }
-        entries[size++] = Clock.entry(numberOf(host), parser.getIntValue());
+        entries[size++] = Clock.entry(numberOf(host), count);
       }
     }
     return new Clock(Arrays.copyOf(entries, size));

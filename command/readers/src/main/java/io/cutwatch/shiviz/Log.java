@@ -13,14 +13,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * One execution of a ShiViz or GoVector log, as a trace.
  *
  * @param trace has the flags that the watches use, and suits only those watches
- * @param gaps a sentence, with a file and line, for each stretch of events that the log lacks
+ * @param gaps a sentence, with a file and line, for each stretch of events that the log lacks, and
+ *     for unread text that would change a flag
  * @param unmatched a sentence, with a file and line, for each pattern that matched no event
  * @param dayless its times have no date, and have been put on the first days of 1970
  */
@@ -42,33 +44,48 @@ public record Log(
       Map<String, CompiledFlag> defined = new LinkedHashMap<>();
       rules.forEach((name, rule) -> defined.put(name, new CompiledFlag(engine, rule)));
       List<CompiledFlag> flags = watchedFlags(defined, watches, format);
-      Hosts hosts = new Hosts();
-      Map<String, HostFlags> flagsByHost = new HashMap<>();
-      Function<String, HostFlags> flagsOf =
-          host -> flagsByHost.computeIfAbsent(host, name -> new HostFlags(name, flags, watches));
-      EventReader reader =
-          new EventReader(engine, hosts, flagsOf, flags, format.timeFormat(), progress);
-      Sections sections = new Sections(engine, format);
-      files.forEach(file -> reader.read(sections.choose(file)));
-      List<Unread> unread = reader.unread();
-      Causality causality = new Causality(hosts, reader.events(), unread);
-      List<String> unmatched =
-          flags.stream().flatMap(flag -> flag.checkMatched().stream()).toList();
-      var roster = new RosterCheck(hosts.names());
-      watches.forEach(watch -> watch.checkRoster(roster));
-      Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
-      List<Event> order = causality.order();
-      if (reader.hasDaylessTimes()) {
-        Midnight.pass(order, watches.stream().anyMatch(w -> w.condition().wallKeyword() != null));
+      List<Section> sections = files.stream().map(new Sections(engine, format)::choose).toList();
+      try {
+        return read(engine, sections, format, flags, watches, Numbering.FROM_ONE, progress);
+      } catch (Numbering.StartsAtZero e) {
+        return read(engine, sections, format, flags, watches, Numbering.of(sections), progress);
       }
-      order.forEach(playback::play);
-      return new Log(
-          playback.finish(),
-          reader.events().size(),
-          causality.gaps(),
-          unmatched,
-          reader.hasDaylessTimes());
     }
+  }
+
+  private static Log read(
+      RegexEngine engine,
+      List<Section> sections,
+      LogFormat format,
+      List<CompiledFlag> flags,
+      List<Watch> watches,
+      Numbering numbering,
+      IntConsumer progress) {
+    Hosts hosts = new Hosts(numbering);
+    Map<Integer, HostFlags> byHost = new HashMap<>();
+    IntFunction<HostFlags> flagsOf =
+        host ->
+            byHost.computeIfAbsent(host, h -> new HostFlags(hosts.names().get(h), flags, watches));
+    EventReader reader = new EventReader(engine, hosts, flagsOf, flags, format, progress);
+    sections.forEach(reader::read);
+    List<Unread> unread = reader.unread();
+    Causality causality = new Causality(hosts, reader.events(), unread);
+    List<String> unmatched = flags.stream().flatMap(flag -> flag.checkMatched().stream()).toList();
+    var roster = new RosterCheck(hosts.names());
+    watches.forEach(watch -> watch.checkRoster(roster));
+    List<LogText> files = sections.stream().map(Section::source).toList();
+    Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
+    List<Event> order = causality.order();
+    if (reader.hasDaylessTimes()) {
+      Midnight.pass(order, watches.stream().anyMatch(w -> w.condition().wallKeyword() != null));
+    }
+    order.forEach(playback::play);
+    return new Log(
+        playback.finish(),
+        reader.events().size(),
+        Stream.concat(causality.gaps().stream(), playback.gaps().stream()).toList(),
+        unmatched,
+        reader.hasDaylessTimes());
   }
 
   /** Refuses a watch that could only ever be reported as never held. */

@@ -1,5 +1,6 @@
 package io.cutwatch.shiviz;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,16 @@ final class PatternSlips {
           new Slip("^\\\\A", "^", "JavaScript writes \\A as ^"),
           new Slip("\\\\[zZ]$", "\\$", "JavaScript writes \\z as $"));
 
+  private static final Pattern WIDE_ESCAPE = Pattern.compile("\\\\u(?!00[0-7])(\\p{XDigit}{4})");
+
   private PatternSlips() {}
+
+  /** With the characters outside ASCII in place of their escapes. */
+  static String unescaped(String source) {
+    return WIDE_ESCAPE
+        .matcher(source)
+        .replaceAll(escape -> Character.toString(Integer.parseInt(escape.group(1), 16)));
+  }
 
   /** Null if the pattern has none. */
   static @Nullable Correction correct(String source) {
@@ -43,6 +53,11 @@ final class PatternSlips {
         causes.append(causes.isEmpty() ? "" : ", and ").append(slip.cause());
         corrected = next;
       }
+    }
+    String inNfc = Normalizer.normalize(unescaped(corrected), Normalizer.Form.NFC);
+    if (causes.isEmpty() && !inNfc.equals(unescaped(corrected))) {
+      return new Correction(
+          inNfc, "text is compared in Unicode NFC, which replaces what it escapes");
     }
     return causes.isEmpty() ? null : new Correction(corrected, causes.toString());
   }

@@ -5,8 +5,11 @@ import io.cutwatch.trace.Script;
 import io.cutwatch.trace.Trace;
 import io.cutwatch.watch.Watch;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * Writes events as a trace. Each receives, then changes its flags, then sends. So its changes
@@ -16,6 +19,7 @@ final class Playback {
   private final Script script;
   private final boolean severalFiles;
   private final List<Host> hosts = new ArrayList<>();
+  private final Set<String> gaps = new LinkedHashSet<>();
 
   private static final class Host {
     final HostFlags flags;
@@ -33,12 +37,12 @@ final class Playback {
   Playback(
       List<LogText> files,
       List<String> roster,
-      Function<String, HostFlags> flagsOf,
+      IntFunction<HostFlags> flagsOf,
       List<Watch> watches) {
     script = new Script(files.get(0).file(), roster);
     severalFiles = files.size() > 1;
     for (String host : roster) {
-      hosts.add(new Host(flagsOf.apply(host), new ChangeOrder(host, watches)));
+      hosts.add(new Host(flagsOf.apply(hosts.size()), new ChangeOrder(host, watches)));
     }
   }
 
@@ -48,8 +52,7 @@ final class Playback {
     Effects effects = event.effects;
     if (effects == null) {
       script.at(event.host, host.line, host.micros);
-      script.beginGap();
-      host.inGap = true;
+      beginGap(host);
       host.flags.forget().forEach(change -> script.set(change.flag(), change.value(), null));
       send(event);
     } else {
@@ -58,12 +61,15 @@ final class Playback {
       // What a probe hears in a gap is not recorded, so leave it first if that is sound.
       leaveGapIfKnown(host);
       event.senders.forEach(sender -> script.receive(sender.message));
-      for (Change change : changes(host, event, effects)) {
-        script.set(change.flag(), change.value(), origin(event) + effects.text());
-      }
+      change(host, event, effects);
       leaveGapIfKnown(host);
       send(event);
     }
+  }
+
+  /** A sentence for each piece of unread text that would have changed a flag. */
+  Collection<String> gaps() {
+    return gaps;
   }
 
   /** Nothing in a log says that a history is whole, so each is taken to be. */
@@ -75,12 +81,33 @@ final class Playback {
     return script.build();
   }
 
-  private static List<Change> changes(Host host, Event event, Effects effects) {
+  private void change(Host host, Event event, Effects effects) {
+    Set<Change> changes = host.flags.apply(effects);
+    boolean hasGap = false;
+    for (Stray stray : event.strays) {
+      if (host.flags.forget(stray, changes)) {
+        gaps.add(stray.sentence());
+        hasGap = true;
+      }
+    }
+    if (!host.flags.areTrustworthy()) {
+      beginGap(host);
+    }
     try {
-      return host.order.sort(host.flags.apply(effects));
+      for (Change change : host.order.sort(List.copyOf(changes))) {
+        script.set(change.flag(), change.value(), origin(event) + effects.text());
+      }
     } catch (BadInputException e) {
       throw event.refusal(e.getMessage());
     }
+    if (hasGap) {
+      beginGap(host); // An empty one hides no receive, so later matches stay provable.
+    }
+  }
+
+  private void beginGap(Host host) {
+    script.beginGap();
+    host.inGap = true;
   }
 
   private void send(Event event) {

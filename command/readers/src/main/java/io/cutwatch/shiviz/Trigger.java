@@ -15,6 +15,7 @@ final class Trigger {
   private final FlagRule rule;
   private final List<CompiledPattern> patterns;
   private final boolean keyed;
+  private final boolean readsText;
 
   Trigger(RegexEngine engine, FlagRule rule, List<FlagRule.Pattern> sources) {
     this.rule = rule;
@@ -24,10 +25,15 @@ final class Trigger {
       throw rule.refusal("only one of the patterns that go together may have (?<key>...)");
     }
     keyed = keys == 1;
+    readsText =
+        sources.stream()
+            .filter(each -> each.group().equals("event"))
+            .anyMatch(each -> new Regex(engine, each.source(), "").find("", 0) == null);
   }
 
-  List<CompiledPattern> patterns() {
-    return patterns;
+  /** Whether it looks for something in the group {@code event}, unlike {@code ^(?!ERROR)}. */
+  boolean readsText() {
+    return readsText;
   }
 
   boolean isKeyed() {

@@ -8,7 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Looks for events in the text that the expression left of one section. A log has no end marker, so
@@ -23,7 +23,8 @@ final class UnreadText {
 
   private final Section section;
   private final Hosts hosts;
-  private final StrayLines strays;
+  private final StrayText strays;
+  private final Predicate<String> ignored;
   private final Set<Integer> ownHosts = new LinkedHashSet<>();
   private final List<Candidate> candidates = new ArrayList<>();
   private final List<Unread> certain = new ArrayList<>();
@@ -38,22 +39,20 @@ final class UnreadText {
   private record Candidate(
       ClockText clock, int line, List<String> named, String wordBefore, boolean alone) {}
 
-  UnreadText(Section section, Hosts hosts, StrayLines strays) {
+  UnreadText(Section section, Hosts hosts, StrayText strays, Predicate<String> ignored) {
     this.section = section;
     this.strays = strays;
+    this.ignored = ignored;
     this.hosts = hosts;
     readTo = section.start();
   }
 
-  /** Takes in the text before a match that the window has. */
-  void skipTo(Regex.Match match, Window window) {
-    scanTo(match.start(), window, match);
-    readTo = match.end();
-  }
-
-  void wasRead(Event event, EventLines lines) {
+  /** Takes in the text before an event that the window has. */
+  void skipTo(Event event, EventLines lines, Regex.Match match, Window window) {
     ownHosts.add(event.host);
-    strays.wasRead(event, lines);
+    strays.approach(new StrayText.Neighbour(event, lines));
+    scanTo(match.start(), window);
+    readTo = window.shownEnd(match.start(), match.end());
   }
 
   /** Notes an event of which only a part is there. */
@@ -68,15 +67,17 @@ final class UnreadText {
     candidates.add(new Candidate(clock, line, clock.namesOnLeft(text), "", true));
   }
 
-  void lacksClock(int line) {
+  void lacksClock(String text, int line) {
     String cause = "the log is cut off after this event's text, before its clock";
-    certain.add(new Unread(section.source().file(), line, cause, Map.of(), ownHosts));
+    if (!ignored.test(text)) {
+      certain.add(new Unread(section.source().file(), line, cause, Map.of(), ownHosts));
+    }
   }
 
   /** Takes in the text after the last match. */
   void finish(Window window) {
-    scanTo(section.end(), window, null);
-    strays.finish();
+    strays.approach(null);
+    scanTo(section.end(), window);
     LogText file = section.source();
     if (file.isUnterminated() && section.end() == file.length()) {
       Window tail = section.around(section.end());
@@ -99,30 +100,35 @@ final class UnreadText {
     for (ClockText clock = ClockText.find(text, start, end);
         clock != null;
         clock = ClockText.find(text, clock.end(), end)) {
+      int index = window.offset + clock.start();
+      int lineStart = Math.max(from, window.lineStart(index));
+      if (ignored.test(window.between(lineStart, Math.min(to, window.lineEnd(index))))) {
+        continue;
+      }
       boolean alone =
           (start == 0 || text.lastIndexOf('\n', clock.start()) >= start - 1)
               && text.indexOf('\n', clock.end()) <= end;
       candidates.add(
           new Candidate(
               clock,
-              window.lineAt(window.offset + clock.start()),
+              window.lineAt(index),
               clock.namedNearby(text, start, end),
               clock.closed() ? "" : clock.wordBefore(text),
               alone));
     }
   }
 
-  private void scanTo(int to, Window latest, Regex.@Nullable Match next) {
+  private void scanTo(int to, Window latest) {
     int from = readTo;
     while (from < Math.min(to, latest.offset)) {
       Window window = section.around(from);
       int end = Math.min(to, window.middleEnd);
       scan(window, from, end);
-      strays.scan(window, from, end, next);
+      strays.scan(window, from, end);
       from = end;
     }
     scan(latest, from, to);
-    strays.scan(latest, from, to, next);
+    strays.scan(latest, from, to);
   }
 
   /** Call it when every file has been read. It adds the hosts of which no event was. */
@@ -139,7 +145,6 @@ final class UnreadText {
       }
     }
     events.addAll(certain);
-    events.addAll(strays.gaps());
     return events;
   }
 
@@ -159,14 +164,12 @@ final class UnreadText {
   private Unread unread(Candidate candidate) {
     ClockText clock = candidate.clock();
     Map<Integer, Integer> counts = new HashMap<>();
-    clock
-        .entries()
-        .forEach(
-            (name, count) -> {
-              if (count > 0) {
-                counts.put(hosts.numberOf(name), count);
-              }
-            });
+    for (Map.Entry<String, Integer> entry : clock.entries().entrySet()) {
+      if (entry.getValue() > 0) {
+        String name = entry.getKey();
+        counts.put(hosts.numberOf(name), hosts.numbering().count(name, entry.getValue(), name));
+      }
+    }
     // A clock that no host stands beside may be quoted from an event that was read.
     Set<Integer> suspects = new LinkedHashSet<>();
     if (hosts.has(candidate.wordBefore())) {

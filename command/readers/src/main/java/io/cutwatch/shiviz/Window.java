@@ -28,11 +28,34 @@ final class Window {
     return offset + text.length();
   }
 
-  /** The line of an index in the file. It is quick for indexes that rise from call to call. */
+  String between(int from, int to) {
+    return text.substring(from - offset, to - offset);
+  }
+
+  int lineStart(int index) {
+    return offset + text.lastIndexOf('\n', index - offset - 1) + 1;
+  }
+
+  int lineEnd(int index) {
+    int end = text.indexOf('\n', index - offset);
+    return end < 0 ? end() : offset + end;
+  }
+
+  /** Where a stretch starts without the white space at its start. */
+  int shownStart(int from, int to) {
+    return to - between(from, to).stripLeading().length();
+  }
+
+  /** Where a stretch ends without the white space at its end, which an expression may take. */
+  int shownEnd(int from, int to) {
+    return from + between(from, to).stripTrailing().length();
+  }
+
+  /** The line of an index in the file. It is quick for an index near that of the last call. */
   int lineAt(int index) {
-    if (index - offset < countedTo) {
-      countedTo = 0;
-      countedLines = 0;
+    while (countedTo > Math.max(0, index - offset)) {
+      countedTo = text.lastIndexOf('\n', countedTo - 2) + 1;
+      countedLines--;
     }
     for (int end = text.indexOf('\n', countedTo);
         end >= 0 && end < index - offset;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What the real probe and checker make of a log and one watch. */
 final class Checked implements Findings {
@@ -56,6 +57,14 @@ final class Checked implements Findings {
   static Checked of(String text, LogFormat format, String flags, String condition) {
     return new Checked(
         List.of(LogText.of("log", text)), format, flags, condition, StampKind.DIRECT);
+  }
+
+  static LogFormat format(
+      @Nullable String regex,
+      @Nullable String delimiter,
+      @Nullable String execution,
+      @Nullable String timeFormat) {
+    return new LogFormat(regex, delimiter, execution, timeFormat, List.of());
   }
 
   String verdict() {

@@ -32,7 +32,7 @@ class CutLogTest {
         "(?<host>\\S*) (?<clock>{.*})\\n(?<event>.*?) *$"
       })
   void aCutInsideTheLastEventsTextPreventsNeverHeld(String regex) {
-    LogFormat format = new LogFormat(regex, null, null, null);
+    LogFormat format = Checked.format(regex, null, null, null);
     for (int end = LOG.lastIndexOf("b is") + 1; end < LOG.length() - 1; end++) {
       Checked checked = Checked.of(LOG.substring(0, end), format, FLAGS, BOTH);
       assertThat(checked.verdict()).as("cut at %d", end).isEqualTo("incomplete");
@@ -43,7 +43,8 @@ class CutLogTest {
   @Test
   void soDoesOneInsideAnotherGroup() {
     LogFormat format =
-        new LogFormat("(?<host>\\S*) (?<clock>{.*})\\n(?<event>\\w) (?<rest>.*)", null, null, null);
+        Checked.format(
+            "(?<host>\\S*) (?<clock>{.*})\\n(?<event>\\w) (?<rest>.*)", null, null, null);
     String cut = LOG.substring(0, LOG.length() - 4);
     assertThat(Checked.of(cut, format, "leader: {raise: {rest: leader}}", BOTH).verdict())
         .isEqualTo("incomplete");

@@ -1,5 +1,6 @@
 package io.cutwatch.shiviz;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -65,6 +67,56 @@ class LogPropertiesTest {
     assertThat(detectedAfterAGap).isGreaterThan(SEEDS / 40);
   }
 
+  @ParameterizedTest
+  @EnumSource(StampKind.class)
+  void textThatIsPartedFromItsEventGivesNoFalseAlarmAndNoFalseNeverHeld(StampKind kind) {
+    int detectedAfterAGap = 0;
+    int neverHeld = 0;
+    for (int seed = 0; seed < 2 * SEEDS; seed++) {
+      Random random = new Random(seed * 7919L);
+      RandomLog log = new RandomLog(random);
+      List<String> entries = new ArrayList<>(log.events.stream().map(e -> e.logged(1)).toList());
+      for (int breaks = 1 + random.nextInt(3); breaks > 0; breaks--) {
+        int index = random.nextInt(entries.size());
+        entries.set(index, entries.get(index).replaceFirst(" (?=[-+])", "\n"));
+      }
+      Checked checked = checkDealt(log, entries, random, kind);
+      List<Map<String, Long>> matches = log.matches();
+      if (checked.verdict().equals("never-held")) {
+        assertThat(matches).as("seed %d", seed).isEmpty();
+        neverHeld++;
+      }
+      for (Detection detection : checked.detections) {
+        assertThat(matches).as("seed %d", seed).anyMatch(m -> agrees(log, detection, m));
+        detectedAfterAGap += detection.afterGaps().isEmpty() ? 0 : 1;
+      }
+    }
+    assertThat(List.of(detectedAfterAGap, neverHeld)).allMatch(count -> count > SEEDS / 40);
+  }
+
+  @Test
+  void clocksThatCountFromZeroGiveTheSameDetections() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Random random = new Random(seed * 7919L);
+      RandomLog log = new RandomLog(random);
+      List<List<Detection>> found = new ArrayList<>();
+      for (int first : List.of(0, 1)) {
+        List<String> entries = log.events.stream().map(event -> event.logged(first)).toList();
+        Checked checked = checkDealt(log, entries, new Random(seed), StampKind.DIRECT);
+        assertThat(checked.gaps).as("seed %d", seed).isEmpty();
+        found.add(checked.detections);
+      }
+      assertThat(found.get(0).stream().map(LogPropertiesTest::intervals))
+          .as("seed %d", seed)
+          .containsExactlyElementsOf(
+              found.get(1).stream().map(LogPropertiesTest::intervals).toList());
+    }
+  }
+
+  private static Map<String, Long> intervals(Detection detection) {
+    return detection.cut().stream().collect(toMap(CutEntry::process, CutEntry::interval));
+  }
+
   /** Whether a true match has the events at which the detection's notes say its intervals start. */
   private static boolean agrees(RandomLog log, Detection detection, Map<String, Long> match) {
     for (CutEntry entry : detection.cut()) {
@@ -80,14 +132,19 @@ class LogPropertiesTest {
     return true;
   }
 
-  /** Deals the events in any order into up to three files. */
   private static Checked check(
       RandomLog log, List<RandomLog.State> events, Random random, StampKind kind) {
-    List<RandomLog.State> shuffled = new ArrayList<>(events);
+    return checkDealt(log, events.stream().map(event -> event.logged(1)).toList(), random, kind);
+  }
+
+  /** Deals the entries in any order into up to three files. */
+  private static Checked checkDealt(
+      RandomLog log, List<String> entries, Random random, StampKind kind) {
+    List<String> shuffled = new ArrayList<>(entries);
     Collections.shuffle(shuffled, random);
     Map<Integer, String> texts = new HashMap<>();
     int files = 1 + random.nextInt(3);
-    shuffled.forEach(event -> texts.merge(random.nextInt(files), event.logged(), String::concat));
+    shuffled.forEach(entry -> texts.merge(random.nextInt(files), entry, String::concat));
     List<LogText> parts = texts.values().stream().map(text -> LogText.of("log", text)).toList();
     return new Checked(parts, LogFormat.DEFAULT, RandomLog.FLAGS, log.condition(), kind);
   }

@@ -67,6 +67,24 @@ class LogTest {
             "log:3: this clock shows that the log lacks event 1 of c");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      value = {
+        "a {'a':0}|up|a {'a':1}|down|b {'a':1,'b':0}|up; never-held",
+        "a {'a':0}|up|a {'a':1}|down|b {'a':0,'b':0}|up; detected",
+        "a {'a':0}|up|a {'a':1}|down|b {'a':1,'b':1}|up; never-held",
+        "a {'a':0,'b':0}|up|b {'a':0,'b':0}|x|a {'a':1,'b':0}|down|b {'a':1,'b':1}|up; never-held",
+        "a {'a':0,'b':0}|up|b {'a':0,'b':0}|up; detected",
+        "a {'a':0}|up|a {'a':2}|down|b {'a':2,'b':0}|up; incomplete"
+      })
+  void aHostMayCountFromZero(String lines, String verdict) {
+    Checked checked = check(log(lines), BOTH);
+    assertThat(checked.verdict()).isEqualTo(verdict);
+    assertThat(checked.log.gaps()).allMatch(gap -> gap.endsWith("lacks event 1 of a"));
+  }
+
   @Test
   void aFlagIsUnknownAfterAGapUntilAnEventSetsIt() {
     String unknown = log("a {'a':1}|up|a {'a':3}|other|b {'a':3,'b':1}|up");
@@ -165,9 +183,9 @@ class LogTest {
             + OVERLAP
             + log("=== second ===|a {'a':1}|up|b {'b':1}|down");
     assertThat(
-            Checked.of(text, new LogFormat(null, null, "first (#1)", null), FLAGS, BOTH).verdict())
+            Checked.of(text, Checked.format(null, null, "first (#1)", null), FLAGS, BOTH).verdict())
         .isEqualTo("detected");
-    assertThat(Checked.of(text, new LogFormat(null, null, "2", null), FLAGS, BOTH).verdict())
+    assertThat(Checked.of(text, Checked.format(null, null, "2", null), FLAGS, BOTH).verdict())
         .isEqualTo("never-held");
     assertThatThrownBy(() -> check(text, BOTH))
         .hasMessageEndingWith("1 \"first (#1)\", 2 \"second\"");
@@ -177,7 +195,7 @@ class LogTest {
   void aPatternCanPickItsOwnHostOutOfAnotherGroup() {
     String text = log("a.1 {\\'a.1\\' : 1} x a.1=0 ab1=1|ab1 {\\'ab1\\':1} x a.1=0 ab1=1");
     LogFormat format =
-        new LogFormat(
+        Checked.format(
             "(?<host>\\S+) (?<clock>{.*}) (?<event>\\w+) (?<all_states>[^\\n]*)", null, null, null);
     Checked checked =
         Checked.of(text, format, "f: {while: {event: x, all_states: '${host}=1'}}", "f@$p");
@@ -215,7 +233,7 @@ class LogTest {
   })
   void withinUsesTheLogsTimes(String format, String up, String down, String other) {
     String text = log(up + " a {'a':1}|up|" + down + " a {'a':2}|down|" + other + " b {'b':1}|up");
-    LogFormat timed = new LogFormat(TIMED, null, null, format);
+    LogFormat timed = Checked.format(TIMED, null, null, format);
     assertThat(Checked.of(text, timed, FLAGS, BOTH + " WITHIN 2ms").verdict())
         .isEqualTo("detected");
     assertThat(Checked.of(text, timed, FLAGS, BOTH + " WITHIN 1999us").verdict())
@@ -298,7 +316,7 @@ class LogTest {
     int lastLine = 3 + (int) OVERLAP.lines().count() + 2 * events + 1;
 
     Checked checked =
-        Checked.of(text.toString(), new LogFormat(null, null, "long", null), FLAGS, BOTH);
+        Checked.of(text.toString(), Checked.format(null, null, "long", null), FLAGS, BOTH);
 
     assertThat(checked.detections.get(0).cut().get(0).interval()).isEqualTo(events / 2);
     assertThat(checked.detections.get(0).cut().get(1).note())

@@ -103,7 +103,7 @@ class MidnightTest {
 
   private static String verdict(String lines, String limit, String times) {
     String log = lines.replace('|', '\n').replace('\'', '"');
-    var format = new LogFormat(REGEX, null, null, times);
+    var format = Checked.format(REGEX, null, null, times);
     return Checked.of(log, format, "f: {raise: up, lower: down}", "f@a AND f@b " + limit).verdict();
   }
 }

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.model.BadInputException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Text is compared in NFC, so an escape can name something that no text has. */
 class PatternEscapesTest {
@@ -16,23 +14,27 @@ class PatternEscapesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "5 \\u2126, \\u03a9",
-    "up|\\u212B, \\u00c5",
-    "[k\\u2126], \\u03a9",
-    "^[^\\u2126]+$, \\u03a9",
-    "\\\\\\u2126, \\u03a9",
-    "[\\uf900-\\ufaff], \\u8c48",
-    "e\\u0301lu, \\u00e9",
-    "\\x65\\u0301lu, \\u00e9",
-    "\\u0958, \\u0915\\u093c",
-    "\\u1100\\u1161, \\uac00",
-    "\\ud87e\\udc00, \\u4e3d"
+    "5 \\u2126, 5 " + OHM,
+    "5 \\u2126, 5 \u03a9",
+    "up|\\u212B, \u212b",
+    "[k\\u2126], " + OHM,
+    "^[^\\u2126]+$, " + OHM,
+    "\\\\\\u2126, \\" + OHM,
+    "[\\uf900-\\ufaff], \uf900",
+    "[\\u2100-\\u214f], " + OHM,
+    "e\\u0301lu, e\u0301lu",
+    "e\\u0301lu, \u00e9lu",
+    "\\x65\\u0301lu, e\u0301lu",
+    "e[\\u0301], e\u0301lu",
+    "[\\u0301], e\u0301lu",
+    "\\u0958, \u0958",
+    "\\u1100\\u1161, \uac00",
+    "\\ud87e\\udc00, \u4e3d"
   })
-  void oneThatNfcReplacesIsRefusedWithItsReplacement(String pattern, String replacement) {
-    assertThatThrownBy(() -> check(pattern, "up"))
+  void oneIsRefusedWhereNfcChangesItsAnswer(String pattern, String text) {
+    assertThatThrownBy(() -> check(pattern, text))
         .isInstanceOf(BadInputException.class)
-        .hasMessageStartingWith("flags:1: ")
-        .hasMessageContaining("is " + replacement + ";");
+        .hasMessageContainingAll("flags:1", "Unicode NFC");
   }
 
   @ParameterizedTest
@@ -55,12 +57,10 @@ class PatternEscapesTest {
     assertThat(check(pattern, "5 " + OHM).verdict()).isEqualTo("detected");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the text is in NFC, and only a range's ends are looked at",
-      withExceptions = AssertionError.class)
-  void oneInsideARangeIsFound() {
-    assertThat(check("[\\u2100-\\u214f]", OHM).verdict()).isEqualTo("detected");
+  @ParameterizedTest
+  @ValueSource(strings = {"cafe", "\\u00e9lu|cafe"})
+  void aLetterIsNotFoundInADecomposedOne(String pattern) {
+    assertThat(check(pattern, "cafe\u0301").verdict()).isEqualTo("never-held");
   }
 
   private static Checked check(String pattern, String text) {

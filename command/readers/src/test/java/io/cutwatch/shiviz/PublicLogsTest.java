@@ -65,7 +65,7 @@ class PublicLogsTest {
       String name, @Nullable String expression, @Nullable String execution) {
     LogText text = LogText.read(Path.of(System.getProperty("shiviz.logs"), name + ".log"));
     LogFormat format =
-        new LogFormat(
+        Checked.format(
             expression == null ? null : EXPRESSIONS.get(expression),
             execution == null ? null : "^=== (?<trace>.*) ===$",
             execution,

@@ -27,10 +27,12 @@ final class RandomLog {
       return clock[host];
     }
 
-    String logged() {
+    /** A log whose {@code first} count is 0 leaves out the hosts that it has not heard of. */
+    String logged(int first) {
       String entries =
           IntStream.range(0, clock.length)
-              .mapToObj(h -> "\"h" + h + "\":" + clock[h])
+              .filter(h -> clock[h] + first > 0)
+              .mapToObj(h -> "\"h" + h + "\":" + (clock[h] + first - 1))
               .collect(Collectors.joining(", "));
       return "h" + host + " {" + entries + "}\n" + text + "\n";
     }

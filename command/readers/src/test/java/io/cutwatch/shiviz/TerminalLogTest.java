@@ -83,13 +83,13 @@ class TerminalLogTest {
   void aLineOfCodesIsABlankLine(String lines) {
     Checked checked = check(lines);
     assertThat(checked.verdict()).isEqualTo("incomplete");
-    assertThat(checked.log.gaps().get(0)).contains("a blank line parts");
+    assertThat(checked.log.gaps().get(0)).contains("no part of an event");
   }
 
   @Test
   void inAFileWithNoLineFeedAReturnEndsALine() {
     Checked checked = check("a {'a':1}\rtook x\rb {'b':1}\rup\rtook x\r");
-    assertThat(checked.log.gaps()).singleElement().asString().startsWith("log:5: this line would");
+    assertThat(checked.log.gaps()).singleElement().asString().startsWith("log:5: this text is");
   }
 
   @Test

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing that was visibly not read ends never-held, and other text does not stop that verdict. */
 class UnreadTextTest {
@@ -57,15 +56,16 @@ class UnreadTextTest {
         A_HOLDS + "b {'b':2}|; log:5: the log is cut off after this clock",
         A_HOLDS + "b {'b':2}|took do; log:5: the file seems cut off",
         A_HOLDS + "b {'b':2}|bye; log:5: the file seems cut off",
-        A_HOLDS + "b {'b':2}||took door|; log:5: a blank line parts",
-        A_HOLDS + "b {'b':2}| ||took door||a {'a':2}|up|; log:5: a blank line parts",
-        TEXT_FIRST + "took door|a {'a':1}|took door||b {'b':1}|; log:7: a blank line parts",
-        A_HOLDS + "b {'b':2}|WARNING: slow disk|took door|; log:7: this line would set a flag",
-        TEXT_FIRST + "took door|a {'a':1}|took door|slow disk|b {'b':1}|; log:5: this line would",
-        A_HOLDS + "b {'b':2}|so|took key|b {'b':3}|again took key|; log:7: this line would",
-        A_HOLDS + "b {'b':2}|so|took key|b {'a':1,'b':3}|took key|; log:7: this line would",
-        A_HOLDS + "b {'b':2}|so|took door and b {'b':3}|up|; log:7: this line would",
-        "1: a {'a':1}|took door|2: b {'b':1}|up|took door 3: b {'b':2}|up|; log:5: this line would",
+        A_HOLDS + "b {'b':2}||took door|; log:7: this text is",
+        A_HOLDS + "b {'b':2}| ||took door||a {'a':2}|up|; log:8: this text is",
+        TEXT_FIRST + "took door|a {'a':1}|took door||b {'b':1}|; log:5: this text is",
+        A_HOLDS + "b {'b':2}|WARNING: slow disk|took door|; log:7: this text is",
+        TEXT_FIRST + "took door|a {'a':1}|took door|slow disk|b {'b':1}|; log:5: this text is",
+        A_HOLDS + "b {'b':2}|so|took key|b {'b':3}|again took key|; log:7: this text is",
+        A_HOLDS + "b {'b':2}|so|took key|b {'a':1,'b':3}|took key|; log:7: this text is",
+        A_HOLDS + "b {'b':2}|so|took door and b {'b':3}|up|; log:7: this text is",
+        "1: a {'a':1}|took door|2: b {'b':1}|up|took door 3: b {'b':2}|up|; log:5: this text is",
+        "a {'a':1}|took door|Wait... b {'b':1}|up|took door b {'b':2}|up|; log:5: this text is",
         A_HOLDS + "b; log:5: the file seems cut off",
         TEXT_FIRST + "up|b {'b':1}|took door|a {'a':1}|took door|; log:7: the log is cut off"
       })
@@ -80,12 +80,9 @@ class UnreadTextTest {
       strings = {
         A_HOLDS + "b {'b':2}|bye|",
         A_HOLDS + "b {'b':2}||",
-        A_HOLDS + "console: took key|b {'b':2}|took key|console: took key|",
         A_HOLDS + "b {'b':2}|took key|console: took key|b {'a':1,'b':3}|up|",
-        "1: [main] a {'a':1}|took door|2: [who took it] b {'b':1}|up|",
-        "[main] a {'a':1}|took door|[who took it] b {'b':1}|up|",
-        "main a {'a':1}|took door|who took it b {'b':1}|up|",
-        "took 1s a {'a':1}|took door|took 2s b {'b':1}|up|",
+        A_HOLDS + "left door|",
+        "1: [main] a {'a':1}|took door|2: [pool 1] b {'b':1}|up|",
         A_HOLDS + "b {'b':2}||bye|",
         A_HOLDS + "b {'b':2}||a {'a':2}|took door|",
         TEXT_FIRST + "took door|a {'a':1}||b {'b':1}|took key|a {'a':2}|",
@@ -131,7 +128,7 @@ class UnreadTextTest {
   @ParameterizedTest
   @ValueSource(strings = {"", " "})
   void theEndOfAClocksLineIsNotTheNextEventsText(String end) {
-    var format = new LogFormat(TEXT_FIRST.replace("||", ""), null, null, null);
+    var format = Checked.format(TEXT_FIRST.replace("||", ""), null, null, null);
     Checked lost = Checked.of(log("took door|a {'a':1}" + end + "|b {'b':1}|"), format, FLAGS, TWO);
     assertThat(lost.verdict()).isEqualTo("incomplete");
     assertThat(lost.log.gaps().get(0)).startsWith("log:3: this clock has no line of text");
@@ -142,14 +139,14 @@ class UnreadTextTest {
 
   @Test
   void anExpressionMayStartWithALineBreakThoughAnEventIsEmpty() {
-    var format = new LogFormat("\\n(?<host>\\w+) (?<clock>{.*}) ?(?<event>.*)", null, null, null);
+    var format = Checked.format("\\n(?<host>\\w+) (?<clock>{.*}) ?(?<event>.*)", null, null, null);
     String text = log("start|a {'a':1} took door|b {'b':1}|");
     assertThat(Checked.of(text, format, FLAGS, TWO).verdict()).isEqualTo("never-held");
   }
 
   @Test
   void aStrayLineIsFoundThoughTheExpressionStartsWithItsLineBreak() {
-    var format = new LogFormat("\\n(?<host>\\w+) (?<clock>{.*}) (?<event>.*)", null, null, null);
+    var format = Checked.format("\\n(?<host>\\w+) (?<clock>{.*}) (?<event>.*)", null, null, null);
     String text = log("start|a {'a':1} took door|b {'b':1} up|took door|b {'b':2} up|");
     assertThat(Checked.of(text, format, FLAGS, TWO).verdict()).isEqualTo("incomplete");
   }
@@ -163,29 +160,23 @@ class UnreadTextTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", " "})
-  void anEmptyTextOnItsClocksLineIsNotLost(String space) {
+  void anEmptyTextIsNotLostIfTheExpressionKeepsItOnItsClocksLine(String space) {
     String text = "took door a {'a':1}|" + space + "b {'b':1}|";
-    assertThat(withTextFirst("(?<event>.*?)\\s*", text)).isEqualTo("never-held");
+    assertThat(withTextFirst("(?<event>.*?) *", text)).isEqualTo("never-held");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "to this expression, a clock alone on its line is a whole event with an empty text",
-      withExceptions = AssertionError.class)
   void aLostLineIsAGapThoughTheExpressionNeedsNoLineBreak() {
     assertThat(withTextFirst("(?<event>.*?)\\s*", "took door|a {'a':1}|b {'b':1}|"))
         .isEqualTo("incomplete");
   }
 
   private static String withTextFirst(String start, String lines) {
-    var format = new LogFormat(start + "(?<host>\\S+) (?<clock>{.*})", null, null, null);
+    var format = Checked.format(start + "(?<host>\\S+) (?<clock>{.*})", null, null, null);
     return Checked.of(log(lines), format, FLAGS, TWO).verdict();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it looks like a prefix with more words, as a thread's name may have",
-      withExceptions = AssertionError.class)
   void textBeforeAPrefixThatStartsLikeItIsAGap() {
     String text = "INFO a {'a':1}|took door|INFO b {'b':1}|up|took door INFO b {'b':2}|up|";
     assertThat(check(text).verdict()).isEqualTo("incomplete");
@@ -230,7 +221,7 @@ class UnreadTextTest {
   void readsGoVectorsTimes() {
     String text =
         log("1000000 1 {'1':1}|took x|2000000 1 {'1':2}|left x|4000000 b {'b':1}|took x|");
-    LogFormat timed = new LogFormat(null, null, null, "ns");
+    LogFormat timed = Checked.format(null, null, null, "ns");
     assertThat(Checked.of(text, timed, FLAGS, TWO + " WITHIN 2ms").verdict()).isEqualTo("detected");
     assertThat(Checked.of(text, timed, FLAGS, TWO + " WITHIN 1ms").verdict())
         .isEqualTo("never-held");
@@ -277,16 +268,27 @@ class UnreadTextTest {
         .hasMessageContaining(cause);
   }
 
-  @Test
-  void refusesAnExpressionThatStopsBeforeWhatAPatternNeeds() {
-    LogFormat lazy = new LogFormat("(?<host>\\w+) (?<clock>{.*}) (?<event>.*?)", null, null, null);
-    assertThatThrownBy(() -> Checked.of(log("a {'a':1} took door|"), lazy, FLAGS, TWO))
-        .hasMessageContaining("takes only the start of \"took door\" (log:1)");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(?<host>\\w+) (?<clock>{.*}) (?<event>.*?); a {'a':1} took door|",
+        "(?<host>\\w+) (?<clock>{.*}) (?<event>\\w+); a {'a':1} took door|",
+        "(?<event>\\w+) (?<host>\\w+) (?<clock>{.*}); took door a {'a':1}|"
+      })
+  void anExpressionThatTakesOnlyAPartOfWhatAPatternNeedsIsAGap(String regexAndLines) {
+    String[] parts = regexAndLines.split("; ", 2);
+    var format = Checked.format(parts[0], null, null, null);
+    Checked checked = Checked.of(log(parts[1]), format, FLAGS, "f[door]@a");
+    assertThat(checked.verdict()).isEqualTo("incomplete");
+    assertThat(checked.log.gaps()).singleElement().asString().startsWith("log:1: this text is");
   }
 
-  @Test
-  void aPatternForWhatNeverOccurredIsNamedAndNeverHolds() {
-    Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, "f: {raise: /api/}", "f@$p");
+  /** A misspelt pattern is also a right one for something that never occurred. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/api/", "tok"})
+  void aPatternThatMatchesNothingIsNamedAndNeverHolds(String pattern) {
+    String flags = "f: {raise: " + pattern + "}";
+    Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, flags, "f@$p");
     assertThat(checked.verdict()).isEqualTo("never-held");
     assertThat(checked.log.unmatched()).singleElement().asString().startsWith("flags:1: ");
   }
@@ -296,26 +298,14 @@ class UnreadTextTest {
     String text = log("a {'a':1}|request 7:|  took door|b {'b':1}|request 8:|  took door|");
     assertThat(check(text).verdict()).isEqualTo("incomplete");
     LogFormat longer =
-        new LogFormat(LogFormat.GOVECTOR.replace(".*)", ".*\\n.*)"), null, null, null);
+        Checked.format(LogFormat.GOVECTOR.replace(".*)", ".*\\n.*)"), null, null, null);
     assertThat(Checked.of(text, longer, FLAGS, TWO).verdict()).isEqualTo("detected");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a misspelt pattern is also a right one for something that never occurred",
-      withExceptions = AssertionError.class)
-  void aMisspeltPatternPreventsNeverHeld() {
-    Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, "f: {raise: tok}", "f@$p");
-    assertThat(checked.verdict()).isNotEqualTo("never-held");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the line may be mere output, so the events beside it are played as they were read",
-      withExceptions = AssertionError.class)
   void aReleaseOnALineOfNoEventRaisesNoFalseAlarm() {
     String text = A_HOLDS + "a {'a':2}|slow disk|left door|b {'a':2,'b':2}|took door|";
-    assertThat(check(text).verdict()).isNotEqualTo("detected");
+    assertThat(check(text).verdict()).isEqualTo("incomplete");
   }
 
   @Test

@@ -50,6 +50,14 @@ public final class LogOptions {
   @Nullable String execution;
 
   @Option(
+      names = "--ignore",
+      paramLabel = "REGEX",
+      description =
+          "Is found in text between events, such as a console's echo, that changes no flag. May be"
+              + " repeated.")
+  List<String> ignore = new ArrayList<>();
+
+  @Option(
       names = "--time-format",
       paramLabel = "FORMAT",
       description =
@@ -71,7 +79,7 @@ public final class LogOptions {
               ? LogText.read(System.in, "standard input")
               : LogText.read(file));
     }
-    LogFormat format = new LogFormat(regex, delimiter, execution, timeFormat);
+    LogFormat format = new LogFormat(regex, delimiter, execution, timeFormat, ignore);
     Log log = Log.read(texts, format, rules, watches, progress);
     if (sinceMicros != null && log.dayless() && sinceMicros >= TimeUnit.DAYS.toMicros(2)) {
       throw new BadInputException(
@@ -85,7 +93,10 @@ public final class LogOptions {
             + Units.number(log.trace().roster().size()));
     log.gaps().stream().limit(MAX_GAPS_TOLD).forEach(Terminal::tell);
     if (log.gaps().size() > MAX_GAPS_TOLD) {
-      Terminal.tell("in all, " + Units.number(log.gaps().size()) + " places show missing events");
+      Terminal.tell(
+          "in all, "
+              + Units.number(log.gaps().size())
+              + " places show missing events or unread text");
     }
     log.unmatched().forEach(Terminal::tell);
     return log.trace();
