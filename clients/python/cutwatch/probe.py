@@ -65,7 +65,7 @@ class Probe(_Handle):
 
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
-        """The stamp for an outgoing message, or to store beside a value."""
+        """The stamp for an outgoing message, or to store for whoever must wait for this process."""
         return self._call(lambda life: life.stamp(None))
 
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp("_w"))

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * run is configured the probe does nothing and its stamps are empty.
  *
  * <p>A stamp from this interface stands alone: it may be accepted late, twice, by many processes or
- * never. So it can also be stored beside a value in a database, and accepted by whoever reads it.
+ * never. So it can be stored, and accepted by a reader that could not have gone on without what it
+ * read. Keep a lock's stamp apart from the data that the lock guards, and outside the transaction
+ * that holds the lock: see "Stamps in a database" in docs/probe.md.
  */
 public interface Probe extends AutoCloseable {
   /** The name under which adapters put a stamp in a header. */
