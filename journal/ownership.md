@@ -17,11 +17,8 @@ Only the last was built. The others were dropped after reading the 4.4.0 client'
 | A topic of stamps | It must be created, and read from its start |
 | **The offsets of a second group, with no members** | Chosen. It is not fenced by the group's generation, and has no compare-and-set |
 
-With one stamp for each partition, an expelled member that wakes would overwrite its successor's, and the third owner would falsely overlap the
-second. A counter in the offset can fence that, but costs a write at each assignment, and a member that is paused before that write takes the newest
-number. So the value is a list: a writer removes only the stamps that it accepted, which its own covers. The list is as long as the number of owners that overlapped.
-
-A release waits only briefly for its write, and a successor waits for a late one: see [the broker that was away](bugs/W6-broker-away-at-handover.md).
+With one stamp for each partition, an expelled member that wakes would overwrite its successor's. So the value is a list: a writer removes only the stamps that it accepted, which its own covers.
+The list is as long as the number of owners that overlapped. A write can still erase another, which [the turns](handover-turns.md) make harmless.
 
 ## Curator
 

@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** The layout under `/cutwatch` changed, so all holders of a path need the new adapter. Other acquires still wait up to 10 s if ZooKeeper leaves just after the grant: a stamp cannot be accepted after the fact.
 
 **Test.** `HandoverTest`.
+
+**Since then.** No read or write is awaited for over 0.5 s. One that takes longer is a doubt, which is a gap only if a match depends on it: see [turns](../handover-turns.md).

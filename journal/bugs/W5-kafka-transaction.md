@@ -15,3 +15,5 @@ Found by the tester of `adapters`, a model.
 **Why the consumer cannot know.** A record is serialised in `send`, and a commit adds only the broker's marker. So the consumer gets the same bytes whether or not a flag fell before the commit. Only the producer could know, and a gap in its history does not stop the match, since its interval was still open when it sent.
 
 **Test.** `KafkaStampsTest.whatFollowsACommitIsAGap`, `aCommitThatNobodyReliesOnLeavesNoGap` and `aCommitThatNothingFollowsLeavesNoGap`. `aCommitIsStamped` is expected to fail.
+
+**Since then.** The commit is a doubt, recorded in `poll`. A correct program has its verdict back, an overlap in real time is reported, and only a match that depends on the commit is a gap. See `KafkaStampsTest.aMatchThatDependsOnACommitIsAGap` and the two tests after it.

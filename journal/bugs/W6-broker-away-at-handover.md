@@ -15,3 +15,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** One more write at each assignment, and 3 s at one that follows a kill. All members of a group need the new adapter.
 
 **Test.** `PartitionOwnershipTest`. `anOwnerThatExitsWhileTheBrokerIsAwayHandsOverCleanly` is expected to fail.
+
+**Since then.** The marks, the waits for a late stamp and the dates of stamps are gone, with their tests. A stamp that may be missing is a doubt: see [turns](../handover-turns.md). `GroupMemberTest` tests that.

@@ -15,3 +15,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** A stamp that an ACL refuses is still only logged.
 
 **Test.** `HandoverTest.aLatchThatClosesWhileTheServerIsSilentDoesNotWaitAndStillHandsOver`.
+
+**Since then.** A stamp that is lost or overtaken is a doubt, so the second write and the wait in `close` are gone: see [turns](../handover-turns.md). The tests are those of `HandoverTest` that end in `LeavesADoubt`.

@@ -15,3 +15,5 @@ Found by the tester of `adapters`, a model.
 **Why that stays open.** A pool's thread that reads record 4, raises a flag and reads record 5 makes the same calls whether the flag belongs to 4 or to 5. In the first case the overlap is real, and in the second it would be a false alarm.
 
 **Test.** `KafkaStampsTest`. `aBatchThatIsHandedToAnotherThreadDoesNotHideAnOverlap` is expected to fail.
+
+**Since then.** That guess is gone, with its tests. A record is accepted at the first call that tells of it: see [the rule of the hand-out](../kafka-hand-out.md). `KafkaStampsTest` tests that.

@@ -16,3 +16,5 @@ Found by the tester of `clients`, a model. 0.3.0, whose release waited for its w
 
 The next tester found that a thread for every write gave a process with 1,000 latches 2,000 threads in an outage. With none, the tester after that saw a latch's second retry pass its stamp.
 So all latches share one, which can leave a stamp waiting behind others: `SilentServerTest.latchesThatCloseMeanwhileTakeFewThreads` and `HandoverTest.soIsTheStampOfALatch`.
+
+**Since then.** A stamp that is lost or overtaken is a doubt, so the second write and the wait in `close` are gone: see [turns](../handover-turns.md). The tests are those of `HandoverTest` that end in `LeavesADoubt`.

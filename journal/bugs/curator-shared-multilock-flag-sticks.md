@@ -12,3 +12,5 @@ Found by the tester of the newest adapter fixes, a model.
 Now that needs the holder's own wrapper, as it did in 0.3.0: `norDoesOneThroughTheHoldersWrapper` is expected to fail. Taking the hold back after the refusal would race with the holder's release.
 
 **Tests.** `HandoverTest.threadsThatShareAMultiLockOfReadLocksHandItOver`, `aReleaseThatCuratorRefusesEndsNoHold` and `aLockOfNoThreadMayBeReleasedByAnother`.
+
+**Closed since.** Such a release lowers the flag only once Curator has agreed to it, unless the lock was wrapped with `lockOfAnyThread`. `norDoesOneThroughTheHoldersWrapper` passes.

@@ -13,3 +13,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** With ZooKeeper away, closing a client that has just released something takes up to a session timeout. After a longer outage the stamp is lost, as with any expired session.
 
 **Test.** `HandoverTest.aClientThatClosesBeforeItsStampIsWrittenStillHandsOver`.
+
+**Since then.** A stamp that is lost or overtaken is a doubt, so the second write and the wait in `close` are gone: see [turns](../handover-turns.md). The tests are those of `HandoverTest` that end in `LeavesADoubt`.

@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** A timed acquire can return up to 10 s late if ZooKeeper stalls just after the grant.
 
 **Test.** `HandoverTest.aStallThatOutlastsATimedAcquireLeavesNoGap`.
+
+**Since then.** No read or write is awaited for over 0.5 s. One that takes longer is a doubt, which is a gap only if a match depends on it: see [turns](../handover-turns.md).

@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model. [The fix for skipped records](kafka-
 **Cost.** Three small objects for each record. It also [cancelled the stamps of some unread records](kafka-older-record-cancels-a-newer-one.md).
 
 **Test.** `UnreadRecordsTest`, and `KafkaStampsTest.aBufferThatOutlivesItsPollsAndItsConsumerIsAcceptedAsItIsRead`.
+
+**Since then.** That guess is gone, with its tests. A record is accepted at the first call that tells of it: see [the rule of the hand-out](../kafka-hand-out.md). `KafkaStampsTest` tests that.

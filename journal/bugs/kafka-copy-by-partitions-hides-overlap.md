@@ -11,3 +11,5 @@ Found by the tester of the adapters' newest fixes, a model. [The fix for unread 
 **Cost.** A program that acts on a record unread because of its partition, after it reads an older one of that topic, can get a false alarm. It makes the same calls as the copy, so one of the two gets a wrong answer, and the copy is far more common. Such a copy of several topics is still accepted early.
 
 **Test.** `UnreadRecordsTest.aCopyOfSeveralPartitionsDoesNotHideAnOverlap`. `aRecordThatIsKnownOnlyByItsPartitionIsAcceptedThoughAnOlderOneIsRead`, which was a row of `aRecordThatWasToldApartIsNoPartOfACopy`, is expected to fail.
+
+**Since then.** That guess is gone, with its tests. A record is accepted at the first call that tells of it: see [the rule of the hand-out](../kafka-hand-out.md). `KafkaStampsTest` tests that.

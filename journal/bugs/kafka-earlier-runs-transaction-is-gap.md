@@ -10,4 +10,4 @@ Found by the tester of the adapters' newest fixes, a model. [The gap for a commi
 
 **Cost.** `Probe` has one more method for adapters, `isOfAnotherRun`.
 
-**Test.** `KafkaStampsTest.anotherRunsCommitLeavesNoGap`.
+**Test.** `KafkaStampsTest.anotherRunsCommitIsNoDoubt`.

@@ -15,3 +15,5 @@ Found in a review of the known issues, by a model.
 **Cost.** Once an owner has been killed or expelled, each assignment and release of its partitions makes one more read.
 
 **Test.** `ReleaseStampsTest.anExpelledMemberThatWritesTogetherWithItsSuccessorErasesNothing`. `aMemberThatIsPausedBetweenItsReadAndItsWriteErasesNothing` is expected to fail.
+
+**Since then.** The marks, the waits for a late stamp and the dates of stamps are gone, with their tests. A stamp that may be missing is a doubt: see [turns](../handover-turns.md). `GroupMemberTest` tests that.

@@ -13,3 +13,5 @@ Found by the tester of the adapters' newest fixes, a model. It is what [an earli
 **Still open.** An expelled member that lets go within that half second, and writes before the first read, is still hidden. Its stamp and time are those of a clean release on a host whose clock is a little ahead.
 
 **Test.** `ReleaseStampsTest.aReleaseDuringASlowFirstReadOverlapsUnlessItsMemberHadLeft` and `anEarlierReleaseCountsThoughTheFirstReadIsSlow`. `aReleaseJustAfterTheAssignmentOverlaps` is expected to fail, and for the cost so is `anEarlierReleaseCountsThoughTheFirstReadOutlastsItsClocksLead`.
+
+**Since then.** The marks, the waits for a late stamp and the dates of stamps are gone, with their tests. A stamp that may be missing is a doubt: see [turns](../handover-turns.md). `GroupMemberTest` tests that.

@@ -11,3 +11,5 @@ Found by the tester of `clients`, a model.
 **Cost.** The registry of metrics is reached by reflection. Behind a wrapper of the consumer it is not reached, and the flag stays true.
 
 **Test.** `PartitionOwnershipTest.aConsumerThatClosesWithNoCallbackStillHandsOver`.
+
+**Since then.** The successor no longer waits. If it reads before that stamp is stored, it has [a doubt](../handover-turns.md).

@@ -13,3 +13,5 @@ Found by the tester of `adapters`, a model. No release had it.
 **Cost.** None. With such settings, a stamp that comes after the shortened wait is still missed, and the manual says so.
 
 **Test.** `ReleaseStampsTest.aReleaseDoesNotQueueBehindAWaitThatItsAssignmentGaveUp`.
+
+**Since then.** The marks, the waits for a late stamp and the dates of stamps are gone, with their tests. A stamp that may be missing is a doubt: see [turns](../handover-turns.md). `GroupMemberTest` tests that.

@@ -11,3 +11,5 @@ Found by the tester of the adapters' newest fixes, a model.
 **Cost.** If the old owner's clock is behind, an overlap shorter than that lag can be hidden.
 
 **Test.** `ReleaseStampsTest.aStampThatWasTakenBeforeTheAssignmentMayArriveAfterIt`.
+
+**Since then.** The marks, the waits for a late stamp and the dates of stamps are gone, with their tests. A stamp that may be missing is a doubt: see [turns](../handover-turns.md). `GroupMemberTest` tests that.

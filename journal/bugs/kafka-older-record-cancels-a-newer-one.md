@@ -15,3 +15,5 @@ Found by the tester of the clients' newest fixes, a model. [The fix for buffers]
 **Not taken.** A gap wherever a flag changes while copied records wait. Every program that copies a batch would lose `never-held`, and most of its detections, even of overlaps in real time, which 0.3.0 finds.
 
 **Test.** `UnreadRecordsTest.readingABufferDoesNotPutBackAnotherConsumersRecord`, `anUnreadRecordIsAcceptedThoughAnOlderOneOfItsConsumerIsRead` and `aRecordThatWasToldApartIsNoPartOfACopy`. Expected to fail: `recordsThatAreOnlyCountedAreAcceptedThoughTheFirstIsRead`, `buffersThatAreSortedByTopicDoNotHideAnOverlap` and `aBufferThatTwoConsumersFillDoesNotHideAnOverlap`.
+
+**Since then.** That guess is gone, with its tests. A record is accepted at the first call that tells of it: see [the rule of the hand-out](../kafka-hand-out.md). `KafkaStampsTest` tests that.

@@ -13,3 +13,5 @@ Found by the tester of `clients`, a model. It came with [an earlier fix](kafka-f
 **Cost.** A partition's metadata is about twice as long. `vector` stamps above about half of `offset.metadata.max.bytes` take a second write, and refusing one leaves a gap.
 
 **Test.** In `ReleaseStampsTest`, the three `anEarlierOwnerIsOrderedThough…`, `aStampThatHasNoRoomForThoseItReplacesStillOrdersItsSuccessor` and `refusingAStampThatHadNoRoomForThoseItReplacedLeavesAGap`.
+
+**Since then.** The marks, the waits for a late stamp and the dates of stamps are gone, with their tests. A stamp that may be missing is a doubt: see [turns](../handover-turns.md). `GroupMemberTest` tests that.

@@ -11,3 +11,5 @@ Found by the tester of `clients`, a model. It is what [an earlier fix](kafka-wak
 **Cost.** If the listener throws inside `close` or `unsubscribe` in the consumer protocol, the member's mark stays, and the next owner waits up to 3 s. The flag is false between the two calls, since the adapter cannot tell whether a second will come. That can hide an overlap, as `PartitionOwnershipTest.aMemberThatIsExpelledAfterAFailedRevocationOverlaps` shows.
 
 **Test.** `PartitionOwnershipTest.aRevocationThatFailedInTheConsumerProtocolIsStampedAgainWhenItIsRepeated` and `ReleaseStampsTest.storedStampsGrowWithNeitherOwnersNorRepeats`.
+
+**Since then.** The flag stays true from the failed call until its repeat returns, the consumer closes, or its next assignment lacks the partition. So the expelled member is found. The cost is under [turns](../handover-turns.md#what-no-adapter-can-tell-apart).

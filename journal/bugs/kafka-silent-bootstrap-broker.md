@@ -11,3 +11,5 @@ Found by the tester of `clients`, a model.
 **Not taken.** Short timeouts in the client's settings passed with Kafka 4.4, but 2.8 still waited on the silent address.
 
 **Test.** `PartitionOwnershipTest.aSilentBootstrapAddressKeepsTheStamps`.
+
+**Since then.** The addresses are tried in turn only as the adapter connects, for a second each, while the consumer joins its group.

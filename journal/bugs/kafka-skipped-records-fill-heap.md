@@ -7,3 +7,5 @@ Found by the tester of `adapters`, a model. [Accepting a record when it is read]
 **Fix.** Only their stamps are kept. The first fix, by which each new batch accepted what was left of the one before, [hid overlaps](kafka-buffer-across-polls-hides-overlap.md).
 
 **Test.** `UnreadRecordsTest`.
+
+**Since then.** That guess is gone, with its tests. A record is accepted at the first call that tells of it: see [the rule of the hand-out](../kafka-hand-out.md). `KafkaStampsTest` tests that.

@@ -15,3 +15,5 @@ Found by the tester of `clients`, a model. [The wait for a late stamp](W6-broker
 A consumer that closes with no callback takes its stamp only after it has left the group, so its time says nothing, and it always counts.
 
 **Test.** `ReleaseStampsTest.aReleaseDuringItsSuccessorsWaitOverlapsUnlessItsMemberHadLeft` and `aStampThatWasTakenBeforeTheAssignmentMayArriveAfterIt`. `anAssignmentDoesNotWaitForAnOwnerThatWasExpelled` is expected to fail.
+
+**Since then.** The marks, the waits for a late stamp and the dates of stamps are gone, with their tests. A stamp that may be missing is a doubt: see [turns](../handover-turns.md). `GroupMemberTest` tests that.

@@ -1,13 +1,18 @@
 package io.cutwatch.curator;
 
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.ownership.OwnedFlag;
 import java.util.Objects;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListener;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
+import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+import org.apache.curator.framework.recipes.locks.InterProcessReadWriteLock;
+import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
 import org.apache.curator.framework.recipes.locks.Lease;
 import org.apache.curator.utils.PathUtils;
+import org.apache.curator.utils.ZKPaths;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +28,13 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class CuratorOwnership {
-  /** A flag belongs to its probe, and a process may hold one path through several clients. */
-  private static final HoldCounts COUNTS = new HoldCounts();
+  /** Where a semaphore keeps its holders' nodes, under its path. */
+  private static final String LEASES = "leases";
 
   private final Probe probe;
   private final CuratorFramework client;
   private final String stampRoot;
+  private final String keyPrefix;
 
   /** Keeps the stamps under {@code /cutwatch}, in the client's namespace. */
   public CuratorOwnership(Probe probe, CuratorFramework client) {
@@ -40,9 +46,20 @@ public final class CuratorOwnership {
    *     every recipe's path
    */
   public CuratorOwnership(Probe probe, CuratorFramework client, String stampRoot) {
+    this(probe, client, stampRoot, "");
+  }
+
+  private CuratorOwnership(
+      Probe probe, CuratorFramework client, String stampRoot, String keyPrefix) {
     this.probe = probe;
     this.client = client;
     this.stampRoot = PathUtils.validatePath(stampRoot);
+    this.keyPrefix = keyPrefix;
+  }
+
+  /** A copy whose keys start with this text, to tell one path of two ensembles or chroots apart. */
+  public CuratorOwnership withKeyPrefix(String prefix) {
+    return new CuratorOwnership(probe, client, stampRoot, prefix);
   }
 
   /** A new latch, whose flag is true while {@link LeaderLatch#hasLeadership} is. */
@@ -53,7 +70,7 @@ public final class CuratorOwnership {
   /** A new latch, whose flag is true while {@link LeaderLatch#hasLeadership} is. */
   public LeaderLatch latch(String flag, String path, String id, LeaderLatch.CloseMode closeMode) {
     return probe.isEnabled()
-        ? new StampedLatch(client, path, id, closeMode, resource(flag, path))
+        ? new StampedLatch(client, path, id, closeMode, exclusive(flag, path))
         : new LeaderLatch(client, path, id, closeMode);
   }
 
@@ -61,7 +78,7 @@ public final class CuratorOwnership {
   public LeaderSelectorListener selectorListener(
       String flag, String path, LeaderSelectorListener application) {
     return probe.isEnabled()
-        ? new SelectorListener(application, resource(flag, path), client)
+        ? new SelectorListener(application, exclusive(flag, path), client)
         : application;
   }
 
@@ -70,7 +87,29 @@ public final class CuratorOwnership {
    * Give the two halves of a read-write lock the same path, and different flags.
    */
   public InterProcessLock lock(String flag, String path, InterProcessLock lock) {
-    return probe.isEnabled() ? new StampedLock(lock, resource(flag, path)) : lock;
+    return wrap(flag, path, lock, lock instanceof InterProcessSemaphoreMutex);
+  }
+
+  /**
+   * As {@link #lock}, for one that a thread may release though another acquired it, such as a
+   * multi-lock of semaphore mutexes. A plain {@link InterProcessSemaphoreMutex} is known to be one.
+   */
+  public InterProcessLock lockOfAnyThread(String flag, String path, InterProcessLock lock) {
+    return wrap(flag, path, lock, /* isOfAnyThread= */ true);
+  }
+
+  private InterProcessLock wrap(
+      String flag, String path, InterProcessLock lock, boolean isOfAnyThread) {
+    if (!probe.isEnabled()) {
+      return lock;
+    }
+    boolean isMutex =
+        lock instanceof InterProcessMutex && !(lock instanceof InterProcessReadWriteLock.ReadLock);
+    Resource resource =
+        lock instanceof InterProcessSemaphoreMutex
+            ? resource(flag, path, ZKPaths.makePath(path, LEASES), /* isExclusive= */ true)
+            : resource(flag, path, path, isMutex);
+    return new StampedLock(lock, resource, isOfAnyThread);
   }
 
   /**
@@ -80,14 +119,20 @@ public final class CuratorOwnership {
   public @Nullable Lease lease(String flag, String path, @Nullable Lease lease) {
     return lease == null || !probe.isEnabled()
         ? lease
-        : StampedLease.of(lease, resource(flag, path));
+        : StampedLease.of(
+            lease, resource(flag, path, ZKPaths.makePath(path, LEASES), /* isExclusive= */ false));
   }
 
-  private Resource resource(String flag, String path) {
+  private Resource exclusive(String flag, String path) {
+    return resource(flag, path, path, /* isExclusive= */ true);
+  }
+
+  private Resource resource(String flag, String path, String queue, boolean isExclusive) {
     // Older releases of Curator give null after usingNamespace(null).
     String namespace = Objects.requireNonNullElse(client.getNamespace(), "");
     String key = (namespace.isEmpty() ? "" : "/" + namespace) + PathUtils.validatePath(path);
-    ReleaseStamps stamps = new ReleaseStamps(probe, client, stampRoot);
-    return new Resource(path, stamps, new HoldCounts.Key(probe.keyedFlag(flag), key), COUNTS);
+    OwnedFlag owned = new OwnedFlag(probe.keyedFlag(flag), keyPrefix + key);
+    StampNode stamps = new StampNode(client, stampRoot, path);
+    return new Resource(probe, client, owned, stamps, queue, isExclusive);
   }
 }

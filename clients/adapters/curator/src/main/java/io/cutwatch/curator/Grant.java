@@ -1,5 +1,6 @@
 package io.cutwatch.curator;
 
+import io.cutwatch.probe.ownership.OwnedFlag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param recipe compared by identity
  * @param thread the one that acquired a lock, or null for a lease
  */
-record Grant(Object recipe, HoldCounts.Key flag, @Nullable Thread thread) {
+record Grant(Object recipe, OwnedFlag flag, @Nullable Thread thread) {
   @Override
   @SuppressWarnings("ReferenceEquality")
   public boolean equals(@Nullable Object other) {

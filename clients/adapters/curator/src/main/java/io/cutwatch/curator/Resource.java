@@ -1,83 +1,102 @@
 package io.cutwatch.curator;
 
-import java.util.function.Consumer;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.ownership.Handovers;
+import io.cutwatch.probe.ownership.Handovers.Found;
+import io.cutwatch.probe.ownership.OwnedFlag;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.utils.ThreadUtils;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
-/** What a recipe guards: its path, and the flag that says that this process holds it. */
-final class Resource {
-  private final String path;
-  private final ReleaseStamps stamps;
-  private final HoldCounts.Key flag;
-  private final HoldCounts counts;
-
-  Resource(String path, ReleaseStamps stamps, HoldCounts.Key flag, HoldCounts counts) {
-    this.path = path;
-    this.stamps = stamps;
-    this.flag = flag;
-    this.counts = counts;
-  }
-
-  HoldCounts.Key flag() {
-    return flag;
-  }
+/**
+ * What a recipe guards, with the flag that says that this process holds it.
+ *
+ * @param queue the parent of the contenders' nodes
+ * @param isExclusive whether it is known to have one holder at a time
+ */
+record Resource(
+    Probe probe,
+    CuratorFramework client,
+    OwnedFlag flag,
+    StampNode stamps,
+    String queue,
+    boolean isExclusive) {
+  /** The client's retries may be endless, so they do not run on the application's threads. */
+  static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(ThreadUtils.newGenericThreadFactory("cutwatch-curator"));
 
   /** Call this once ZooKeeper has granted the resource, before the application is told. */
   Hold acquired() {
-    return acquired(startReading());
+    Hold hold = granted();
+    hold.raiseFlag();
+    return hold;
   }
 
-  StampRead startReading() {
-    return stamps.startReading(path);
+  /** Reads the earlier holders' stamps, for a hold whose flag is yet to rise. */
+  Hold granted() {
+    Hold hold = new Hold(this);
+    Reading reading = Handovers.await(THREADS.submit(hold::read));
+    if (reading != null) {
+      hold.reading = reading;
+    }
+    return hold;
   }
 
-  Hold acquired(StampRead read) {
-    ReleaseStamps.Found found = read.await();
-    stamps.accept(found);
-    counts.add(flag);
-    return new Hold(found);
-  }
+  private record Reading(Found found, @Nullable Turn turn) {}
 
   /** One grant of the resource. Its callers make one call at a time. */
-  final class Hold {
-    private final ReleaseStamps.Found found;
-    private boolean raised = true;
-    private volatile @Nullable StampWrite write;
+  static final class Hold {
+    private final Resource resource;
+    private volatile @Nullable ZooKeeper session;
+    private Reading reading = new Reading(Found.NOTHING, null);
+    private boolean isRaised;
 
-    private Hold(ReleaseStamps.Found found) {
-      this.found = found;
+    private Hold(Resource resource) {
+      this.resource = resource;
+    }
+
+    private Reading read() throws Exception {
+      session = resource.client.getZookeeperClient().getZooKeeper();
+      Stat queue = resource.client.checkExists().forPath(resource.queue);
+      Turn turn = queue == null ? null : Turn.of(queue);
+      return new Reading(resource.stamps.read(turn), turn);
+    }
+
+    void raiseFlag() {
+      Handovers.accept(resource.probe, List.of(reading.found()));
+      isRaised = true;
+      resource.flag.addOwner(null);
     }
 
     void lowerFlag() {
-      if (raised) {
-        raised = false;
-        counts.remove(flag);
+      if (isRaised) {
+        isRaised = false;
+        resource.flag.removeOwner(null);
       }
     }
 
-    /** Call this before the recipe deletes its node, and waits for that. It does not wait. */
+    /** Call this just before the recipe deletes its node. It does not wait. */
     void release() {
-      leaveStamp(StampWrite::bypassEventThread);
+      Turn turn = reading.turn();
+      leaveStamp(resource.isExclusive && turn != null ? turn.next().name() : null);
     }
 
-    /** The same, for a recipe that does not wait for its delete. */
-    void releaseInBackground() {
-      leaveStamp(StampWrite::bypassEventThreadInTurn);
+    /** For a holder that keeps its node, and so may hold again in the same turn. */
+    void suspend() {
+      leaveStamp(null);
     }
 
-    private void leaveStamp(Consumer<StampWrite> bypass) {
+    private void leaveStamp(@Nullable String nextTurn) {
       lowerFlag();
-      StampWrite started = stamps.leave(path, found);
-      write = started;
-      if (started != null) {
-        bypass.accept(started);
-      }
-    }
-
-    /** Waits for the stamp of a release, if there was one. Any thread may call this. */
-    void finishStamp() {
-      StampWrite started = write;
-      if (started != null) {
-        started.finish();
+      ZooKeeper holding = session;
+      if (holding != null) {
+        resource.stamps.write(
+            holding, Handovers.entry(resource.probe, nextTurn), reading.found().entries());
       }
     }
   }

@@ -1,21 +1,18 @@
 package io.cutwatch.curator;
 
-import java.time.Duration;
+import io.cutwatch.probe.ownership.Handovers;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.CuratorEvent;
 import org.apache.curator.framework.api.CuratorEventType;
 import org.apache.curator.framework.api.CuratorListener;
-import org.apache.curator.framework.imps.CuratorFrameworkState;
 import org.apache.curator.framework.listen.Listenable;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListener;
 import org.apache.curator.framework.state.ConnectionState;
 
 /** Holds a resource throughout the application's {@code takeLeadership}. */
 final class SelectorListener implements LeaderSelectorListener {
-  private static final Duration TIME_TO_RETURN = Duration.ofMillis(500);
-
   private final LeaderSelectorListener application;
   private final Resource resource;
   private final Listenable<CuratorListener> clientEvents;
@@ -29,7 +26,7 @@ final class SelectorListener implements LeaderSelectorListener {
   @Override
   public void takeLeadership(CuratorFramework leader) throws Exception {
     Resource.Hold hold = resource.acquired();
-    Term term = new Term(hold);
+    Term term = new Term();
     clientEvents.addListener(term);
     try {
       application.takeLeadership(leader);
@@ -37,10 +34,7 @@ final class SelectorListener implements LeaderSelectorListener {
       term.returned = true;
       hold.release();
       term.stamped.countDown();
-      // A close that has begun may miss the stamp's own listener.
-      if (leader.getState() == CuratorFrameworkState.STARTED) {
-        clientEvents.removeListener(term);
-      }
+      clientEvents.removeListener(term);
     }
   }
 
@@ -57,19 +51,14 @@ final class SelectorListener implements LeaderSelectorListener {
   private static final class Term implements CuratorListener {
     private final Thread leader = Thread.currentThread();
     private final CountDownLatch stamped = new CountDownLatch(1);
-    private final Resource.Hold hold;
     private volatile boolean returned;
-
-    Term(Resource.Hold hold) {
-      this.hold = hold;
-    }
 
     @Override
     public void eventReceived(CuratorFramework client, CuratorEvent event) {
       if (event.getType() != CuratorEventType.CLOSING || leader.equals(Thread.currentThread())) {
         return;
       }
-      long deadlineNs = System.nanoTime() + TIME_TO_RETURN.toNanos();
+      long deadlineNs = System.nanoTime() + Handovers.PATIENCE.toNanos();
       boolean interrupted = false;
       while (stamped.getCount() > 0 && mayBeReturning() && deadlineNs - System.nanoTime() > 0) {
         try {
@@ -78,7 +67,6 @@ final class SelectorListener implements LeaderSelectorListener {
           interrupted = true;
         }
       }
-      hold.finishStamp();
       if (interrupted) {
         Thread.currentThread().interrupt();
       }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A latch that changes its flag before the application can see a change of leadership. A listener
  * would not do: Curator calls listeners in no order, and on closing deletes its node before it
- * calls any. Curator changes leadership under this object's monitor.
+ * calls any. Curator changes leadership, and calls its listeners, under this object's monitor.
  */
 final class StampedLatch extends LeaderLatch {
   private final StandardListenerManager<LeaderLatchListener> application =
@@ -24,7 +24,9 @@ final class StampedLatch extends LeaderLatch {
   private boolean announced;
 
   private final Resource resource;
-  private @Nullable StampRead reading;
+
+  /** Rises at each change of leadership, so that a reading that outlasts its own is dropped. */
+  private long changes;
 
   /** Outlives a suspended connection, which ends the leadership but leaves the node in place. */
   private Resource.@Nullable Hold latest;
@@ -49,15 +51,14 @@ final class StampedLatch extends LeaderLatch {
 
   /** This is ZooKeeper's event thread, which must not wait, so the leadership is held back. */
   private synchronized void elected() {
-    StampRead read = resource.startReading();
-    reading = read;
-    read.whenDone(() -> lead(read));
+    long election = ++changes;
+    Resource.THREADS.execute(() -> lead(election, resource.granted()));
   }
 
-  private synchronized void lead(StampRead read) {
-    if (read.equals(reading)) {
-      reading = null;
-      latest = resource.acquired(read);
+  private synchronized void lead(long election, Resource.Hold hold) {
+    if (election == changes) {
+      hold.raiseFlag();
+      latest = hold;
       leading = true;
       announced = true;
       application.forEach(LeaderLatchListener::isLeader);
@@ -71,24 +72,17 @@ final class StampedLatch extends LeaderLatch {
     if (announced) {
       announced = false;
       application.forEach(LeaderLatchListener::notLeader);
-      leaveStamp();
+      if (latest != null) {
+        latest.suspend();
+      }
     }
   }
 
   private void stopLeading() {
     leading = false;
-    if (reading != null) {
-      reading.cancel();
-      reading = null;
-    }
+    changes++;
     if (latest != null) {
       latest.lowerFlag();
-    }
-  }
-
-  private void leaveStamp() {
-    if (latest != null) {
-      latest.releaseInBackground();
     }
   }
 
@@ -96,8 +90,10 @@ final class StampedLatch extends LeaderLatch {
   public synchronized void close(CloseMode closeMode) throws IOException {
     Objects.requireNonNull(closeMode, "closeMode cannot be null");
     stopLeading();
-    leaveStamp();
-    latest = null;
+    if (latest != null) {
+      latest.release();
+      latest = null;
+    }
     super.close(closeMode);
   }
 

@@ -1,23 +1,28 @@
 package io.cutwatch.curator;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
-import org.apache.curator.framework.recipes.locks.InterProcessMutex;
-import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
 import org.jspecify.annotations.Nullable;
 
 /** A lock that holds its resource from the outermost acquire to the outermost release. */
 final class StampedLock implements InterProcessLock {
-  private record Entered(Resource.Hold hold, int depth, StampedLock wrapper) {}
+  private record Entered(Resource.Hold hold, int depth) {}
 
+  private static final System.Logger LOG = System.getLogger("io.cutwatch.curator");
   private static final Map<Grant, Entered> ENTERED = new ConcurrentHashMap<>();
 
   private final InterProcessLock lock;
   private final Resource resource;
+  private final boolean isOfAnyThread;
 
-  StampedLock(InterProcessLock lock, Resource resource) {
+  /**
+   * @param isOfAnyThread whether a thread may release what another has acquired
+   */
+  StampedLock(InterProcessLock lock, Resource resource, boolean isOfAnyThread) {
+    this.isOfAnyThread = isOfAnyThread;
     this.lock = lock;
     this.resource = resource;
   }
@@ -43,20 +48,35 @@ final class StampedLock implements InterProcessLock {
     ENTERED.put(
         grant(),
         outer == null
-            ? new Entered(resource.acquired(), 1, this)
-            : new Entered(outer.hold(), outer.depth() + 1, outer.wrapper()));
+            ? new Entered(resource.acquired(), 1)
+            : new Entered(outer.hold(), outer.depth() + 1));
   }
 
   @Override
   public void release() throws Exception {
-    Grant ending = ending();
-    Entered entered = ENTERED.remove(ending);
+    Grant own = grant();
+    Optional<Grant> ending = ENTERED.containsKey(own) ? Optional.of(own) : grantOfAnotherThread();
+    if (ending.isEmpty() || ending.get().equals(own) || isOfAnyThread) {
+      ending.ifPresent(StampedLock::exit);
+      lock.release();
+      return;
+    }
+    // Curator may refuse, so the flag stays true until it has agreed.
+    lock.release();
+    exit(ending.get());
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "cutwatch: another thread released {0}, so its flag fell late. Wrap it with lockOfAnyThread",
+        resource.flag().key());
+  }
+
+  private static void exit(Grant grant) {
+    Entered entered = ENTERED.remove(grant);
     if (entered != null && entered.depth() > 1) {
-      ENTERED.put(ending, new Entered(entered.hold(), entered.depth() - 1, entered.wrapper()));
+      ENTERED.put(grant, new Entered(entered.hold(), entered.depth() - 1));
     } else if (entered != null) {
       entered.hold().release();
     }
-    lock.release();
   }
 
   /** Each thread has its own, since several may hold a lock that is made of read locks. */
@@ -64,21 +84,8 @@ final class StampedLock implements InterProcessLock {
     return new Grant(lock, resource.flag(), Thread.currentThread());
   }
 
-  private Grant ending() {
-    Grant own = grant();
-    return ENTERED.containsKey(own)
-        ? own
-        : ENTERED.entrySet().stream()
-            .filter(other -> own.isOfSameLock(other.getKey()) && mayEnd(other.getValue()))
-            .map(Map.Entry::getKey)
-            .findAny()
-            .orElse(own);
-  }
-
-  /** Only a mutex and a semaphore say whether Curator lets this thread release another's hold. */
-  private boolean mayEnd(Entered ofAnotherThread) {
-    return lock instanceof InterProcessSemaphoreMutex
-        || (!(lock instanceof InterProcessMutex) && equals(ofAnotherThread.wrapper()));
+  private Optional<Grant> grantOfAnotherThread() {
+    return ENTERED.keySet().stream().filter(grant()::isOfSameLock).findAny();
   }
 
   @Override

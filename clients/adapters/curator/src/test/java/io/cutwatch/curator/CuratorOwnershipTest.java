@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class CuratorOwnershipTest {
@@ -109,7 +110,7 @@ class CuratorOwnershipTest {
   }
 
   @Test
-  void aReleaseAfterTheSessionExpiredOrdersNothing() throws Exception {
+  void aReleaseAfterTheSessionExpiredLeavesADoubt() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       CuratorFramework client = server.client();
       InterProcessLock a = mutex(run, "a", client);
@@ -117,8 +118,61 @@ class CuratorOwnershipTest {
       server.expire(client);
       a.release();
       mutex(run, "b", server.client()).acquire();
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+    }
+  }
+
+  @Test
+  void aHolderThatOutlastsItsSessionOverlapsWithItsSuccessor() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      InterProcessLock a = mutex(run, "a", client);
+      a.acquire();
+      server.expire(client);
+      mutex(run, "b", server.client()).acquire();
+      a.release();
       assertThat(Overlaps.found(run, "lock")).containsExactly("/app/locks/one a+b");
     }
+  }
+
+  /** A doubt at the first holder, or at a clean handover, would leave these gaps. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mutex", "semaphore mutex", "write lock", "latch"})
+  void workThatOutlastsAReleaseIsFoundThoughItEndedInTime(String recipe) throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("works")))) {
+      run.probe("z").keyedFlag("works").set(1, true);
+      run.probe("z").keyedFlag("works").set(1, false);
+      for (String name : List.of("a", "b", "c")) {
+        Probe probe = run.probe(name);
+        AutoCloseable held = hold(recipe, probe, server.client());
+        probe.keyedFlag("works").set(1, true);
+        held.close();
+        probe.keyedFlag("works").set(1, false);
+      }
+      assertThat(Overlaps.found(run, "works")).hasSize(6);
+    }
+  }
+
+  private static AutoCloseable hold(String recipe, Probe probe, CuratorFramework client)
+      throws Exception {
+    CuratorOwnership ownership = new CuratorOwnership(probe, client);
+    if (recipe.equals("latch")) {
+      LeaderLatch latch = ownership.latch("holds", PATH, "id");
+      latch.start();
+      latch.await();
+      return latch;
+    }
+    InterProcessLock lock =
+        ownership.lock(
+            "holds",
+            PATH,
+            switch (recipe) {
+              case "mutex" -> new InterProcessMutex(client, PATH);
+              case "write lock" -> new InterProcessReadWriteLock(client, PATH).writeLock();
+              default -> new InterProcessSemaphoreMutex(client, PATH);
+            });
+    lock.acquire();
+    return lock::release;
   }
 
   @Test
@@ -239,7 +293,7 @@ class CuratorOwnershipTest {
       taking(mutex(run, "b", server.client()), 1).call();
       WatchReport report = run.finish().watches().get(0);
       assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
-      assertThat(report.gaps()).extracting(gap -> gap.process()).containsOnly("b");
+      assertThat(report.gaps()).hasSize(1);
     }
   }
 

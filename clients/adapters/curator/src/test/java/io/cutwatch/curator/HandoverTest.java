@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
@@ -31,25 +32,21 @@ import org.apache.curator.framework.recipes.locks.InterProcessReadWriteLock;
 import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreMutex;
 import org.apache.curator.framework.recipes.locks.InterProcessSemaphoreV2;
 import org.apache.curator.framework.recipes.locks.Lease;
-import org.apache.curator.utils.ZookeeperFactory;
-import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
-import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leaderships that end while the server is away, or as the client closes. */
 @Timeout(120)
 class HandoverTest {
   private static final String PATH = "/election";
-  private static final String STAMPS = "/cutwatch/%2Felection";
 
   @AutoClose private final Server server;
 
@@ -74,83 +71,45 @@ class HandoverTest {
   }
 
   @Test
-  void aClientThatClosesBeforeItsStampIsWrittenStillHandsOver() throws Exception {
-    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
-      CuratorFramework client = server.client();
-      LeaderLatch a = latch(run, "a", client);
-      a.await();
-      LeaderLatch b = latch(run, "b", server.client());
-      server.ignore(client);
-      a.close();
-      server.closeAndDisconnect(client);
-      b.await();
-      assertThat(Overlaps.found(run, "leader")).isEmpty();
-    }
+  void aClientThatClosesBeforeItsStampIsWrittenLeavesADoubt() throws Exception {
+    assertThat(verdictIfAStampIsLostBy(server::closeAndDisconnect)).isEqualTo(Verdict.INCOMPLETE);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the stamp is lost with the session, and the successor cannot tell",
-      withExceptions = AssertionError.class)
-  void aReleaseInAnOutageThatOutlastsTheSessionIsNoOverlap() throws Exception {
-    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
-      CuratorFramework client = server.client();
-      LeaderLatch a = latch(run, "a", client);
-      a.await();
-      LeaderLatch b = latch(run, "b", server.client());
-      server.ignore(client);
-      a.close();
-      server.expire(client);
-      b.await();
-      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
-    }
+  void aReleaseInAnOutageThatOutlastsTheSessionLeavesADoubt() throws Exception {
+    assertThat(verdictIfAStampIsLostBy(server::expire)).isEqualTo(Verdict.INCOMPLETE);
   }
 
-  /** The recipe's delete waits for the stamp here, so that nothing depends on a race. */
-  @Test
-  void aStampIsWrittenAgainWhileTheEventThreadIsBusy() throws Exception {
-    handOverWithABusyEventThread(server.client(), true);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a release does not wait for its stamp, so the recipe's retry can go first",
-      withExceptions = AssertionError.class)
-  @SuppressWarnings("try")
-  void aReleaseIsStampedThoughTheAdaptersThreadStallsToo() throws Exception {
-    CountDownLatch scheduled = new CountDownLatch(1);
-    ZookeeperFactory stalling =
-        (address, timeoutMs, watcher, readOnly) ->
-            new ZooKeeper(address, timeoutMs, watcher, readOnly) {
-              @Override
-              public String create(String path, byte[] data, List<ACL> access, CreateMode mode)
-                  throws KeeperException, InterruptedException {
-                if (path.startsWith("/app" + STAMPS + "/")) {
-                  scheduled.await();
-                }
-                return super.create(path, data, access, mode);
-              }
-            };
-    try {
-      handOverWithABusyEventThread(server.client(stalling), false);
-    } finally {
-      scheduled.countDown();
-    }
-  }
-
-  private void handOverWithABusyEventThread(CuratorFramework client, boolean deleteAwaitsStamp)
+  /** An earlier leader's stamp is there, and must not pass for that of a. */
+  private Verdict verdictIfAStampIsLostBy(ThrowingConsumer<CuratorFramework> fault)
       throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+      try (LeaderLatch earlier = latch(run, "z", server.client())) {
+        earlier.await();
+      }
+      CuratorFramework client = server.client();
+      LeaderLatch a = latch(run, "a", client);
+      a.await();
+      LeaderLatch b = latch(run, "b", server.client());
+      server.ignore(client);
+      a.close();
+      fault.accept(client);
+      b.await();
+      return Overlaps.verdict(run, "leader");
+    }
+  }
+
+  /** The recipe's retry needs no callback, and so overtakes that of the stamp. */
+  @Test
+  void aReleaseThatOvertakesItsStampLeavesADoubt() throws Exception {
     Semaphore reloaded = new Semaphore(0);
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
-      CuratorFramework other = server.client();
+      CuratorFramework client = server.client();
       InterProcessLock cutAsItReleases =
           new InterProcessMutex(client, PATH) {
             @Override
             public void release() throws Exception {
               server.cutIgnored();
-              while (deleteAwaitsStamp && other.getChildren().forPath(STAMPS).isEmpty()) {
-                Thread.sleep(10);
-              }
               super.release();
             }
           };
@@ -160,34 +119,30 @@ class HandoverTest {
       keepEventThreadBusy(client, reloaded);
       server.ignore(client);
       lock.release();
-      lockOnce(run, "b", other, PATH);
-      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+      lockOnce(run, "b", server.client(), PATH);
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
     } finally {
       reloaded.release();
     }
   }
 
   @Test
-  void soIsTheStampOfALatch() throws Exception {
-    Semaphore reloaded = new Semaphore(0);
-    try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
+  void aHolderWithoutTheAdapterLeavesADoubtThoughTheQueueWasMadeAgain() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       CuratorFramework client = server.client();
-      CuratorFramework other = server.client();
-      LeaderLatch latch = new CuratorOwnership(run.probe("a"), client).latch("leader", PATH, "a");
-      latch.start();
-      latch.await();
-      keepEventThreadBusy(client, reloaded);
-      server.ignore(client);
-      latch.close();
-      server.cutIgnored();
-      List<String> stamps = List.of();
-      for (int look = 0; look < 3_000 && stamps.isEmpty(); look++) {
-        Thread.sleep(10);
-        stamps = other.getChildren().forPath("/cutwatch/%2Felection");
-      }
-      assertThat(stamps).hasSize(1);
-    } finally {
-      reloaded.release();
+      lockOnce(run, "z", client, PATH);
+      client.delete().forPath(PATH);
+      InterProcessLock bare = new InterProcessMutex(client, PATH);
+      bare.acquire();
+      run.probe("a").keyedFlag("lock").set("/app" + PATH, true);
+      run.probe("a").keyedFlag("lock").set("/app" + PATH, false);
+      bare.release();
+      lockOnce(run, "b", client, PATH);
+      WatchReport report = run.finish().watches().get(0);
+      assertThat(report.detections())
+          .as("only a's overlap with z, which nothing in a's history orders")
+          .allSatisfy(found -> assertThat(found.detection().bindings()).doesNotContainValue("b"));
+      assertThat(report.gaps()).isNotEmpty();
     }
   }
 
@@ -260,9 +215,6 @@ class HandoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a multi-lock does not say whether another thread may release it",
-      withExceptions = AssertionError.class)
   void norDoesOneThroughTheHoldersWrapper() throws Exception {
     assertThat(verdictAfterARefusedRelease(/* sameWrapper= */ true)).isEqualTo(Verdict.DETECTED);
   }
@@ -298,6 +250,39 @@ class HandoverTest {
       lock.release();
       lockOnce(run, "b", server.client(), PATH);
       assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  /** Declared, its flag falls before Curator frees the lock. Otherwise it falls just after. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soMayAMultiLockOfThose(boolean isDeclared) throws Exception {
+    WatchSpec late = new WatchSpec("late", "lock[$key]@a AND freeing@a", null);
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock"), late))) {
+      CuratorFramework client = server.client();
+      InterProcessLock multi =
+          new InterProcessMultiLock(List.of(new InterProcessSemaphoreMutex(client, PATH))) {
+            @Override
+            public synchronized void release() throws Exception {
+              run.probe("a").flag("freeing").set(true);
+              super.release();
+            }
+          };
+      CuratorOwnership ownership = new CuratorOwnership(run.probe("a"), client);
+      InterProcessLock lock =
+          isDeclared
+              ? ownership.lockOfAnyThread("lock", PATH, multi)
+              : ownership.lock("lock", PATH, multi);
+      FutureTask<Boolean> acquiring = new FutureTask<>(() -> lock.acquire(1, TimeUnit.MINUTES));
+      new Thread(acquiring).start();
+      assertThat(acquiring.get()).isTrue();
+      lock.release();
+      new CuratorOwnership(run.probe("b"), client)
+          .lock("lock", PATH, new InterProcessSemaphoreMutex(client, PATH))
+          .acquire();
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+      assertThat(Overlaps.verdict(run, "late"))
+          .isEqualTo(isDeclared ? Verdict.NEVER_HELD : Verdict.DETECTED);
     }
   }
 
@@ -349,19 +334,21 @@ class HandoverTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a key leaves the chroot out, since a watch that names the key would match nothing",
-      withExceptions = AssertionError.class)
-  void locksUnderTwoChrootsDoNotOverlap() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"true, NEVER_HELD", "false, DETECTED"})
+  void locksUnderTwoChrootsShareAKeyUnlessTheyHavePrefixes(boolean prefixed, Verdict verdict)
+      throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       for (String cell : List.of("east", "west")) {
         server.client().usingNamespace(null).create().forPath("/" + cell);
         try (CuratorFramework client = Server.connect(server.address() + "/" + cell, 60_000)) {
-          lockOnce(run, cell, client, PATH);
+          new CuratorOwnership(run.probe(cell), client)
+              .withKeyPrefix(prefixed ? cell + ":" : "")
+              .lock("lock", PATH, new InterProcessMutex(client, PATH))
+              .acquire();
         }
       }
-      assertThat(Overlaps.found(run, "lock")).isEmpty();
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(verdict);
     }
   }
 

@@ -14,8 +14,6 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryForever;
-import org.apache.curator.utils.DefaultZookeeperFactory;
-import org.apache.curator.utils.ZookeeperFactory;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -55,14 +53,8 @@ final class Server implements AutoCloseable {
 
   static CuratorFramework connect(String address, int sessionTimeoutMs)
       throws InterruptedException {
-    return connect(address, sessionTimeoutMs, new DefaultZookeeperFactory());
-  }
-
-  private static CuratorFramework connect(
-      String address, int sessionTimeoutMs, ZookeeperFactory sessions) throws InterruptedException {
     CuratorFramework client =
         CuratorFrameworkFactory.builder()
-            .zookeeperFactory(sessions)
             .connectString(address)
             .namespace("app")
             .sessionTimeoutMs(sessionTimeoutMs)
@@ -74,11 +66,7 @@ final class Server implements AutoCloseable {
   }
 
   CuratorFramework client() throws InterruptedException {
-    return client(new DefaultZookeeperFactory());
-  }
-
-  CuratorFramework client(ZookeeperFactory sessions) throws InterruptedException {
-    CuratorFramework client = connect(address(), LONG_SESSION_MS, sessions);
+    CuratorFramework client = connect(address(), LONG_SESSION_MS);
     clients.add(client);
     return client;
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,7 +17,6 @@ import org.apache.curator.framework.recipes.locks.InterProcessMutex;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that would not wait for a silent server, but for their stamps. */
 @Timeout(120)
@@ -40,25 +41,20 @@ class SilentServerTest {
         latch.await();
         latches.add(latch);
       }
+      ThreadMXBean threads = ManagementFactory.getThreadMXBean();
       server.ignore(client);
+      long startedBefore = threads.getTotalStartedThreadCount();
       for (LeaderLatch latch : latches) {
         latch.close();
       }
-      long writing =
-          Thread.getAllStackTraces().values().stream()
-              .flatMap(Arrays::stream)
-              .filter(frame -> frame.getMethodName().equals("writeDirectly"))
-              .count();
+      long started = threads.getTotalStartedThreadCount() - startedBefore;
       server.disconnect(client);
-      assertThat(writing).isLessThan(10);
+      assertThat(started).isLessThan(10);
     }
   }
 
   /** The server answers again only once the acquire has returned, so no length of wait passes. */
   @Test
-  @ExpectedToFail(
-      value = "a stamp cannot be accepted after the fact, so an acquire waits until it gives up",
-      withExceptions = AssertionError.class)
   void anAcquireNeedNotWaitForItsStamps() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       CuratorFramework client = server.client();
@@ -80,9 +76,6 @@ class SilentServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a close would lose the queued stamp, which makes a false alarm",
-      withExceptions = AssertionError.class)
   void aCloseReachesZooKeeperWhileAStampIsStillOut() throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("leader")))) {
       CuratorFramework client = server.client();
@@ -96,7 +89,8 @@ class SilentServerTest {
       boolean waitsForTheStamp = false;
       while (closing.isAlive() && !waitsForTheStamp && !waitsIn(closing, "org.apache.zookeeper")) {
         closing.join(1);
-        waitsForTheStamp = waitsIn(closing, StampWrite.class.getName());
+        waitsForTheStamp =
+            waitsIn(closing, "io.cutwatch") && !waitsIn(closing, "org.apache.zookeeper");
       }
       server.cutIgnored();
       closing.join();

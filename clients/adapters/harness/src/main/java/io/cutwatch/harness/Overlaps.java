@@ -27,10 +27,21 @@ public final class Overlaps {
     return flag + "[$key]@$a AND " + flag + "[$key]@$b";
   }
 
+  /** Finishes the run. */
+  public static Verdict verdict(TestRun run, String watch) {
+    return report(run, watch).verdict();
+  }
+
+  private static WatchReport report(TestRun run, String watch) {
+    return run.finish().watches().stream()
+        .filter(w -> w.name().equals(watch))
+        .findAny()
+        .orElseThrow();
+  }
+
   /** Finishes the run, and returns each detection as its key and processes: {@code k a+b}. */
   public static List<String> found(TestRun run, String watch) {
-    WatchReport report =
-        run.finish().watches().stream().filter(w -> w.name().equals(watch)).findAny().orElseThrow();
+    WatchReport report = report(run, watch);
     assertThat(report.gaps()).as("the gaps of %s", watch).isEmpty();
     assertThat(report.verdict())
         .isEqualTo(report.detections().isEmpty() ? Verdict.NEVER_HELD : Verdict.DETECTED);

@@ -1,20 +1,16 @@
 package io.cutwatch.kafka;
 
-import io.cutwatch.kafka.ReleaseStamps.Release;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
-import java.time.Duration;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.WakeupException;
@@ -40,26 +36,11 @@ public final class PartitionOwnership {
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
       };
 
-  private static final long MOST_PATIENCE_MS = 10_000;
-
-  /**
-   * One consumer's partitions, with the stamps that it accepted for each.
-   *
-   * @param unfinished those whose last callback was cut short, so that Kafka may still count them
-   */
-  private record Member(
-      ReleaseStamps stamps,
-      Map<TopicPartition, List<String>> owned,
-      Map<TopicPartition, List<String>> unfinished) {}
-
   private final Probe probe;
   private final KeyedFlag flag;
   private final String group;
   private final Map<String, Object> settings;
-  private final Map<Consumer<?, ?>, Member> members = new WeakHashMap<>();
-
-  /** A partition has two owners when one has been expelled and does not know it yet. */
-  private final Map<TopicPartition, Integer> ownerCounts = new HashMap<>();
+  private final Map<Consumer<?, ?>, GroupMember> members = new WeakHashMap<>();
 
   /**
    * @param settings the consumers' settings, as a map or as properties
@@ -87,131 +68,90 @@ public final class PartitionOwnership {
     if (!probe.isEnabled()) {
       return application;
     }
-    Member member = memberFor(consumer);
+    GroupMember member = memberFor(consumer);
     return new ConsumerRebalanceListener() {
       @Override
       public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        raise(member, member.stamps().accept(partitions));
+        member.dropFailedReleases(consumer::assignment);
+        member.acquire(partitions, generationOf(consumer));
         application.onPartitionsAssigned(partitions);
       }
 
       @Override
       public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        release(
-            member, partitions, Release.REVOKED, () -> application.onPartitionsRevoked(partitions));
+        List<TopicPartition> given = List.copyOf(partitions);
+        int generation = generationOf(consumer);
+        releaseAfter(
+            () -> application.onPartitionsRevoked(partitions),
+            isClassic(),
+            member,
+            () -> member.release(given, generation, "revoked"));
       }
 
       /** Leaves a stamp too, because a healthy member that closes in a rebalance is told this. */
       @Override
       public void onPartitionsLost(Collection<TopicPartition> partitions) {
-        release(member, partitions, Release.LOST, () -> application.onPartitionsLost(partitions));
+        List<TopicPartition> given = List.copyOf(partitions);
+        releaseAfter(
+            () -> application.onPartitionsLost(partitions),
+            /* endsDespiteFailure= */ true,
+            member,
+            () -> member.release(given, GroupMember.NO_GENERATION, "lost"));
       }
     };
   }
 
-  private synchronized Member memberFor(Consumer<?, ?> consumer) {
+  private synchronized GroupMember memberFor(Consumer<?, ?> consumer) {
     return members.computeIfAbsent(consumer, this::newMember);
   }
 
-  private Member newMember(Consumer<?, ?> consumer) {
-    Member member =
-        new Member(
-            new ReleaseStamps(probe, new StampGroup(group, settings), assignmentPatience()),
-            new HashMap<>(),
-            new HashMap<>());
-    // Some clients skip the listener if they are interrupted, or have no time to close.
-    CloseHook.add(consumer, () -> release(member, ownedBy(member), Release.CLOSED, () -> {}));
+  private GroupMember newMember(Consumer<?, ?> consumer) {
+    StampGroup stamps = new StampGroup(group, settings);
+    GroupMember member = new GroupMember(probe, flag, group, stamps);
+    CloseHook.add(consumer, member::close);
+    stamps.openFor(consumer);
     return member;
   }
 
-  private synchronized List<TopicPartition> ownedBy(Member member) {
-    return List.copyOf(member.owned().keySet());
-  }
-
-  /** Within the consumer's own limits, and well short of getting it expelled. */
-  private Duration assignmentPatience() {
-    long limitMs =
-        Math.min(
-            millis(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG),
-            millis(ConsumerConfig.MAX_POLL_INTERVAL_MS_CONFIG) / 2);
-    return Duration.ofMillis(Math.min(limitMs, MOST_PATIENCE_MS));
-  }
-
-  private int millis(String setting) {
-    return ConfigDef.parseType(setting, settings.get(setting), ConfigDef.Type.INT)
-            instanceof Integer given
-        ? given
-        : Integer.MAX_VALUE;
-  }
-
   /**
-   * After some failures Kafka keeps the partitions and calls again, unless it was already leaving
-   * the group. So each such call releases them, and the next takes them back first.
+   * A failed callback ends the ownership only where Kafka is known to go on regardless. Otherwise
+   * Kafka keeps the partitions and calls again, unless the consumer was leaving its group.
+   *
+   * @param endsDespiteFailure which never holds of a wakeup, an interrupt or an {@code Error}
    */
-  private void release(
-      Member member, Collection<TopicPartition> given, Release how, Runnable callback) {
-    List<TopicPartition> partitions = List.copyOf(given);
-    takeBack(member, partitions);
-    boolean cutShort = true; // No protocol goes on after an Error.
+  private static void releaseAfter(
+      Runnable callback, boolean endsDespiteFailure, GroupMember member, Runnable release) {
+    boolean hasEnded = false;
     try {
       callback.run();
-      cutShort = false;
+      hasEnded = true;
     } catch (Exception e) {
-      cutShort = keepsPartitionsAfter(e, how);
+      hasEnded =
+          endsDespiteFailure && !(e instanceof WakeupException || e instanceof InterruptException);
       throw e;
     } finally {
-      Map<TopicPartition, List<String>> released = lower(member, partitions, how, cutShort);
-      member.stamps().leave(released, cutShort && how != Release.LOST ? Release.UNFINISHED : how);
-    }
-  }
-
-  /** The classic protocol gives them up after any other exception. */
-  private boolean keepsPartitionsAfter(Exception failure, Release how) {
-    return failure instanceof WakeupException
-        || failure instanceof InterruptException
-        || (how == Release.REVOKED
-            && settings.get("group.protocol") instanceof String protocol
-            && protocol.trim().equalsIgnoreCase("consumer"));
-  }
-
-  private synchronized void takeBack(Member member, List<TopicPartition> partitions) {
-    Map<TopicPartition, List<String>> unfinished = new HashMap<>(member.unfinished());
-    unfinished.keySet().retainAll(new HashSet<>(partitions));
-    raise(member, unfinished);
-  }
-
-  private synchronized void raise(Member member, Map<TopicPartition, List<String>> accepted) {
-    accepted.forEach(
-        (partition, itsStamps) -> {
-          member.unfinished().remove(partition);
-          if (member.owned().put(partition, itsStamps) == null) {
-            ownerCounts.merge(partition, 1, Integer::sum);
-          }
-          flag.set(key(partition), true, "assigned");
-        });
-  }
-
-  /** Returns those of the partitions that the consumer owned, with the stamps that it accepted. */
-  private synchronized Map<TopicPartition, List<String>> lower(
-      Member member, List<TopicPartition> partitions, Release how, boolean cutShort) {
-    Map<TopicPartition, List<String>> released = new HashMap<>();
-    for (TopicPartition partition : partitions) {
-      List<String> itsStamps = member.owned().remove(partition);
-      if (itsStamps != null) {
-        released.put(partition, itsStamps);
-        if (ownerCounts.merge(partition, -1, Integer::sum) == 0) {
-          ownerCounts.remove(partition);
-          flag.set(key(partition), false, how == Release.LOST ? "lost" : "revoked");
-        }
+      if (hasEnded) {
+        release.run();
+      } else {
+        member.releaseFailed();
       }
     }
-    if (cutShort) {
-      member.unfinished().putAll(released);
-    }
-    return released;
   }
 
-  private String key(TopicPartition partition) {
-    return group + "/" + partition.topic() + "-" + partition.partition();
+  private boolean isClassic() {
+    return !(settings.get("group.protocol") instanceof String protocol)
+        || protocol.trim().equalsIgnoreCase("classic");
+  }
+
+  /** One static member can replace another with no new generation. */
+  private static int generationOf(Consumer<?, ?> consumer) {
+    try {
+      ConsumerGroupMetadata metadata = consumer.groupMetadata();
+      return metadata.groupInstanceId().isPresent()
+          ? GroupMember.NO_GENERATION
+          : metadata.generationId();
+    } catch (RuntimeException e) {
+      return GroupMember.NO_GENERATION; // A wrapper need not support the call.
+    }
   }
 }

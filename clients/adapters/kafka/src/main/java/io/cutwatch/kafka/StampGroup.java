@@ -1,38 +1,54 @@
 package io.cutwatch.kafka;
 
+import io.cutwatch.probe.ownership.Handovers;
+import java.lang.ref.Cleaner;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.errors.GroupAuthorizationException;
-import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A list of words for each partition. They are kept in the offset metadata of a second group that
- * has no members, so the application's own offsets stay untouched. For one thread at a time.
+ * One consumer's connection to the entries of each partition's owners. They are the offset metadata
+ * of a second group that has no members, so the application's own offsets stay untouched. The calls
+ * are made in order, on a thread of their own. Thread-safe.
  */
-class StampGroup {
+final class StampGroup {
   private static final String BOOTSTRAP = AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG;
-  private static final String ASIDE = ".late";
-  private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(2);
-  private static final Duration LONGEST_ATTEMPT = Duration.ofSeconds(30);
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIME_FOR_AN_ADDRESS = Duration.ofSeconds(1);
+  private static final Cleaner CLEANER = Cleaner.create();
 
   private final String name;
   private final Map<String, Object> settings;
+  private final ExecutorService inOrder =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          work -> {
+            Thread thread = new Thread(work, "cutwatch-kafka");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  /** Only that thread uses this. */
   private @Nullable Admin admin;
 
   StampGroup(String group, Map<String, Object> consumerSettings) {
@@ -46,120 +62,106 @@ class StampGroup {
     settings.remove(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
   }
 
-  String name() {
-    return name;
+  /** Connects while the consumer joins its group, since a first call can take too long to await. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next call meets any failure again.
+  void openFor(Object consumer) {
+    CLEANER.register(consumer, this::close); // Not every consumer tells of its close.
+    inOrder.submit(this::stored);
   }
 
-  Map<TopicPartition, List<String>> read(Collection<TopicPartition> partitions)
-      throws ExecutionException, InterruptedException {
-    return readFrom(name, partitions);
-  }
-
-  void write(Map<TopicPartition, List<String>> words)
-      throws ExecutionException, InterruptedException {
-    writeTo(name, words);
-  }
-
-  /** A second list for each partition, which is empty if an ACL refuses it. */
-  Map<TopicPartition, List<String>> readAside(Collection<TopicPartition> partitions)
-      throws ExecutionException, InterruptedException {
-    try {
-      return readFrom(name + ASIDE, partitions);
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof GroupAuthorizationException) {
-        return Map.of();
-      }
-      throw e;
-    }
-  }
-
-  /** Returns false if an ACL refuses it, or it has no room. */
-  boolean writeAside(Map<TopicPartition, List<String>> words)
-      throws ExecutionException, InterruptedException {
-    try {
-      writeTo(name + ASIDE, words);
-      return true;
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof GroupAuthorizationException
-          || e.getCause() instanceof OffsetMetadataTooLarge) {
-        return false;
-      }
-      throw e;
-    }
-  }
-
-  private Map<TopicPartition, List<String>> readFrom(
-      String group, Collection<TopicPartition> partitions)
-      throws ExecutionException, InterruptedException {
-    Map<TopicPartition, OffsetAndMetadata> stored =
-        call(client -> client.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
-    Map<TopicPartition, List<String>> words = new HashMap<>();
-    partitions.forEach(partition -> words.put(partition, wordsIn(stored.get(partition))));
-    return words;
-  }
-
-  private static List<String> wordsIn(@Nullable OffsetAndMetadata offset) {
-    return offset == null || offset.metadata().isEmpty()
-        ? List.of()
-        : List.of(offset.metadata().split(" "));
-  }
-
-  private void writeTo(String group, Map<TopicPartition, List<String>> words)
-      throws ExecutionException, InterruptedException {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    words.forEach(
-        (partition, all) ->
-            offsets.put(partition, new OffsetAndMetadata(0, String.join(" ", all))));
-    call(client -> client.alterConsumerGroupOffsets(group, offsets).all());
+  /** Returns null if the entries could not be had in time. */
+  @Nullable Map<TopicPartition, List<String>> read() {
+    Future<Map<TopicPartition, List<String>>> read = inOrder.submit(this::stored);
+    Map<TopicPartition, List<String>> entries = Handovers.await(read);
+    read.cancel(false);
+    return entries;
   }
 
   /**
-   * A client picks one bootstrap address at random, and may wait for ever if that broker is silent.
-   * So a slow attempt is followed by one at each address in turn, with more time in each round.
+   * Stores the entry for each partition, in place of those that it covers. Any others stay: an
+   * expelled member that wakes must not erase the entry of the one that replaced it.
    */
-  private <T> T call(Function<Admin, Future<T>> request)
+  void write(String entry, Map<TopicPartition, List<String>> covered) {
+    Handovers.await(inOrder.submit(() -> replace(entry, covered)));
+  }
+
+  /** Disconnects once the calls so far have ended, and does not wait for that. */
+  void close() {
+    inOrder.execute(
+        () -> {
+          if (admin != null) {
+            admin.close(Duration.ZERO);
+            admin = null;
+          }
+        });
+  }
+
+  private Map<TopicPartition, List<String>> stored()
       throws ExecutionException, InterruptedException {
-    long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-    long attemptMs = FIRST_ATTEMPT.toMillis();
+    Map<TopicPartition, List<String>> entries = new HashMap<>();
+    admin()
+        .listConsumerGroupOffsets(name)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .forEach((partition, offset) -> entries.put(partition, entriesIn(offset)));
+    return entries;
+  }
+
+  private static List<String> entriesIn(@Nullable OffsetAndMetadata offset) {
+    return offset == null
+        ? List.of()
+        : Stream.of(offset.metadata().split(" ")).filter(Handovers::isEntry).toList();
+  }
+
+  private Void replace(String entry, Map<TopicPartition, List<String>> covered)
+      throws ExecutionException, InterruptedException {
+    Map<TopicPartition, List<String>> stored = stored();
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    covered.forEach(
+        (partition, replaced) -> {
+          List<String> entries = new ArrayList<>(stored.getOrDefault(partition, List.of()));
+          entries.removeAll(replaced);
+          entries.add(entry);
+          offsets.put(partition, new OffsetAndMetadata(0, String.join(" ", entries)));
+        });
+    return admin().alterConsumerGroupOffsets(name, offsets).all().get();
+  }
+
+  private Admin admin() throws InterruptedException {
     if (admin == null) {
-      admin = Admin.create(settings);
+      admin = connect();
     }
-    for (int turn = 0; ; turn++) {
-      try {
-        return request.apply(admin).get(attemptMs, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        disconnect();
-        if (deadlineNs - System.nanoTime() < 0) {
-          throw new ExecutionException(e);
+    return admin;
+  }
+
+  /** A client picks one bootstrap address at random, and may wait for ever if that is silent. */
+  private Admin connect() throws InterruptedException {
+    if (ConfigDef.parseType(BOOTSTRAP, settings.get(BOOTSTRAP), ConfigDef.Type.LIST)
+            instanceof List<?> addresses
+        && addresses.size() > 1) {
+      for (Object address : addresses) {
+        Admin answering = answeringAt(address);
+        if (answering != null) {
+          return answering;
         }
       }
-      List<?> addresses = bootstrapAddresses();
-      if (turn > 0 && turn % addresses.size() == 0) {
-        attemptMs = Math.min(2 * attemptMs, LONGEST_ATTEMPT.toMillis());
-      }
-      admin = connectTo(addresses.get(turn % addresses.size()));
     }
+    return Admin.create(settings);
   }
 
-  private Admin connectTo(Object address) {
+  private @Nullable Admin answeringAt(Object address) throws InterruptedException {
     Map<String, Object> atOneAddress = new HashMap<>(settings);
     atOneAddress.put(BOOTSTRAP, List.of(address));
+    Admin client = null;
     try {
-      return Admin.create(atOneAddress);
-    } catch (KafkaException doesNotResolve) {
-      return Admin.create(settings);
-    }
-  }
-
-  private List<?> bootstrapAddresses() {
-    return (List<?>) ConfigDef.parseType(BOOTSTRAP, settings.get(BOOTSTRAP), ConfigDef.Type.LIST);
-  }
-
-  /** The next read or write connects again. */
-  void disconnect() {
-    if (admin != null) {
-      admin.close(Duration.ZERO);
-      admin = null;
+      client = Admin.create(atOneAddress);
+      client.describeCluster().nodes().get(TIME_FOR_AN_ADDRESS.toMillis(), TimeUnit.MILLISECONDS);
+      return client;
+    } catch (KafkaException | ExecutionException | TimeoutException e) {
+      if (client != null) {
+        client.close(Duration.ZERO);
+      }
+      return null;
     }
   }
 }

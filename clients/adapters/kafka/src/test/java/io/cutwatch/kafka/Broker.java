@@ -17,6 +17,7 @@ import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -56,6 +57,8 @@ final class Broker implements AutoCloseable {
             .start();
     assertThat(server.inputReader().readLine()).isEqualTo("ready");
     admin = Admin.create(Map.of("bootstrap.servers", address));
+    // The first call about any group makes the topic of offsets, which takes long.
+    admin.listConsumerGroupOffsets("any").partitionsToOffsetAndMetadata().get();
   }
 
   /** Gives every test class's {@code Broker} parameter the same one, and closes it at the end. */
@@ -92,6 +95,17 @@ final class Broker implements AutoCloseable {
   /** The one partition of a new topic. */
   TopicPartition newPartition() throws Exception {
     return new TopicPartition(newTopic(1), 0);
+  }
+
+  /** What the owners in the group have left. */
+  String storedEntries(String group, TopicPartition partition) throws Exception {
+    OffsetAndMetadata stored =
+        admin
+            .listConsumerGroupOffsets(group + ".cutwatch")
+            .partitionsToOffsetAndMetadata()
+            .get()
+            .get(partition);
+    return stored == null ? "" : stored.metadata();
   }
 
   KafkaProducer<String, String> producer(@Nullable Probe probe, Map<String, Object> extra) {

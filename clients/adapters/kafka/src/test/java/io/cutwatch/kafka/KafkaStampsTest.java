@@ -265,29 +265,47 @@ class KafkaStampsTest {
     assertOutcome(this::releaseBeforeCommit, Verdict.INCOMPLETE, 0);
   }
 
+  @Test
+  void aCommitThatNoMatchDependsOnLeavesNoGap() throws Exception {
+    assertOrderedByStamps(handover -> transact(handover, false, false, "read_committed"));
+  }
+
+  @Test
+  void aCommitHidesNoOverlapInRealTime() throws Exception {
+    assertOutcome(
+        handover -> {
+          takeAGrant(handover, commitAGrant(handover.giver(), false, () -> {}), "read_committed");
+          handover.release();
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, read_committed", "false, read_uncommitted"})
-  void aCommitThatNobodyReliesOnLeavesNoGap(boolean covered, String isolation) throws Exception {
+  void aCommitThatNobodyReliesOnIsNoDoubt(boolean covered, String isolation) throws Exception {
     assertOrderedByStamps(handover -> transact(handover, false, covered, isolation));
+    assertOutcome(handover -> transact(handover, true, covered, isolation), Verdict.DETECTED, 0);
   }
 
   @ParameterizedTest
   @EnumSource
-  void anotherRunsCommitLeavesNoGap(StampKind itsKind) throws Exception {
+  void anotherRunsCommitIsNoDoubt(StampKind itsKind) throws Exception {
     TopicPartition leftOver;
     try (TestRun earlier = TestRun.start(List.of(), itsKind)) {
       leftOver = commitAGrant(earlier.probe("source"), false, () -> {});
     }
     assertOutcome(
         handover -> {
+          handover.release(); // Nothing tells the taker, so a doubt would make this match a gap.
           try (var consumer =
               broker.consumer(
                   handover.taker(), leftOver, Map.of("isolation.level", "read_committed"))) {
             assertThat(poll(consumer)).extracting(ConsumerRecord::value).containsExactly("grant");
           }
-          transact(handover, false, true, "read_committed");
+          handover.take();
         },
-        Verdict.NEVER_HELD,
+        Verdict.DETECTED,
         1);
   }
 
@@ -301,6 +319,10 @@ class KafkaStampsTest {
       handover.release();
     }
     TopicPartition partition = commitAGrant(handover.giver(), covered, handover::release);
+    takeAGrant(handover, partition, isolation);
+  }
+
+  private void takeAGrant(Handover handover, TopicPartition partition, String isolation) {
     try (var consumer =
         broker.consumer(handover.taker(), partition, Map.of("isolation.level", isolation))) {
       takeAt(0, consumer, handover);

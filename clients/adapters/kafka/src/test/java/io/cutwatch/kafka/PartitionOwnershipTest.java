@@ -34,7 +34,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebalances among healthy members, and callbacks in the orders that only faults bring about. */
 @Timeout(120)
@@ -91,6 +92,48 @@ class PartitionOwnershipTest {
     healthyMembersNeverOverlap(Protocol.CONSUMER, StampKind.DIRECT);
   }
 
+  /** A doubt at a clean rebalance would leave this a gap. */
+  @ParameterizedTest
+  @EnumSource(names = {"EAGER", "COOPERATIVE"})
+  void workThatOutlastsARevocationIsFoundThoughItEndedInTime(Protocol protocol) {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("drains"), Overlaps.of("owns")))) {
+      Member a = new Member(run.probe("a"), settings(protocol));
+      settle(2, a);
+      try (Member b = new Member(run.probe("b"), settings(protocol))) {
+        settle(1, a, b);
+        run.probe("a").keyedFlag("drains").set(0, true);
+        a.close();
+        run.probe("a").keyedFlag("drains").set(0, false);
+        settle(2, b);
+        run.probe("b").keyedFlag("drains").set(0, true);
+      }
+      assertThat(Overlaps.found(run, "drains")).containsExactly("0 a+b");
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  @Test
+  @Tag("kafka-4")
+  void soItIsInTheConsumerProtocol() {
+    workThatOutlastsARevocationIsFoundThoughItEndedInTime(Protocol.CONSUMER);
+  }
+
+  /** Its successor has the same generation, so an older stamp could pass for that one's. */
+  @Test
+  void aStaticMembersStampNamesNoTurn() throws Exception {
+    Map<String, Object> settings = settings(Protocol.EAGER);
+    settings.put("group.instance.id", "the-one");
+    try (TestRun run = start()) {
+      for (String name : List.of("a", "b")) {
+        try (Member member = new Member(run.probe(name), settings)) {
+          settle(2, member);
+        }
+      }
+      assertThat(stored()).startsWith("~");
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
   @Test
   void anExpelledMemberDoesNotEraseItsSuccessorsStamp() throws Exception {
     try (TestRun run = start()) {
@@ -100,9 +143,7 @@ class PartitionOwnershipTest {
       b.onPartitionsAssigned(first);
       b.onPartitionsRevoked(first);
       a.onPartitionsLost(first);
-      while (storedWords(".cutwatch.late").isEmpty()) {
-        Thread.sleep(20); // A release waits only briefly for its write.
-      }
+      awaitEntries(2);
       listener(run.probe("c")).onPartitionsAssigned(first);
       assertThat(Overlaps.found(run, "owns")).containsExactly(key() + " a+b");
     }
@@ -168,93 +209,82 @@ class PartitionOwnershipTest {
       new PartitionOwnership(run.probe("b"), "owns", Map.of("group.id", topic))
           .listener(idleConsumer())
           .onPartitionsAssigned(first);
-      assertGapAt("b", run);
+      assertOneGap(run);
     }
   }
 
-  private static void assertGapAt(String process, TestRun run) {
+  private static void assertOneGap(TestRun run) {
     WatchReport report = run.finish().watches().get(0);
     assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
-    assertThat(report.gaps()).extracting(gap -> gap.process()).containsOnly(process);
+    assertThat(report.gaps()).hasSize(1);
   }
 
   @Test
-  void aStampThatTheBrokerHasNoRoomForLeavesAGap() throws Exception {
-    try (TestRun run = start()) {
-      ConsumerRebalanceListener a = listener(run.probe("a"));
-      a.onPartitionsAssigned(first);
-      // Sound stamps, since anything else would be a gap by itself.
-      String sound = run.probe("c").stampText() + " ";
-      OffsetAndMetadata nearlyFull =
-          new OffsetAndMetadata(0, sound.repeat(4096 / sound.length()).trim());
-      broker
-          .admin()
-          .alterConsumerGroupOffsets(topic + ".cutwatch", Map.of(first.get(0), nearlyFull))
-          .all()
-          .get();
-      a.onPartitionsRevoked(first);
-      listener(run.probe("b")).onPartitionsAssigned(first);
-      assertGapAt("b", run);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the broker deletes a topic's stamps with it",
-      withExceptions = AssertionError.class)
-  void theOwnerOfATopicThatWasCreatedAgainOverlapsWithNoEarlierOne() throws Exception {
-    try (TestRun run = start()) {
-      ConsumerRebalanceListener a = listener(run.probe("a"));
-      a.onPartitionsAssigned(first);
-      a.onPartitionsRevoked(first);
-      while (storedWords(".cutwatch").isEmpty() || storedWords(".cutwatch").contains("held:")) {
-        Thread.sleep(20);
+  void theOwnerOfATopicThatWasCreatedAgainHasADoubt() throws Exception {
+    try (TestRun run = start();
+        Member b = new Member(run.probe("b"), settings(Protocol.EAGER))) {
+      try (Member a = new Member(run.probe("a"), settings(Protocol.EAGER))) {
+        settle(2, a);
       }
+      awaitEntries(1);
       broker.admin().deleteTopics(List.of(topic)).all().get();
-      while (!storedWords(".cutwatch").isEmpty()) {
-        Thread.sleep(20);
-      }
+      awaitEntries(0);
       broker.admin().createTopics(List.of(new NewTopic(topic, 2, (short) 1))).all().get();
-      listener(run.probe("b")).onPartitionsAssigned(first);
-      assertThat(Overlaps.found(run, "owns")).isEmpty();
+      settle(2, b);
+      assertThat(Overlaps.verdict(run, "owns")).isEqualTo(Verdict.INCOMPLETE);
     }
   }
 
-  private String storedWords(String suffix) throws Exception {
-    OffsetAndMetadata stored =
-        broker
-            .admin()
-            .listConsumerGroupOffsets(topic + suffix)
-            .partitionsToOffsetAndMetadata()
-            .get()
-            .get(first.get(0));
-    return stored == null ? "" : stored.metadata();
+  private String stored() throws Exception {
+    return broker.storedEntries(topic, first.get(0));
+  }
+
+  /** A release waits only briefly for its write. */
+  private void awaitEntries(int count) throws Exception {
+    while (stored().chars().filter(letter -> letter == '~').count() != count) {
+      Thread.sleep(20);
+    }
   }
 
   @Test
-  void aShortApiTimeoutKeepsTheStamps() {
-    handOverWith(Map.of("default.api.timeout.ms", 15_000), "a", "b");
+  void aShortApiTimeoutKeepsTheStamps() throws Exception {
+    handOverWith(Map.of("default.api.timeout.ms", 15_000));
   }
 
   @Test
   void aSilentBootstrapAddressKeepsTheStamps() throws Exception {
     try (ServerSocket silent = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
-      String addresses = broker.address() + ",127.0.0.1:" + silent.getLocalPort();
-      handOverWith(Map.of("bootstrap.servers", addresses), "a", "b", "c", "d");
+      String addresses = "127.0.0.1:" + silent.getLocalPort() + "," + broker.address();
+      handOverWith(Map.of("bootstrap.servers", addresses));
     }
   }
 
-  private void handOverWith(Map<String, Object> extra, String... owners) {
+  private void handOverWith(Map<String, Object> extra) throws Exception {
     Map<String, Object> settings = settings(Protocol.EAGER);
     settings.putAll(extra);
     try (TestRun run = start()) {
-      for (String owner : owners) {
+      for (String owner : List.of("a", "b", "c", "d")) {
         ConsumerRebalanceListener listener =
             new PartitionOwnership(run.probe(owner), "owns", settings).listener(idleConsumer());
+        awaitConnection(listener);
+        String before = stored();
         listener.onPartitionsAssigned(first);
         listener.onPartitionsRevoked(first);
+        while (stored().equals(before)) {
+          Thread.sleep(20);
+        }
       }
-      assertThat(Overlaps.found(run, "owns")).isEmpty();
+      assertThat(run.finish().verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  /** Stands for the time that a consumer takes to join. It uses a topic of its own. */
+  private void awaitConnection(ConsumerRebalanceListener listener) throws Exception {
+    TopicPartition spare = broker.newPartition();
+    listener.onPartitionsAssigned(List.of(spare));
+    listener.onPartitionsRevoked(List.of(spare));
+    while (broker.storedEntries(topic, spare).isEmpty()) {
+      Thread.sleep(20);
     }
   }
 
@@ -267,17 +297,31 @@ class PartitionOwnershipTest {
       try (pause) {
         a.onPartitionsRevoked(first);
       }
+      awaitEntries(1);
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  /** The broker answers only once the assignment has returned. */
+  @Test
+  void anAssignmentWhileTheBrokerIsAwayReturnsAndLeavesNoNeedlessGap() throws Exception {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a = listener(run.probe("a"));
+      AutoCloseable pause = broker.pause();
+      try (pause) {
+        a.onPartitionsAssigned(first);
+      }
+      a.onPartitionsRevoked(first);
+      awaitEntries(1);
       listener(run.probe("b")).onPartitionsAssigned(first);
       assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a successor cannot tell a stamp that never arrived from an owner that was expelled",
-      withExceptions = AssertionError.class)
-  void anOwnerThatExitsWhileTheBrokerIsAwayHandsOverCleanly() throws Exception {
-    try (TestRun run = TestRun.start(List.of(Overlaps.whileAlive("owns")));
+  void anOwnerThatExitsWhileTheBrokerIsAwayRaisesNoFalseAlarm() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")));
         Holder holder = new Holder(run, Leaver.class, broker.address(), topic)) {
       holder.await("owns");
       AutoCloseable pause = broker.pause();
@@ -285,7 +329,7 @@ class PartitionOwnershipTest {
         holder.stop();
       }
       listener(run.probe("b")).onPartitionsAssigned(first);
-      assertThat(run.finish().verdict()).isEqualTo(Verdict.NEVER_HELD);
+      assertThat(Overlaps.verdict(run, "owns")).isEqualTo(Verdict.INCOMPLETE);
     }
   }
 
@@ -363,8 +407,35 @@ class PartitionOwnershipTest {
 
   @Test
   @Tag("kafka-4")
-  @ExpectedToFail("the adapter cannot tell whether Kafka will call again, so it lowers the flag")
   void aMemberThatIsExpelledAfterAFailedRevocationOverlaps() {
+    try (TestRun run = start()) {
+      afterAFailedRevocation(run, idleConsumer());
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).hasSize(1);
+    }
+  }
+
+  /** Kafka repeats no revocation that fails in {@code close} or {@code unsubscribe}. */
+  @ParameterizedTest
+  @Tag("kafka-4")
+  @ValueSource(booleans = {false, true})
+  void aFailedRevocationEndsWithTheConsumerOrAtItsNextAssignment(boolean closes) throws Exception {
+    try (TestRun run = start()) {
+      KafkaConsumer<?, ?> consumer = idleConsumer();
+      ConsumerRebalanceListener a = afterAFailedRevocation(run, consumer);
+      if (closes) {
+        consumer.close();
+      } else {
+        a.onPartitionsAssigned(List.of());
+      }
+      awaitEntries(1);
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
+    }
+  }
+
+  private ConsumerRebalanceListener afterAFailedRevocation(
+      TestRun run, KafkaConsumer<?, ?> consumer) {
     ConsumerRebalanceListener failing =
         new ConsumerRebalanceListener() {
           @Override
@@ -375,14 +446,25 @@ class PartitionOwnershipTest {
             throw new IllegalStateException("the application's");
           }
         };
+    ConsumerRebalanceListener a =
+        new PartitionOwnership(run.probe("a"), "owns", settings(Protocol.CONSUMER))
+            .listener(consumer, failing);
+    a.onPartitionsAssigned(first);
+    assertThatThrownBy(() -> a.onPartitionsRevoked(first)).hasMessage("the application's");
+    return a;
+  }
+
+  @Test
+  void aConsumerThatRefusesTheAdaptersQuestionStillHandsOver() throws Exception {
     try (TestRun run = start()) {
-      ConsumerRebalanceListener a =
-          new PartitionOwnership(run.probe("a"), "owns", settings(Protocol.CONSUMER))
-              .listener(idleConsumer(), failing);
+      KafkaConsumer<?, ?> refusing = idleConsumer();
+      refusing.close();
+      ConsumerRebalanceListener a = ownership(run.probe("a")).listener(refusing);
       a.onPartitionsAssigned(first);
-      assertThatThrownBy(() -> a.onPartitionsRevoked(first)).hasMessage("the application's");
+      a.onPartitionsRevoked(first);
+      awaitEntries(1);
       listener(run.probe("b")).onPartitionsAssigned(first);
-      assertThat(Overlaps.found(run, "owns")).hasSize(1);
+      assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
   }
 

@@ -1,0 +1,72 @@
+# How a new owner knows that a stamp is missing
+
+## Problem
+
+A handover's stamp is [kept in the server](ownership.md) that makes the handover, so it is missing just when that server fails. A missing stamp was a false alarm.
+Each fix added a mechanism: a mark of who holds a partition, a wait of 3 s for the stamp that replaces the mark, wall times to refuse a stamp that came in that wait, a third group for late writers,
+five minutes of retries, a hook at the JVM's exit, a second thread that repeated Curator's write, and a close that waited for a whole session.
+Eight wrong answers remained, and an assignment or an acquire could wait for 10 s.
+
+A doubt changes the question. It costs a correct program nothing unless a match depends on it, so an adapter no longer has to get the stamp. It has only to know when it may not have it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A doubt only if nothing is stored | Wrong. The stamp of the owner before last passes for that of the last |
+| A doubt at every acquire | Right, and simplest. But work that outlasts a clean release, which is the usual bug of an owner, would always be a gap and never a detection |
+| Each owner stores a claim, which its stamp replaces | No needless doubts for a sole holder, but one more write, and wrong in three ways, found on paper. A claim can be lost with its stamp. In Kafka a late write erases a newer claim, and with claims and stamps in two cells a late claim still does. Among readers, nobody can tell when a dead holder's claim may go |
+| Order the owners in the checker, by their wall clocks | A Curator handover can take about a millisecond, which is inside the difference between hosts' clocks |
+| **The server's own count** | Chosen. A stamp names the turn that follows its release. A successor is sure only if it finds its own turn |
+
+The chosen rule needs proof in order to be sure, where claims need proof in order to doubt. So it is right whatever loses the stamp: an outage, an ACL, a late write, a deleted topic, a holder with no adapter.
+None of those has any code.
+
+| Server | The turn | Why no owner can come between |
+| --- | --- | --- |
+| Kafka | the group's generation, or the member's epoch | A partition has one owner in each. A release in generation g names g + 1. A static member is replaced within one generation, so it names none |
+| ZooKeeper | how many children the recipe's path has lost, with the transaction that made that path | A sole holder reads n as it acquires, and names n + 1: its own node is that one. A reader or a lease names none, since the node that left could be another's |
+
+The contenders' sequence numbers would have been the natural count, but a lock does not show its node, and a selector hides its lock. The parent's `cversion` and number of children give the same for every recipe.
+
+## What it costs
+
+Three contenders on loopback, on four cores of a busy machine. The old and the new adapter ran three times each, alternately for Curator, with a probe that only counts.
+
+| Curator, 500 tries each | doubts | ms for a hold, before | after |
+| --- | --- | --- | --- |
+| mutex | 0 of 1,500 | 4.3, 3.6, 2.2 | 4.4, 3.1, 2.5 |
+| mutex, giving up after 1 ms | 97 to 100% | 3.7, 3.0, 2.5 | 4.6, 3.4, 3.9 |
+| read lock | all but the first | 2.1, 1.6, 1.5 | 2.3, 1.3, 1.6 |
+
+| Kafka, members replaced in turn | doubts | median ms in an assignment, before | after |
+| --- | --- | --- | --- |
+| eager | 0 of 31 | 19, 27, 25 | 5, 4, 4 |
+| cooperative | 0 of 20 to 22 | 9, 18, 13 | 5, 3, 3 |
+| consumer protocol | the first, of 21 to 23 | 10, 15, 15 | 6, 4, 3 |
+
+We had guessed that epochs of the consumer protocol would skip too often to be of use. They did not, but a new group starts at 2, which an older broker may give to a second member.
+So shared locks, and locks that are often given up on, lose their predictions to gaps. Their overlaps in real time, and `never-held`, are unchanged.
+A count for shared holders was tried on paper: a stamp is stored just before its node goes, so for a moment it can stand in for another holder's missing one.
+
+An owner that is cut off and steps down in time was a detection, and is now a gap. It leaves the same records as one whose clean release lost its stamp.
+
+A Kafka client's first call took up to 180 ms here, and takes more with TLS, so the adapter connects while the consumer joins. Its write first reads, to keep the late stamp of an expelled member. Without that, the expelled member is also reported with the owner after next.
+
+## What no adapter can tell apart
+
+| One execution | The other, with the same records | Answer |
+| --- | --- | --- |
+| A Kafka member is told of a revocation, stores its stamp, and the next owner reads it | It had been expelled, woke, closed and stored its stamp just before that read. Kafka says "revoked" in both | ordered: the successor did hear of the release |
+| A listener throws in `poll`. Kafka keeps the partition, and the member is then paused and expelled | It throws in `unsubscribe`, and Kafka lets go | the flag stays true. Only a walk of the caller's stack could tell, and the adapters have none |
+| A wrapped consumer is paused | It has closed with no callback | the flag stays true |
+| A new Kafka group has its first owner | The group was deleted, after its only owner had lost its stamp | no doubt. Otherwise every group's first assignment would turn a run's predictions into gaps |
+| Two holders of `/lock` overlap, as one was paused | They are under two chroots | detected, as the watch was written. The chroot in the key would make each watch that names a key match nothing. `withKeyPrefix` is the user's way to say which |
+| A client is closed, and its holder goes on working | It stops, and never calls `release` | the flag stays true |
+| A process acts on a timer | It acts on a node that another wrote with no stamp | not ordered |
+
+A thread that releases another's multi-lock may be refused or not, and the lock does not say which in advance. We considered lowering the flag and raising it again after a refusal.
+That needs no new call, but shows the lock as free for a moment while it is held. So the flag stays true until Curator agrees, and `lockOfAnyThread` declares the other kind.
+
+Two uses of reflection stay, since neither library has a public way to hear of a close: a `KafkaConsumer`'s registry of metrics, and the client behind Curator's `usingNamespace`.
+Without the first, a consumer that closes with no callback owns its partitions for ever. Without the second, a selector's clean shutdown races with its stamp.
