@@ -59,6 +59,21 @@ class DoubtsTest {
     assertThat(overflowed.sum()).isPositive();
   }
 
+  /** These take the checker's shortcuts, and have more doubtful matches than it names. */
+  @ParameterizedTest
+  @EnumSource
+  void soAreThoseForKeysWithManyHolders(StampKind kind) {
+    check(
+        (seed, any) -> SharedHoldsTest.mixed(seed),
+        Map.of(Shape.MEDIUM, 20),
+        (scenario, seed) -> {
+          var trial = new Trial(scenario, kind, seed);
+          trial.play(Runs.verifying(scenario, trial.recording));
+          scenario.watches().forEach(watch -> requireExact(trial, watch));
+        });
+    assertThat(overflowed.sum()).isGreaterThan(10);
+  }
+
   @ParameterizedTest
   @EnumSource
   void soAreThoseOfAtLeast(StampKind kind) {

@@ -50,8 +50,14 @@ public final class Newcomer {
     return follows(timeline.number(), time);
   }
 
+  /** A doubt counts as a message from all before it, once the watch may skip what doubts hide. */
   boolean follows(int timeline, long time) {
-    return handoffs.follows(process, start, lastReceive, timeline, time);
+    return (time < start && isHidden(timeline, time))
+        || handoffs.follows(process, start, lastReceive, timeline, time);
+  }
+
+  private boolean isHidden(int timeline, long time) {
+    return doubts.mayHideAny() && doubts.hides(process(), start, run.numbered(timeline), time);
   }
 
   /** The point is a {@link PackedPoint} word, here and in the next. */
@@ -68,8 +74,8 @@ public final class Newcomer {
   /** Whether no interval that ends with this event, or before, can be in a match with it. */
   public boolean excludes(Timeline timeline, long time) {
     return limits.excludesEnd(timeline, time, wall)
-        || (doubts.mayHideAny() && doubts.hides(process(), start, timeline, time))
-        || follows(timeline, time);
+        || follows(timeline, time)
+        || (time >= start && isHidden(timeline.number(), time));
   }
 
   /** False only if none of the track's intervals so far can be in a match with it. */
