@@ -20,8 +20,8 @@ Marks of a run that a majority says does not exist are dropped once its director
 **Cost.** An empty file for each history until it is listed. Unshipped spools that are deleted while the shipper is away are a gap of a run of that name that starts before it returns.
 A restart on a disk that refuses new files records without a mark.
 
-**Open, with no fix: probes of 0.3.0.** They write nothing outside the run's directory. Take two executions, in which the run starts while the shipper is away. In one, such a probe leads, and the directory is deleted.
+**A limit, with no fix: probes of 0.3.0.** They write nothing outside the run's directory. Take two executions, in which the run starts while the shipper is away. In one, such a probe leads, and the directory is deleted.
 In the other nothing happens. Then the same processes open in both. The shipper returns to the same files and the same ledger, and the second must end `never-held`.
 The root's time of change does not tell them apart, since creating the directory sets it too. Upgrading the probe ends this.
 
-**Tests.** `DeletedUnseenTest`, where `aHistoryOfAProbeThatLeavesNoMarkIsAGapToo` is expected to fail, and for Python `test_it_marks_a_new_history_where_a_shipper_has_asked` and `test_the_mark_of_a_restart_replaces_that_of_the_life_before`.
+**Tests.** `DeletedUnseenTest`, where `aDirectoryThatAShipperHadSeenIsAGapThoughItsProbesLeaveNoMark` has what still holds for those probes, and for Python `test_it_marks_a_new_history_where_a_shipper_has_asked` and `test_the_mark_of_a_restart_replaces_that_of_the_life_before`.

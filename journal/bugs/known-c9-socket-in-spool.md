@@ -1,6 +1,6 @@
 # A Java probe's socket can fail an archiver
 
-A known limit of [the work on liveness](../liveness.md). Open: what follows is an argument, and no code was tried.
+A known limit of [the work on liveness](../liveness.md). It stays a limit. What follows is an argument, and no code was tried.
 
 **Shows as** an error in a program that opens every file of a spool, if the probe saw no shipper on the host itself.
 
@@ -17,4 +17,4 @@ container sees the same bytes and the same free locks. If it seals both, the fir
 
 An open file description lock, as in Python, would mend it. That takes native code, or the foreign function API of Java 22.
 
-**Test,** expected to fail: `OwnSpoolTest.aSpoolWithNoShipperHasPlainFilesOnly`.
+**Test.** `OwnSpoolTest.withNoShipperOnlyAnOpenJavaProbeHasASocket`.

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Applications that read every file of their own spool, which drops a process's POSIX locks. */
 class OwnSpoolTest {
@@ -75,22 +74,26 @@ class OwnSpoolTest {
     new Spool(root).announceShipper();
     start(Application.JAVA);
 
-    assertPlainFilesOnly();
+    assertThat(specialFiles()).isEmpty();
   }
 
+  /** Only a socket can show a Java process's life to another container. */
   @Test
-  @ExpectedToFail(
-      value = "Only a socket can show a Java process's life to another container",
-      withExceptions = AssertionError.class)
-  void aSpoolWithNoShipperHasPlainFilesOnly() throws IOException {
-    start(Application.JAVA);
+  void withNoShipperOnlyAnOpenJavaProbeHasASocket() throws IOException {
+    start(Application.PYTHON);
+    assertThat(specialFiles()).isEmpty();
 
-    assertPlainFilesOnly();
+    Probe probe = Shipment.probe(root, "b", StampKind.DIRECT).open();
+    assertThat(specialFiles()).singleElement().asString().endsWith(".sock");
+    probe.close();
+    assertThat(specialFiles()).isEmpty();
   }
 
-  private void assertPlainFilesOnly() throws IOException {
+  private List<String> specialFiles() throws IOException {
     try (Stream<Path> all = Files.walk(root)) {
-      assertThat(all).allMatch(path -> Files.isRegularFile(path) || Files.isDirectory(path));
+      return all.filter(path -> !Files.isRegularFile(path) && !Files.isDirectory(path))
+          .map(Path::toString)
+          .toList();
     }
   }
 

@@ -1,6 +1,5 @@
 package io.cutwatch.server;
 
-import static io.cutwatch.api.Verdict.NEVER_HELD;
 import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,7 +18,6 @@ import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A history is written and deleted while its host's shipper is away, which so never sees it. */
 class DeletedUnseenTest extends HostFixture {
@@ -117,24 +115,26 @@ class DeletedUnseenTest extends HostFixture {
     assertThat(finalWatch(RUN).gaps()).isEmpty();
   }
 
+  /** A probe of 0.3.0 leaves nothing outside the run's directory. */
   @Test
-  @ExpectedToFail(
-      value = "a probe of 0.3.0 leaves nothing outside the run's directory",
-      withExceptions = AssertionError.class)
-  void aHistoryOfAProbeThatLeavesNoMarkIsAGapToo() throws Exception {
-    ship("h", "spool").close();
-    Files.delete(root.resolve("spool/unshipped"));
+  void aDirectoryThatAShipperHadSeenIsAGapThoughItsProbesLeaveNoMark() throws Exception {
     start(RUN);
+    Shipper shipper = ship("h", "spool");
+    live(RUN, "spool", "b", false);
+    awaitRelease();
+    shipper.close();
     live(RUN, "spool", "b", true);
+    Directories.deleteTree(root.resolve("spool/unshipped"));
     directory().delete();
     ship("h", "spool");
     liveHarmlessly(RUN, "spool");
     finish(RUN);
-    if (!cluster.client.awaitVerdicts(RUN, PATIENCE)) {
-      throw new IllegalStateException("the run has no verdict");
-    }
 
-    assertThat(cluster.client.report(RUN, 0).watches().get(0).verdict()).isNotEqualTo(NEVER_HELD);
+    eventually(
+        "the deletion is a final gap",
+        () ->
+            cluster.client.report(RUN, 0).watches().get(0).gaps().stream()
+                .anyMatch(gap -> gap.lost() && gap.reason().contains("were deleted")));
   }
 
   @ParameterizedTest
