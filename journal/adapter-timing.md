@@ -14,7 +14,7 @@ and for streams and batches still detected when the token is taken one message t
 | Kafka consumer | accept the batch in `onConsume` | the first record's handling follows the last one's sending | a record that accepts its stamp [as it is read](bugs/W7-kafka-batch-copied.md). `poll` accepts the first, since a batch that is not empty is already news |
 | servlet response | set the header before the chain, or after it | too early; or the response is already committed | renew it before every call that may commit |
 | servlet, once `isCommitted()` | stop renewing | after `sendError` on both containers, and `sendRedirect` or a full Content-Length on Tomcat, the headers have not left | renew whenever the application returns to the container |
-| gRPC blocking stub | accept in `onMessage` and `onClose` | the stub runs both ahead of the application | accept when the stub's queue is read |
+| gRPC blocking stub | accept in `onMessage` and `onClose` | the stub runs both ahead of the application | on arrival; until [the notices went](grpc-without-notices.md), when the stub's queue was read |
 | OpenTelemetry agent | the application's propagator | the agent never calls it | an agent extension, given the probe as JDK types |
 | JDK server | a `Filter` | the stamp needs a wrapped exchange, which the authenticator that runs after filters cannot take | wrap the handler |
 | JDK client | accept when `send` returns | the body handler has already run | accept in front of the body handler |
@@ -32,6 +32,8 @@ verdicts do not depend on stamps.
   limit, and the manual sends users who need replies to the other adapters.
 
 ## Blocking stubs
+
+All of this has since been [removed](grpc-without-notices.md): a stamp is accepted on arrival.
 
 `next()` calls `request(1)` before it returns, so the following message or the trailers arrive while the
 application handles this one. `hasNext()` only takes from a private queue: no public hook says that the

@@ -1,5 +1,7 @@
 # Where a gRPC stamp travels
 
+The notices of this design have since been [removed](grpc-without-notices.md).
+
 ## Problem
 
 gRPC has room for a stamp in headers and trailers only. A stream's messages, its half-close and a

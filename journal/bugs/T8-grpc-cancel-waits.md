@@ -6,7 +6,7 @@ Found by the tester of `adapters`, a model.
 
 **Cause.** The listener was closed only after the cancellation's notice.
 
-**Still open.** A call that has reached no server is cancelled at once. Any other waits for its notice, for 2 s at most.
+**Left open then.** A call that has reached no server is cancelled at once. Any other waits for its notice, for 2 s at most.
 
 **Tried and undone.** Closing the listener after 100 ms, which gave a [false alarm](grpc-cancel-then-shutdown-false-alarm.md).
 
@@ -15,3 +15,5 @@ Found by the tester of `adapters`, a model.
 Nor can the server make a gap of it. If the listener is closed at once and the client exits, a paused server may wake to find only a closed connection, just as after a kill. So the wait is all that separates this from a false alarm. It ends at the call's deadline, if that is sooner.
 
 **Test.** `WaitingTest.aCancellationIsReportedWhileItsNoticeIsStillOut`, which is expected to fail.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and a call is cancelled at once: `GuestTest.aCancellationIsReportedThoughTheServerIsSilent`.

@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** One more read in each `set` and `stamp`. An interceptor that passes a response to another thread through memory can now cause a false alarm; that is far rarer than one that logs. Future stubs and `sendAsync` still accept on arrival.
 
 **Test.** `BlockingIteratorTest.anInterceptorThatOnlyLogsHidesNoOverlap`.
+
+**Since.** Undone. The process had the message, so [it is accepted on arrival](../grpc-without-notices.md). `BlockingIteratorTest.anOverlapInRealTimeIsDetectedBehindALoggingInterceptor` shows what is promised.

@@ -11,3 +11,5 @@ Found by the tester of `clients`, a model.
 **Cost.** A few daemon threads, which end when they are idle.
 
 **Test.** `CallersViewTest.aCallWithItsOwnExecutorDoesNotNeedTheChannels`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

@@ -11,3 +11,5 @@ Found by the tester of `clients`, a model. 0.3.0 has it too.
 **Cost.** None.
 
 **Test.** `BlockingCallTest.theHalfCloseOfAnEmptyStreamLeavesWithNoRead`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

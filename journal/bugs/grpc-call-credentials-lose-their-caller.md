@@ -10,8 +10,10 @@ Found by the tester of `clients`, a model.
 
 **Not taken.** Starting every stream at once. A short stream would then always need a notice, and so stall at a server's limit on streams.
 
-**Still open.** Credentials that belong to the channel are hidden from an interceptor, and so still asked on the timer's thread, as in 0.3.0. If they read a thread-local variable, a stream is `UNAUTHENTICATED` in a run. The tester of the adapters' newest fixes, a model, showed it. Reflection on the channel would show them, so that such a stream could start at once. But then every short stream on a channel with credentials would need notices, and [stall at a limit on streams](grpc-stream-limit-stalls-every-stream.md). That harm would be new, and more common: gRPC itself asks on another thread while it connects.
+**Left open then.** Credentials that belong to the channel are hidden from an interceptor, and so still asked on the timer's thread, as in 0.3.0. If they read a thread-local variable, a stream is `UNAUTHENTICATED` in a run. The tester of the adapters' newest fixes, a model, showed it. Reflection on the channel would show them, so that such a stream could start at once. But then every short stream on a channel with credentials would need notices, and [stall at a limit on streams](grpc-stream-limit-stalls-every-stream.md). That harm would be new, and more common: gRPC itself asks on another thread while it connects.
 
 **Cost.** A short stream with call credentials always needs a notice. A server sees one refused notice whenever a token that belongs to the caller's thread is wanted on another.
 
 **Test.** `CredentialsTest`. `aChannelsCredentialsAreAskedOnTheCallersThread` is expected to fail.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and a stream starts on its caller's thread. All of `CredentialsTest` passes.

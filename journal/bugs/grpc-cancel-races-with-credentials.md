@@ -11,3 +11,5 @@ Found by the tester of the adapters' newest fixes, a model. 0.3.0 did not have i
 **Cost.** The server still counts such a cancellation as having no stamp.
 
 **Test.** `CredentialsTest.aCallWhoseTokenComesAsItIsCancelledRaisesNoFalseAlarm`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

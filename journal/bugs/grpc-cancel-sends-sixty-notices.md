@@ -9,3 +9,5 @@ Found by the tester of `adapters`, a model.
 **Fix.** The end is heard from the transport, by a stream tracer. A call that has ended gets no notice.
 
 **Test.** `WaitingTest.aCallThatTheServerHasFinishedIsCancelledWithNoNotice`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

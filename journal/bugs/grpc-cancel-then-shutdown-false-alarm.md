@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** Cancelling a call to a silent server takes up to 2 s.
 
 **Test.** `WaitingTest.aCancellationIsNotReportedBeforeItsNoticeIsDone`, and `GrpcVerdictsTest.aCancellationWhoseNoticeIsNeverAnsweredIsStillReported`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

@@ -9,3 +9,5 @@ Found by the tester of `clients`, a model.
 **Fix.** A call with no attempt on a connection is cancelled at once, and so is one whose attempt fails while the notice is out.
 
 **Test.** `WaitingTest.aCallThatHasReachedNoServerIsCancelledWithNoNotice`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

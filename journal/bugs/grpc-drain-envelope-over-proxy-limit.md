@@ -11,3 +11,5 @@ Found by the tester of the adapters' newest fixes, a model. [A fix for a gap](gr
 **Cost.** The gap is back. And as in 0.3.0, an envelope can take a request over a server's limit that is not round.
 
 **Test.** `DrainingServerTest.chunksThatFillALimitArriveAndRaiseNoFalseAlarm`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

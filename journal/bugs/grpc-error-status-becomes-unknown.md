@@ -11,3 +11,5 @@ Found by the tester of `clients`, a model.
 **Cost.** Under an outer interceptor that wraps the listener, other exceptions have no stamp, and are counted.
 
 **Test.** `GrpcVerdictsTest.anExceptionThatAnOuterInterceptorAnswersKeepsItsStatusAndIsStamped`.
+
+**Since.** The adapter [leaves every exception alone](../grpc-without-notices.md#smaller-decisions), and puts its stamp on the board.

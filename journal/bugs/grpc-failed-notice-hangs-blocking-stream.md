@@ -11,3 +11,5 @@ Found by a model that read the gRPC adapter. [The fix for an empty blocking stre
 **Cost.** None.
 
 **Test.** `FailedNoticeTest`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

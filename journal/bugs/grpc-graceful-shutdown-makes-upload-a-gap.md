@@ -1,6 +1,6 @@
 # A graceful shutdown during an upload of round chunks makes the run incomplete
 
-Found by the tester of the clients' newest fixes, a model. [The gap for a lost stamp](grpc-lost-request-stamp-false-alarm.md) caused it. **Open.**
+Found by the tester of the clients' newest fixes, a model. [The gap for a lost stamp](grpc-lost-request-stamp-false-alarm.md) caused it.
 
 **How it shows.** A server drains, and a client then sends it its first chunk of 64 KiB. The call succeeds, and the run is `incomplete`. It used to end `never-held`, with a count.
 
@@ -21,3 +21,5 @@ It has two twins. The notice of a half-close or a cancellation is refused too, w
 **Cost.** A correct server that is busy, or sets a flag at a half-close, ends `incomplete` if that half-close comes in a graceful shutdown. After one failed notice, each later request that needs one is a gap too.
 
 **Test.** `DrainingServerTest`, and in `GrpcVerdictsTest`, `aRoundRequestAfterAGracefulShutdownRaisesNoFalseAlarm`, `aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped` and `whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap`. Expected to fail: `DrainingServerTest.chunksOfANewSizeAreStamped`, and in `GrpcVerdictsTest`, `aRoundRequestAfterAGracefulShutdownIsStamped`, `aHalfCloseAfterAGracefulShutdownIsStamped` and `aCancellationAfterAGracefulShutdownRaisesNoFalseAlarm`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), so a shutdown changes nothing: `DrainingServerTest`.

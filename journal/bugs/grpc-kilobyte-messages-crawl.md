@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** A round trip for each larger round size. Requests that really are at a limit, or are of a round size from 4 MiB, still wait for a notice each, and a server may log the notice that it refused.
 
 **Test.** `RoundSizesTest`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

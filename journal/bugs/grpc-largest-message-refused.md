@@ -13,3 +13,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** Such a request takes a round trip, unless the server [has shown that it has room](grpc-kilobyte-messages-crawl.md). A limit that is no such multiple can still be passed, unless it is the client's own on its requests. Reading the server's limit by reflection was [undone](grpc-drain-envelope-over-proxy-limit.md).
 
 **Test.** `LargeMessageTest` and `RoundSizesTest`, whose `aRequestMayFillAServersLimitThatIsNotRound` is expected to fail.
+
+**Since.** A long message [keeps its exact length](../grpc-without-notices.md#limits-on-size), under any limit: `SizeLimitTest`.

@@ -8,8 +8,10 @@ Found in a review of the known issues, by a model.
 
 **Fix.** It leaves a gap.
 
-**Still open.** The verdict is then `incomplete`, where it could be known. A half-close [has its own page](grpc-graceful-shutdown-makes-upload-a-gap.md).
+**Left open then.** The verdict is then `incomplete`, where it could be known. A half-close [has its own page](grpc-graceful-shutdown-makes-upload-a-gap.md).
 
 **Cost.** A run in which a stream starts towards a server that is paused for over 2 s, or whose notices are refused, or which gRPC hedges, cannot end `never-held`.
 
 **Test.** `RetryTest.aReplayThatOutgrowsItsHeaderLeavesAGap` and `GrpcVerdictsTest.aStreamWhoseNoticeIsNeverAnsweredGoesOnAndLeavesAGap`. `aLongReplayKeepsItsLastStamp` and `aHalfCloseAfterAGracefulShutdownIsStamped` are expected to fail.
+
+**Since.** On one host the stamp is on the [board](../stamp-board.md). Across hosts it is a doubt, and a gap only if a match depends on it: `RetryTest` and `AcrossHostsTest`.

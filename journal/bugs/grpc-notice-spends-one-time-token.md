@@ -8,7 +8,7 @@ Found by the tester of the adapters' newest fixes, a model. [The fix for credent
 
 **Fix.** A notice asks the credentials for a token of its own. Only if that is `UNAUTHENTICATED` does it repeat the call's.
 
-**Still open.** A token that is both for one use and bound to the caller's thread is still repeated, a round trip later. If the server has not checked the call by then, the call can be refused. Never repeating would make a gap of every stream whose credentials read a thread-local variable.
+**Left open then.** A token that is both for one use and bound to the caller's thread is still repeated, a round trip later. If the server has not checked the call by then, the call can be refused. Never repeating would make a gap of every stream whose credentials read a thread-local variable.
 
 And if a server answers a missing token with `PERMISSION_DENIED`, such credentials do leave a gap, as the same tester showed. A server that authorises by method gives that answer to a good token, and a repeat could then fail any call with a one-time token, which is worse.
 
@@ -17,3 +17,5 @@ And if a server answers a missing token with `PERMISSION_DENIED`, such credentia
 **Cost.** The credentials are asked once for each notice, as in 0.3.0.
 
 **Test.** `CredentialsTest.aNoticeDoesNotSpendTheCallsOneTimeToken`. `aOneTimeTokenMayBelongToTheCallersThread` and `aTokenMayBelongToTheCallersThreadThoughStrangersAreDenied` are expected to fail.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), so credentials are asked once for each call. All of `CredentialsTest` passes.

@@ -9,3 +9,5 @@ Found by the tester of the adapters' newest fixes, a model.
 **Fix.** An answer counts only while its attempt is open.
 
 **Test.** `LateAnswerTest`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

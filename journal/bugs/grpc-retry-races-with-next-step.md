@@ -11,3 +11,5 @@ Found by the tester of the adapters' newest fixes, a model.
 **Cost.** None.
 
 **Test.** `RetryRaceTest`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

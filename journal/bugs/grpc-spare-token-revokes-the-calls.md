@@ -8,8 +8,10 @@ Found by the tester of the adapters' newest fixes, a model. [A fix for one-time 
 
 **Fix.** Undone. To fetch the spare first would fail calls whose credentials give a thread's token away once.
 
-**Still open.** A notice asks for its token once the call has left, but the client cannot see when the server has checked the call. If the login is quicker than that check, the call is refused: 1 of 40 for the tester. To repeat the call's token first would spend one-time tokens.
+**Left open then.** A notice asks for its token once the call has left, but the client cannot see when the server has checked the call. If the login is quicker than that check, the call is refused: 1 of 40 for the tester. To repeat the call's token first would spend one-time tokens.
 
 **Cost.** What the spare had mended is open again.
 
 **Test.** `CredentialsTest.aCallLeavesBeforeItsNoticeLogsInAndRevokesItsToken` and `credentialsMayHaveNoTokenForANotice`. `aNoticeDoesNotRevokeTheTokenOfACallThatIsCheckedLate` is expected to fail.
+
+**Since.** [The notices are gone](../grpc-without-notices.md): `CredentialsTest.aTokenThatRevokesTheLastIsAskedForOnceForEachCall`.

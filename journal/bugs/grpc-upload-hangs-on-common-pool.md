@@ -9,3 +9,5 @@ Found by the tester of `adapters`, a model.
 **Fix.** It is delivered on the call's or the channel's executor, and a resend runs on the timer's thread.
 
 **Test.** `WaitingTest.readinessIsSignalledOnTheChannelsExecutor`.
+
+**Since.** [The notices are gone](../grpc-without-notices.md), and with them this cause.

@@ -73,7 +73,7 @@
                 <include>LargeMessageTest</include>
                 <include>RetryTest</include>
                 <include>SoleResponseTest</include>
-                <include>WaitingTest</include>
+                <include>SizeLimitTest</include>
               </includes>
               <systemPropertyVariables>
                 <library.version>${grpc.oldest}</library.version>

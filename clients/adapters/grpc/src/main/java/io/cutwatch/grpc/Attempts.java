@@ -1,128 +1,105 @@
 package io.cutwatch.grpc;
 
+import io.cutwatch.probe.Probe;
 import io.grpc.Attributes;
-import io.grpc.CallOptions;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The streams that carry one call. gRPC retries and hedges beneath every interceptor, and each
- * attempt may reach another server, so each has an id of its own. Thread-safe.
+ * attempt may reach another server. Thread-safe.
  */
 final class Attempts extends ClientStreamTracer.Factory {
-  private final List<Attempt> open = new CopyOnWriteArrayList<>();
-  private final BiConsumer<Attempt, Metadata> onBegin;
-  private final Runnable onHeadersLeft;
-  private final Runnable onEnd;
-  private volatile byte @Nullable [] cancellationStamp;
+  /** What a sender puts in place of a stamp that it does not have. */
+  private static final byte[] LOST = {(byte) 0xff};
+
+  private final Probe probe;
+  private final Connections connections;
+  private final String service;
+  private final @Nullable SentStamps sent;
+  private final AtomicInteger begun = new AtomicInteger();
+  private final List<byte[]> stampsOfEnded = new CopyOnWriteArrayList<>();
+  private volatile @Nullable Attributes transport;
+  private volatile boolean connectionOpensEnvelopes;
+  private volatile boolean answered;
 
   /**
-   * @param onBegin may change the attempt's headers. It runs before any message is replayed
+   * @param listsSteps the call has a stream of requests, whose stamps may need the headers
    */
-  Attempts(BiConsumer<Attempt, Metadata> onBegin, Runnable onHeadersLeft, Runnable onEnd) {
-    this.onHeadersLeft = onHeadersLeft;
-    this.onBegin = onBegin;
-    this.onEnd = onEnd;
+  Attempts(Probe probe, Connections connections, String service, boolean listsSteps) {
+    this.probe = probe;
+    this.connections = connections;
+    this.service = service;
+    this.sent = listsSteps ? new SentStamps() : null;
   }
 
+  /** A retry is news of how the attempts before it ended, here and at its server. */
   @Override
   public ClientStreamTracer newClientStreamTracer(
       ClientStreamTracer.StreamInfo info, Metadata headers) {
-    Attempt attempt = new Attempt(info.getCallOptions());
-    open.add(attempt);
-    onBegin.accept(attempt, headers);
-    return attempt;
+    begun.incrementAndGet();
+    for (byte[] stamp : stampsOfEnded) {
+      probe.accept(stamp);
+      headers.put(Headers.STAMP, stamp);
+    }
+    return new Attempt();
   }
 
-  /** The attempt that gets every message, or null between retries and among hedges. */
-  @Nullable Attempt sole() {
-    List<Attempt> now = List.copyOf(open);
-    return now.size() == 1 ? now.get(0) : null;
+  /** Call this with the tag that the listener gets. gRPC has then given up every other attempt. */
+  void answeredWith(ServerTag tag) {
+    answered = true;
+    Attributes connected = transport;
+    if (connected != null && isFirst()) {
+      connections.learn(connected, service, tag.connection());
+    }
   }
 
-  /**
-   * Returns the open attempts that a server may know of. Any other may still connect before the
-   * cancellation takes effect, and then has the cancellation's stamp in its headers.
-   */
-  List<Attempt> beforeCancellation(byte[] stamp) {
-    cancellationStamp = stamp;
-    return open.stream().filter(attempt -> attempt.connected).toList();
+  /** Keeps the next step's stamp for the headers of any attempt that has yet to connect. */
+  void list(byte[] stamp) {
+    if (sent != null && !answered) {
+      sent.add(stamp);
+    }
   }
 
-  /** Hears of its end from the transport, which does not wait for the application to read. */
-  final class Attempt extends ClientStreamTracer {
-    private final long id = ThreadLocalRandom.current().nextLong();
-    private final Room room;
-    private final boolean hasCredentials;
-    private volatile @Nullable Metadata authorised;
+  boolean isFirst() {
+    return begun.get() == 1;
+  }
+
+  /** Whether a message that is marshalled now can reach only a server that opens envelopes. */
+  boolean serverOpensEnvelopes() {
+    return answered || (connectionOpensEnvelopes && isFirst());
+  }
+
+  private final class Attempt extends ClientStreamTracer {
     private volatile boolean connected;
-    private volatile boolean headersLeft;
-
-    private Attempt(CallOptions options) {
-      this.room = new Room(options.getMaxOutboundMessageSize());
-      this.hasCredentials = options.getCredentials() != null;
-    }
-
-    /** The headers that it left with, if the call's credentials have added to them. */
-    @Nullable Metadata authorisedHeaders() {
-      return authorised;
-    }
-
-    Room room() {
-      return room;
-    }
-
-    long id() {
-      return id;
-    }
-
-    boolean haveHeadersLeft() {
-      return headersLeft;
-    }
-
-    boolean isOpen() {
-      return open.contains(this);
-    }
-
-    boolean isSole() {
-      return equals(sole());
-    }
+    private volatile byte @Nullable [] stampOfEnd;
 
     @Override
-    public void streamCreated(Attributes transport, Metadata headers) {
-      authorised = hasCredentials ? Headers.copy(headers) : null;
+    public void streamCreated(Attributes connection, Metadata headers) {
       connected = true;
-      byte[] stamp = cancellationStamp;
-      if (stamp != null) {
-        Headers.putStamp(headers, stamp);
+      transport = connection;
+      if (sent != null) {
+        // In this order, each step is in the headers or sees that it may have an envelope.
+        connectionOpensEnvelopes = connections.opensEnvelopes(connection, service);
+        sent.putIn(headers);
       }
     }
 
     @Override
-    public void outboundHeaders() {
-      headersLeft = true;
-      onHeadersLeft.run();
-    }
-
-    @Override
     public void inboundTrailers(Metadata trailers) {
-      end();
+      stampOfEnd = trailers.get(Headers.STAMP);
     }
 
     @Override
     public void streamClosed(Status status) {
-      end();
-    }
-
-    private void end() {
-      if (open.remove(this)) {
-        onEnd.run();
+      if (connected && !status.isOk()) {
+        stampsOfEnded.add(Objects.requireNonNullElse(stampOfEnd, LOST));
       }
     }
   }

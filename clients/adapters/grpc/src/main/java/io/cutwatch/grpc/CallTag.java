@@ -6,61 +6,57 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The header by which a client with this adapter introduces an attempt at a call.
+ * The header by which a client says that it opens envelopes.
  *
  * <pre>
- * version (1 byte) | id (8) | hash of the method's name (4) | opens (1) | streams (1)
+ * version (1 byte) | hash of the method's name (4) | id (8) | streams (1) | always (1)
  * </pre>
  *
- * @param opens what the server may send beside plain messages
- * @param streams the request's header stamp does not cover its messages or its half-close
+ * @param id random, and the origin of the call's ids on the board
+ * @param streams the stamp in the headers does not cover the requests or the half-close
+ * @param always the client has chosen {@link Envelopes#ALWAYS}
  */
-record CallTag(long id, Opens opens, boolean streams) {
+record CallTag(long id, boolean streams, boolean always) {
   private static final Metadata.Key<byte[]> KEY = Headers.binaryKey("cutwatch-call");
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final int BYTES = 15;
 
-  /** The header holds the ordinal. */
-  enum Opens {
-    NOTHING,
-    /** Clients of 0.3.0 and before. */
-    ENVELOPES,
-    /** Envelopes, and stamps that go ahead of a message. */
-    ALL
+  /** The steps are the requests, and then the half-close. */
+  long idOfStep(long step) {
+    return id + step;
   }
 
-  boolean opensEnvelopes() {
-    return opens != Opens.NOTHING;
+  long idOfCancellation() {
+    return id - 1;
   }
 
-  @SuppressWarnings("EnumOrdinal")
+  /** For an exception from the handler, which gRPC answers beneath the adapter. */
+  long idOfFailure() {
+    return id - 2;
+  }
+
   void putIn(Metadata headers, MethodDescriptor<?, ?> method) {
-    headers.discardAll(KEY);
-    headers.put(
+    Headers.replace(
+        headers,
         KEY,
         ByteBuffer.allocate(BYTES)
             .put(VERSION)
-            .putLong(id)
             .putInt(method.getFullMethodName().hashCode())
-            .put((byte) opens.ordinal())
+            .putLong(id)
             .put((byte) (streams ? 1 : 0))
+            .put((byte) (always ? 1 : 0))
             .array());
   }
 
-  @SuppressWarnings("EnumOrdinal")
   static @Nullable CallTag takeFrom(Metadata headers, MethodDescriptor<?, ?> method) {
-    byte[] bytes = headers.get(KEY);
-    headers.discardAll(KEY);
+    byte[] bytes = Headers.take(headers, KEY);
     if (bytes == null || bytes.length != BYTES || bytes[0] != VERSION) {
       return null;
     }
     ByteBuffer fields = ByteBuffer.wrap(bytes, 1, BYTES - 1);
-    long id = fields.getLong();
     // A service without the adapter may have copied its caller's headers onto a call of its own.
-    if (fields.getInt() != method.getFullMethodName().hashCode()) {
-      return null;
-    }
-    int opens = Math.min(Byte.toUnsignedInt(fields.get()), Opens.ALL.ordinal());
-    return new CallTag(id, Opens.values()[opens], fields.get() != 0);
+    return fields.getInt() == method.getFullMethodName().hashCode()
+        ? new CallTag(fields.getLong(), fields.get() != 0, fields.get() != 0)
+        : null;
   }
 }

@@ -1,75 +1,174 @@
 package io.cutwatch.grpc;
 
+import io.cutwatch.probe.Probe;
 import io.grpc.MethodDescriptor;
+import io.grpc.MethodDescriptor.Marshaller;
+import io.grpc.MethodDescriptor.PrototypeMarshaller;
+import io.grpc.MethodDescriptor.ReflectableMarshaller;
 import io.grpc.Status;
 import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
-import java.util.HexFormat;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads {@link Envelope}s and writes what is {@link Outgoing}, and passes any other message
- * through.
+ * Writes and opens {@link Envelope}s, and accepts their stamps. Any other message passes through.
  *
- * <pre>
- * magic (7 bytes) | kind (1) | length of the stamp (4) | stamp | message, unless the stamp goes ahead
- * </pre>
- *
- * <p>A server's marshaller serves all calls, so an envelope has to identify itself. The magic
- * starts with a zero, as no protocol buffer or JSON text does.
+ * <p>A server's own interceptors lie between the adapter and this marshaller. They are to see the
+ * program's messages, so what goes with a message is handed over in the thread. If one of them
+ * moves a message to another thread, that is a doubt.
  */
-final class EnvelopeMarshaller<T> implements MethodDescriptor.Marshaller<Object> {
-  static final byte[] MAGIC = HexFormat.of().parseHex("00c7a7c4e19b5d");
-  static final byte WITH_MESSAGE = 1;
-  static final byte STAMP_AHEAD = 2;
+class EnvelopeMarshaller<T> implements Marshaller<Object> {
+  /** In place of a message, where a stamp travels alone. */
+  static final Object NO_MESSAGE = new Object();
 
-  private final MethodDescriptor.Marshaller<T> contents;
+  private static final ThreadLocal<@Nullable Outgoing> SENDING = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable Opened> OPENED = new ThreadLocal<>();
 
-  private EnvelopeMarshaller(MethodDescriptor.Marshaller<T> contents) {
+  final Marshaller<T> contents;
+  private final Probe probe;
+
+  /**
+   * @param id under which the stamp goes on the board, if the message goes bare
+   * @param mayGrow the envelope may make a message of any size longer
+   * @param peerOpensIt asked each time that gRPC marshals the message, as it does for each attempt
+   */
+  record Outgoing(
+      Object message, byte[] stamp, long id, boolean mayGrow, BooleanSupplier peerOpensIt) {}
+
+  private record Opened(Object message) {}
+
+  private EnvelopeMarshaller(Marshaller<T> contents, Probe probe) {
     this.contents = contents;
+    this.probe = probe;
   }
 
-  /** The same method, able to carry envelopes. A unary method on a client never needs to. */
-  static <Q, R> MethodDescriptor<Object, Object> around(MethodDescriptor<Q, R> method) {
+  /** The same method, able to carry envelopes. */
+  static MethodDescriptor<Object, Object> around(MethodDescriptor<?, ?> method, Probe probe) {
     return method.toBuilder(
-            new EnvelopeMarshaller<>(method.getRequestMarshaller()),
-            new EnvelopeMarshaller<>(method.getResponseMarshaller()))
+            around(method.getRequestMarshaller(), probe),
+            around(method.getResponseMarshaller(), probe))
         .build();
   }
 
+  /** The result tells tools as much about its messages' type as {@code contents} does. */
+  private static <T> Marshaller<Object> around(Marshaller<T> contents, Probe probe) {
+    if (contents instanceof PrototypeMarshaller) {
+      return new WithPrototype<>(contents, probe);
+    }
+    return contents instanceof ReflectableMarshaller
+        ? new WithClass<>(contents, probe)
+        : new EnvelopeMarshaller<>(contents, probe);
+  }
+
+  /** Encloses the message if this thread marshals it in {@code send}. */
+  static void enclosing(Outgoing outgoing, Runnable send) {
+    SENDING.set(outgoing);
+    try {
+      send.run();
+    } finally {
+      SENDING.set(null);
+    }
+  }
+
+  /** Whether the message that this thread has just parsed had a stamp, which is then accepted. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean wasStamped(Object message) {
+    Opened opened = OPENED.get();
+    OPENED.set(null);
+    return opened != null && opened.message() == message;
+  }
+
   @Override
-  @SuppressWarnings("unchecked")
+  @SuppressWarnings({"unchecked", "ReferenceEquality"})
   public InputStream stream(Object value) {
-    return value instanceof Outgoing outgoing ? outgoing.bytes().get() : contents.stream((T) value);
+    if (value instanceof Outgoing outgoing) {
+      return enclose(outgoing);
+    }
+    Outgoing sending = SENDING.get();
+    if (sending == null || sending.message() != value) {
+      return contents.stream((T) value);
+    }
+    SENDING.set(null);
+    return enclose(sending);
+  }
+
+  @SuppressWarnings("unchecked")
+  private InputStream enclose(Outgoing outgoing) {
+    if (NO_MESSAGE.equals(outgoing.message())) {
+      return Envelope.alone(outgoing.stamp());
+    }
+    InputStream bare = contents.stream((T) outgoing.message());
+    if (!outgoing.peerOpensIt().getAsBoolean()) {
+      return withStampOnBoard(outgoing, bare);
+    }
+    try (bare) {
+      byte[] bytes = bare.readAllBytes();
+      InputStream enclosed =
+          outgoing.mayGrow()
+              ? Envelope.around(outgoing.stamp(), bytes)
+              : Envelope.withinAnyLimit(outgoing.stamp(), bytes);
+      return enclosed != null
+          ? enclosed
+          : withStampOnBoard(outgoing, new Envelope.SizedStream(bytes));
+    } catch (IOException e) {
+      throw failure("could not write a stamped message", e);
+    }
+  }
+
+  private InputStream withStampOnBoard(Outgoing outgoing, InputStream bare) {
+    probe.board().put(outgoing.id(), outgoing.stamp());
+    return bare;
   }
 
   @Override
   public Object parse(InputStream raw) {
     InputStream stream = raw.markSupported() ? raw : new BufferedInputStream(raw);
     try {
-      stream.mark(MAGIC.length + 1);
-      int kind = Arrays.equals(stream.readNBytes(MAGIC.length), MAGIC) ? stream.read() : -1;
-      if (kind != WITH_MESSAGE && kind != STAMP_AHEAD) {
-        stream.reset();
+      Envelope envelope = Envelope.open(stream);
+      if (envelope == null) {
+        OPENED.set(null);
         return contents.parse(stream);
       }
-      int length = new DataInputStream(stream).readInt();
-      byte[] stamp = stream.readNBytes(Math.max(length, 0));
-      if (stamp.length != length) {
-        throw new IOException("the envelope ends inside its stamp");
-      }
-      return new Envelope(stamp, kind == STAMP_AHEAD ? null : contents.parse(stream));
+      probe.accept(envelope.stamp());
+      Object message = envelope.message() == null ? NO_MESSAGE : contents.parse(envelope.message());
+      OPENED.set(new Opened(message));
+      return message;
     } catch (IOException e) {
       throw failure("could not read a stamped message", e);
     }
   }
 
-  static RuntimeException failure(String what, IOException cause) {
+  private static RuntimeException failure(String what, IOException cause) {
     return Status.INTERNAL
         .withDescription("cutwatch: " + what)
         .withCause(cause)
         .asRuntimeException();
+  }
+
+  private static class WithClass<T> extends EnvelopeMarshaller<T>
+      implements ReflectableMarshaller<Object> {
+    WithClass(Marshaller<T> contents, Probe probe) {
+      super(contents, probe);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public Class<Object> getMessageClass() {
+      return ((ReflectableMarshaller<Object>) contents).getMessageClass();
+    }
+  }
+
+  private static final class WithPrototype<T> extends WithClass<T>
+      implements PrototypeMarshaller<Object> {
+    WithPrototype(Marshaller<T> contents, Probe probe) {
+      super(contents, probe);
+    }
+
+    @Override
+    public @Nullable Object getMessagePrototype() {
+      return ((PrototypeMarshaller<T>) contents).getMessagePrototype();
+    }
   }
 }

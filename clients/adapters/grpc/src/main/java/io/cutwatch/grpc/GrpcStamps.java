@@ -1,20 +1,22 @@
 package io.cutwatch.grpc;
 
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampBoard;
 import io.grpc.BindableService;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import io.grpc.ServiceDescriptor;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Stamps everything that one end of a gRPC call can tell the other: headers, each message, the
- * half-close, trailers, errors and cancellation.
+ * Stamps gRPC calls: their headers, messages and trailers. A signal that has no room for a stamp,
+ * such as a cancellation, has it on the host's {@link StampBoard}, and across hosts is a doubt.
  *
  * <pre>{@code
  * channelBuilder.intercept(GrpcStamps.client(probe));
@@ -25,21 +27,26 @@ import java.util.concurrent.TimeUnit;
  * untouched.
  */
 public final class GrpcStamps {
-  /** Runs on the timer's own thread, which the application's work cannot hold up. */
-  private static final Executor AFTER_A_MOMENT =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MICROSECONDS, Runnable::run);
-
   private GrpcStamps() {}
 
   /** Give this to the channel before any other interceptor, so that it is next to the wire. */
   public static ClientInterceptor client(Probe probe) {
+    return client(probe, Envelopes.WHERE_SAFE);
+  }
+
+  /** As {@link #client(Probe)}, with a choice of which messages get envelopes. */
+  public static ClientInterceptor client(Probe probe, Envelopes envelopes) {
+    probe.board(); // So that no call has to create it.
+    Connections connections = new Connections();
     return new ClientInterceptor() {
       @Override
       public <Q, R> ClientCall<Q, R> interceptCall(
           MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-        return probe.isEnabled()
-            ? new StampedClientCall<>(probe, method, options, next, AFTER_A_MOMENT)
-            : next.newCall(method, options);
+        if (!probe.isEnabled()) {
+          return next.newCall(method, options);
+        }
+        var call = new StampedClientCall<>(probe, envelopes, connections, method, options, next);
+        return method.getType().clientSendsOneMessage() ? new SingleRequestCall<>(call) : call;
       }
     };
   }
@@ -49,12 +56,42 @@ public final class GrpcStamps {
   }
 
   /**
-   * Stamps a service. Apply other interceptors to it first: one outside this adapter sees the
-   * messages of streams in their envelopes, and what it answers by itself has no stamp.
+   * Stamps a service. Apply other interceptors to it first: one outside this adapter hears a call
+   * before its stamp is accepted, and what it answers by itself has no stamp.
    *
    * <p>This is not a plain {@code ServerInterceptor}, which could not change how messages are read.
    */
   public static ServerServiceDefinition service(Probe probe, ServerServiceDefinition service) {
-    return probe.isEnabled() ? new StampedService(probe).wrap(service) : service;
+    if (!probe.isEnabled()) {
+      return service;
+    }
+    probe.board(); // So that no call has to create it.
+    ServiceDescriptor original = service.getServiceDescriptor();
+    boolean takesStreams =
+        original.getMethods().stream().anyMatch(each -> !each.getType().clientSendsOneMessage());
+    List<ServerMethodDefinition<?, ?>> methods = new ArrayList<>();
+    service.getMethods().forEach(method -> methods.add(stamped(probe, method, takesStreams)));
+
+    ServiceDescriptor.Builder descriptor =
+        ServiceDescriptor.newBuilder(original.getName())
+            .setSchemaDescriptor(original.getSchemaDescriptor());
+    methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+    ServerServiceDefinition.Builder stamped = ServerServiceDefinition.builder(descriptor.build());
+    methods.forEach(stamped::addMethod);
+    return stamped.build();
+  }
+
+  private static <Q, R> ServerMethodDefinition<Object, Object> stamped(
+      Probe probe, ServerMethodDefinition<Q, R> method, boolean tellsOfConnection) {
+    MethodDescriptor<Q, R> descriptor = method.getMethodDescriptor();
+    return ServerMethodDefinition.create(
+        EnvelopeMarshaller.around(descriptor, probe),
+        (wire, headers) -> {
+          long connection =
+              tellsOfConnection
+                  ? Connections.idAtServer(wire.getAttributes())
+                  : Connections.UNKNOWN;
+          return new StampedRequests<>(probe, method, wire, headers, connection);
+        });
   }
 }

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stamps of a stream's steps: its requests, and then its half-close. What gRPC replays has no
- * envelopes, so these go in a later attempt's headers. Thread-safe.
+ * The stamps of a stream's steps: its requests, and then its half-close. What gRPC holds back for a
+ * connection, or replays, has no envelopes, so these go in each attempt's headers. Thread-safe.
  *
  * <pre>
  * for each run of steps with one stamp: steps up to its end (8 bytes) | length (2) | stamp
@@ -28,8 +28,7 @@ final class SentStamps {
   private int bytes;
   private boolean full;
 
-  /** Returns how many steps came before this one. */
-  synchronized long add(byte[] stamp) {
+  synchronized void add(byte[] stamp) {
     long step = steps++;
     if (Arrays.equals(stamp, byEndOfRun.get(step))) {
       byEndOfRun.remove(step);
@@ -40,7 +39,6 @@ final class SentStamps {
     } else {
       full = true;
     }
-    return step;
   }
 
   synchronized byte @Nullable [] of(long step) {
@@ -60,8 +58,7 @@ final class SentStamps {
 
   /** Reads as far as the header is whole. */
   static SentStamps takeFrom(Metadata headers) {
-    byte[] header = headers.get(KEY);
-    headers.discardAll(KEY);
+    byte[] header = Headers.take(headers, KEY);
     SentStamps sent = new SentStamps();
     ByteBuffer runs = ByteBuffer.wrap(header == null ? new byte[0] : header);
     while (runs.remaining() >= RUN_BYTES) {

@@ -18,7 +18,8 @@ public final class Benchmark {
 
   public static void main(String[] arguments) throws Exception {
     Timing.compare("gRPC, unary call", 10_000, Benchmark::unary);
-    Timing.compare("gRPC, message and echo on a busy stream", 300_000, Benchmark::stream);
+    Timing.compare("gRPC, message and echo on a busy stream", 300_000, stream(PAYLOAD));
+    Timing.compare("gRPC, the same with 2,000 bytes", 50_000, stream(PAYLOAD.repeat(20)));
     Timing.compare("gRPC, stream of one message, half-closed at once", 3_000, shortStreams(false));
     Timing.compare("gRPC, the same, half-closed after the echo", 3_000, shortStreams(true));
   }
@@ -34,16 +35,21 @@ public final class Benchmark {
     }
   }
 
-  private static long stream(int messages, @Nullable Probe client, @Nullable Probe server)
+  private static Timing.Workload stream(String payload) {
+    return (messages, client, server) -> stream(payload, messages, client, server);
+  }
+
+  private static long stream(
+      String payload, int messages, @Nullable Probe client, @Nullable Probe server)
       throws Exception {
     try (Loopback link = new Loopback(client, server, BIDI_STREAMING, GrpcTransparencyTest.ECHO)) {
       Semaphore room = new Semaphore(IN_FLIGHT);
       long start = System.nanoTime();
       ClientCall<String, String> call =
-          Script.start(link.newCall(), Script.on(PAYLOAD, room::release));
+          Script.start(link.newCall(), Script.on(payload, room::release));
       for (int i = 0; i < messages; i++) {
         room.acquire();
-        call.sendMessage(PAYLOAD);
+        call.sendMessage(payload);
       }
       room.acquire(IN_FLIGHT);
       return System.nanoTime() - start;

@@ -2,6 +2,7 @@ package io.cutwatch.grpc;
 
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.SERVER_STREAMING;
+import static io.grpc.MethodDescriptor.MethodType.UNARY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,17 +14,20 @@ import io.grpc.ClientCall.Listener;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The iterator of a blocking stub receives ahead of the application. */
 @Timeout(60)
@@ -36,17 +40,14 @@ class BlockingIteratorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "one, one, OK, NEVER_HELD",
-    "two, one, OK, DETECTED",
-    "two, hasNext, OK, NEVER_HELD",
-    "two, two, OK, NEVER_HELD",
-    "end, two, OK, DETECTED",
-    "end, end, OK, NEVER_HELD",
-    "end, two, ABORTED, DETECTED",
-    "end, end, ABORTED, NEVER_HELD"
+    "one, one, OK",
+    "two, hasNext, OK",
+    "two, two, OK",
+    "end, end, OK",
+    "end, end, ABORTED"
   })
-  void aStampIsAcceptedWhenItsStepIsRead(
-      String releasedBefore, String takenAt, Status.Code end, Verdict verdict) throws Exception {
+  void aStampIsAcceptedByTheTimeItsStepIsRead(
+      String releasedBefore, String takenAt, Status.Code end) throws Exception {
     assertOutcome(
         handover -> {
           StreamingServer server =
@@ -71,7 +72,7 @@ class BlockingIteratorTest {
             after.accept("end");
           }
         },
-        verdict,
+        Verdict.NEVER_HELD,
         0);
   }
 
@@ -79,7 +80,6 @@ class BlockingIteratorTest {
   void anInterceptorHearsTheEndOfAStreamThatIsNotReadToItsEnd() throws Exception {
     assertIntercepted(
         "end",
-        Verdict.NEVER_HELD,
         (stub, take) ->
             new SimpleForwardingClientCallListener<>(stub) {
               @Override
@@ -90,13 +90,10 @@ class BlockingIteratorTest {
             });
   }
 
-  @ParameterizedTest
-  @CsvSource({"two, NEVER_HELD", "end, DETECTED"})
-  void anInterceptorHearsEachMessageAndNoMore(String releasedBefore, Verdict verdict)
-      throws Exception {
+  @Test
+  void anInterceptorHearsEachMessage() throws Exception {
     assertIntercepted(
-        releasedBefore,
-        verdict,
+        "two",
         (stub, take) ->
             new SimpleForwardingClientCallListener<>(stub) {
               @Override
@@ -107,64 +104,47 @@ class BlockingIteratorTest {
             });
   }
 
-  @Test
-  void anInterceptorThatOnlyLogsHidesNoOverlap() throws Exception {
-    assertOutcome(handover -> takeOnceLogged(handover, "two"), Verdict.DETECTED, 0);
-    assertOutcome(handover -> takeOnceLogged(handover, "end"), Verdict.DETECTED, 0);
-  }
-
-  /** Reads both messages if the end comes after the release, or else only the first. */
-  private static void takeOnceLogged(Handover handover, String releasedBefore) throws Exception {
-    try (Loopback link =
-        new StreamingServer(handover, SERVER_STREAMING, releasedBefore, Status.Code.OK).link()) {
-      CountDownLatch logged = new CountDownLatch(1);
-      UnaryOperator<Listener<String>> interceptor =
-          stub ->
-              new SimpleForwardingClientCallListener<>(stub) {
-                @Override
-                public void onMessage(String message) {
-                  super.onMessage(message);
-                  Script.on(releasedBefore, logged::countDown).accept(message);
-                }
-
-                @Override
-                public void onClose(Status status, Metadata trailers) {
-                  super.onClose(status, trailers);
-                  logged.countDown();
-                }
-              };
-      Iterator<String> stream =
-          ClientCalls.blockingServerStreamingCall(
-              intercepted(link.newCall(), interceptor), "request");
-      assertThat(stream.next()).isEqualTo("one");
-      if (releasedBefore.equals("end")) {
-        assertThat(stream.next()).isEqualTo("two");
-      }
-      Handover.await(logged);
-      handover.take();
-    }
-  }
-
-  @Test
-  void anInterceptorThatHearsOnlyHeadersHidesNoOverlap() throws Exception {
+  /** The stamp that would order the two is accepted on arrival, ahead of the application. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOverlapInRealTimeIsDetectedBehindALoggingInterceptor(boolean throughAFuture)
+      throws Exception {
     assertOutcome(
         handover -> {
-          StreamingServer server =
-              new StreamingServer(handover, SERVER_STREAMING, "two", Status.Code.OK);
-          try (Loopback link = server.link()) {
-            UnaryOperator<Listener<String>> interceptor =
-                stub ->
-                    new SimpleForwardingClientCallListener<>(stub) {
-                      @Override
-                      public void onHeaders(Metadata headers) {}
-                    };
-            Iterator<String> stream =
-                ClientCalls.blockingServerStreamingCall(
-                    intercepted(link.newCall(server.options()), interceptor), "request");
-            assertThat(stream.next()).isEqualTo("one");
-            server.awaitTrailers();
-            handover.take();
-            assertThat(stream.next()).isEqualTo("two");
+          var server =
+              Conversation.answeringServer(
+                  throughAFuture ? UNARY : SERVER_STREAMING,
+                  Script.on(
+                      throughAFuture ? "headers" : "OK",
+                      () -> {
+                        handover.awaitTaken();
+                        handover.release();
+                      }),
+                  Status.Code.OK);
+          CountDownLatch logged = new CountDownLatch(1);
+          UnaryOperator<Listener<String>> logger =
+              stub ->
+                  new SimpleForwardingClientCallListener<>(stub) {
+                    @Override
+                    public void onClose(Status status, Metadata trailers) {
+                      logged.countDown();
+                      super.onClose(status, trailers);
+                    }
+                  };
+          MethodType type = throughAFuture ? UNARY : SERVER_STREAMING;
+          try (Loopback link = new Loopback(handover.taker(), handover.giver(), type, server)) {
+            ClientCall<String, String> call = intercepted(link.newCall(), logger);
+            if (throughAFuture) {
+              Future<String> grant = ClientCalls.futureUnaryCall(call, "request");
+              handover.take();
+              assertThat(grant.get()).isEqualTo("one");
+            } else {
+              Iterator<String> stream = ClientCalls.blockingServerStreamingCall(call, "request");
+              assertThat(stream.next()).isEqualTo("one");
+              handover.take();
+              assertThat(stream).toIterable().containsExactly("two");
+            }
+            Handover.await(logged);
           }
         },
         Verdict.DETECTED,
@@ -175,9 +155,7 @@ class BlockingIteratorTest {
    * Reads both messages but not the end. The interceptor is given the step that takes the token.
    */
   private static void assertIntercepted(
-      String releasedBefore,
-      Verdict verdict,
-      BiFunction<Listener<String>, Runnable, Listener<String>> interceptor)
+      String releasedBefore, BiFunction<Listener<String>, Runnable, Listener<String>> interceptor)
       throws Exception {
     assertOutcome(
         handover -> {
@@ -193,7 +171,7 @@ class BlockingIteratorTest {
             handover.awaitTaken();
           }
         },
-        verdict,
+        Verdict.NEVER_HELD,
         0);
   }
 

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A caller sees what it would without the adapter, though its steps may wait for a notice. */
+/** A caller sees what it would without the adapter. */
 @Timeout(120)
 class CallersViewTest {
   private static final MethodDescriptor.Marshaller<byte[]> BYTES =
@@ -58,6 +58,7 @@ class CallersViewTest {
   @ValueSource(booleans = {false, true})
   void aBufferMayBeUsedAgainOnceItIsSent(boolean serverHasAdapter) throws Exception {
     try (Loopback link = link(client, BIDI_STREAMING, serverHasAdapter)) {
+      link.connect(); // Until then, gRPC itself marshals later.
       ClientCall<byte[], String> call = startWithBytes(link);
       byte[] buffer = "a".getBytes(UTF_8);
       for (; buffer[0] <= 'c'; buffer[0]++) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
 import io.cutwatch.junit.TestRun;
+import io.cutwatch.probe.StampKind;
 import io.grpc.CallCredentials;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -35,14 +36,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The server checks a token on every call, and so on every notice. */
+/** The server checks a token on every call. */
 @Timeout(120)
 class CredentialsTest {
   private static final Metadata.Key<String> TOKEN =
@@ -50,8 +50,6 @@ class CredentialsTest {
 
   private volatile String valid = "alice";
   private volatile Status refusal = Status.UNAUTHENTICATED;
-  private volatile CountDownLatch callChecked = new CountDownLatch(0);
-  private volatile Runnable beforeCallIsChecked = () -> {};
   private final List<String> tokensSeen = new CopyOnWriteArrayList<>();
 
   private final ServerInterceptor guard =
@@ -60,15 +58,7 @@ class CredentialsTest {
         public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
           String token = String.valueOf(headers.get(TOKEN));
-          boolean isTheCall = headers.containsKey(TOKEN) && !isNotice(call.getMethodDescriptor());
-          if (isTheCall) {
-            beforeCallIsChecked.run();
-          }
-          boolean admitted = token.startsWith(valid);
-          if (isTheCall) {
-            callChecked.countDown();
-          }
-          if (admitted) {
+          if (token.startsWith(valid)) {
             tokensSeen.add(token);
             return next.startCall(call, headers);
           }
@@ -83,9 +73,6 @@ class CredentialsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a server that allows no notice says the same, and a repeat could spend the token",
-      withExceptions = AssertionError.class)
   void aTokenMayBelongToTheCallersThreadThoughStrangersAreDenied() throws Exception {
     refusal = Status.PERMISSION_DENIED;
     assertHandsOver(onThisThread(() -> valid), () -> {});
@@ -105,60 +92,24 @@ class CredentialsTest {
   }
 
   @Test
-  void credentialsMayHaveNoTokenForANotice() throws Exception {
-    assertHandsOver(credentialsByMethod(method -> isNotice(method) ? "nobody" : valid), () -> {});
-  }
-
-  /** The second login is slow, so this passes if it does not hold the call back. */
-  @Test
-  void aCallLeavesBeforeItsNoticeLogsInAndRevokesItsToken() throws Exception {
-    assertHandsOver(
-        credentialsByMethod(
-            method -> {
-              if (isNotice(method)) {
-                Handover.await(callChecked);
-              }
-              return logIn();
-            }),
-        () -> {});
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a client cannot see when the server has checked its call",
-      withExceptions = AssertionError.class)
-  void aNoticeDoesNotRevokeTheTokenOfACallThatIsCheckedLate() throws Exception {
-    CountDownLatch logins = new CountDownLatch(2);
-    beforeCallIsChecked = () -> Handover.await(logins);
+  void aTokenThatRevokesTheLastIsAskedForOnceForEachCall() throws Exception {
+    AtomicInteger logins = new AtomicInteger();
     assertHandsOver(
         () -> {
-          String token = logIn();
-          logins.countDown();
-          return token;
+          logins.incrementAndGet();
+          return logIn();
         },
         () -> {});
+    assertThat(logins).hasValue(StampKind.values().length);
   }
 
   @Test
-  void aNoticeDoesNotSpendTheCallsOneTimeToken() throws Exception {
-    assertHandsOver(() -> valid + UUID.randomUUID(), () -> {});
-    assertThat(tokensSeen).doesNotHaveDuplicates();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the first notice leaves from another thread, and so can only repeat the token",
-      withExceptions = AssertionError.class)
   void aOneTimeTokenMayBelongToTheCallersThread() throws Exception {
     assertHandsOver(onThisThread(() -> valid + UUID.randomUUID()), () -> {});
     assertThat(tokensSeen).doesNotHaveDuplicates();
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a call cannot see its channel's credentials, so it starts later, on a timer's thread",
-      withExceptions = AssertionError.class)
   void aChannelsCredentialsAreAskedOnTheCallersThread() throws Exception {
     BlockingQueue<String> asked = new LinkedBlockingQueue<>();
     Supplier<String> mine = onThisThread(() -> valid);
@@ -181,7 +132,6 @@ class CredentialsTest {
         while (channel.getState(true) != ConnectivityState.READY) {
           Thread.sleep(5);
         }
-        // Nothing follows the start, since any further step could take the timer's work along.
         ClientCall<String, String> call = channel.newCall(link.method(), CallOptions.DEFAULT);
         call.start(new ClientCall.Listener<>() {}, new Metadata());
         assertThat(asked.take()).isEqualTo(valid);
@@ -191,7 +141,6 @@ class CredentialsTest {
     }
   }
 
-  /** No notice is sent for it, so the server counts the cancellation. */
   @Test
   void aCallWhoseTokenComesAsItIsCancelledRaisesNoFalseAlarm() throws Exception {
     assertOutcome(
@@ -209,9 +158,7 @@ class CredentialsTest {
                 @Override
                 public void applyRequestMetadata(
                     RequestInfo info, Executor executor, MetadataApplier to) {
-                  if (!asked.complete(to)) {
-                    to.apply(new Metadata()); // For the question about envelopes.
-                  }
+                  asked.complete(to);
                 }
               };
           ClientInterceptor race =
@@ -234,17 +181,13 @@ class CredentialsTest {
           }
         },
         Verdict.NEVER_HELD,
-        1);
+        0);
   }
 
   private String logIn() {
     String token = UUID.randomUUID().toString();
     valid = token;
     return token;
-  }
-
-  private static boolean isNotice(MethodDescriptor<?, ?> method) {
-    return method.getFullMethodName().contains("Notice");
   }
 
   private static ClientInterceptor beforeCancel(Runnable action) {
@@ -272,7 +215,6 @@ class CredentialsTest {
     assertHandsOver(credentials(token), meanwhile);
   }
 
-  /** The request needs the stream's first notice, and the cancellation one of its own. */
   private void assertHandsOver(CallCredentials credentials, Runnable meanwhile) throws Exception {
     assertOutcome(
         handover -> {
@@ -289,7 +231,6 @@ class CredentialsTest {
             CallOptions warmUp = CallOptions.DEFAULT.withWaitForReady();
             Script.start(link.newCall(warmUp), heard::add).halfClose();
             assertThat(heard.take()).isEqualTo(refusal.getCode().name());
-            callChecked = new CountDownLatch(1);
             CallOptions options = CallOptions.DEFAULT.withCallCredentials(credentials);
             ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
             Thread.sleep(20);
@@ -306,16 +247,11 @@ class CredentialsTest {
   }
 
   private static CallCredentials credentials(Supplier<String> token) {
-    return credentialsByMethod(method -> token.get());
-  }
-
-  private static CallCredentials credentialsByMethod(
-      Function<MethodDescriptor<?, ?>, String> token) {
     return new CallCredentials() {
       @Override
       public void applyRequestMetadata(RequestInfo info, Executor executor, MetadataApplier to) {
         Metadata headers = new Metadata();
-        headers.put(TOKEN, token.apply(info.getMethodDescriptor()));
+        headers.put(TOKEN, token.get());
         to.apply(headers);
       }
     };

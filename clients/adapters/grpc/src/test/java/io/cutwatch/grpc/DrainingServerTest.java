@@ -33,9 +33,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A server shuts down gracefully during an upload, and so refuses every further notice. */
+/** A server shuts down gracefully during an upload. */
 @Timeout(120)
 class DrainingServerTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(CLIENT_STREAMING);
@@ -47,64 +46,44 @@ class DrainingServerTest {
   private int limit = 4 << 20;
   private Executor finisher = Runnable::run;
 
-  /** The one count is for the half-close. */
   @ParameterizedTest
-  @CsvSource({"z, NEVER_HELD", "x, DETECTED"})
-  void chunksOfASizeThatHasArrivedAreStamped(String takenAt, Verdict verdict) throws Exception {
-    assertOutcome(handover -> play(handover, CHUNK.length(), "z", takenAt), verdict, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "no notice can try their size, and an envelope might pass a proxy's limit",
-      withExceptions = AssertionError.class)
-  void chunksOfANewSizeAreStamped() throws Exception {
-    assertOutcome(handover -> play(handover, 1, "z", "z"), Verdict.NEVER_HELD, 1);
-    assertOutcome(handover -> play(handover, 1, "z", "x"), Verdict.DETECTED, 1);
-    assertOutcome(handover -> play(handover, 2_000_100, "z", "z"), Verdict.NEVER_HELD, 1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, z, DETECTED", "1, x, NEVER_HELD", "2000100, z, DETECTED"})
-  void chunksOfANewSizeGiveNoWrongAnswer(int firstSize, String takenAt, Verdict wrong)
-      throws Exception {
-    assertThat(Handover.verdictOf(handover -> play(handover, firstSize, "z", takenAt)))
-        .isNotEqualTo(wrong);
+  @CsvSource({
+    "1024, z, NEVER_HELD",
+    "1024, x, DETECTED",
+    "1, z, NEVER_HELD",
+    "1, x, DETECTED",
+    "2000100, z, NEVER_HELD"
+  })
+  void chunksAreStamped(int firstSize, String takenAt, Verdict verdict) throws Exception {
+    assertOutcome(handover -> play(handover, firstSize, "z", takenAt), verdict, 0);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void chunksThatFillALimitArriveAndRaiseNoFalseAlarm(boolean ofAProxy) throws Exception {
+  void chunksThatFillALimitAreStamped(boolean ofAProxy) throws Exception {
     if (ofAProxy) {
       gateway = new Gateway(CHUNK.length());
     } else {
       limit = CHUNK.length();
     }
-    Handover.assertGapAtTaker(handover -> play(handover, 1, "z", "z"), 1);
-    assertThat(gateway.calls).as("notices for the size, a chunk and the half-close").hasValue(3);
-  }
-
-  /** Behind a load balancer, each would look for the server until its time is up. */
-  @Test
-  void chunksOfANewSizeDoNotEachWaitForANotice() throws Exception {
-    Handover.verdictOf(handover -> play(handover, 1, "z", "z"));
-    // Notices for the size, for the first chunk and for the half-close.
-    assertThat(gateway.calls).hasValue(3);
+    assertOutcome(handover -> play(handover, 1, "z", "z"), Verdict.NEVER_HELD, 0);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void whatFollowsTheHalfCloseIsAGap(boolean inAWorker) throws Exception {
+  void theHalfCloseIsStamped(boolean inAWorker) throws Exception {
     // As a handler that returns at once, and leaves the rest of the call to a pool.
     finisher = inAWorker ? work -> new Thread(work).start() : Runnable::run;
-    Handover.assertGapAtTaker(
-        handover -> play(handover, CHUNK.length(), "half-close", "half-close"), 1);
+    assertOutcome(
+        handover -> play(handover, CHUNK.length(), "half-close", "half-close"),
+        Verdict.NEVER_HELD,
+        0);
   }
 
   @Test
   void aReleaseBeforeTheHalfCloseHidesNoOverlapWithTheLastChunk() throws Exception {
     assertOutcome(
-        handover -> play(handover, CHUNK.length(), "half-close", "z"), Verdict.DETECTED, 1);
+        handover -> play(handover, CHUNK.length(), "half-close", "z"), Verdict.DETECTED, 0);
   }
 
   private void play(Handover handover, int firstSize, String releasedBefore, String takenAt)
@@ -129,7 +108,6 @@ class DrainingServerTest {
             .build();
     try {
       BlockingQueue<String> heard = new LinkedBlockingQueue<>();
-      // Less than it takes if each chunk waits for a notice to time out.
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(45, TimeUnit.SECONDS);
       ClientCall<String, String> call =
           Script.start(channel.newCall(METHOD, options.withWaitForReady()), heard::add);
@@ -150,6 +128,7 @@ class DrainingServerTest {
       for (String event : List.of("headers", "done", "OK")) {
         assertThat(heard.take()).isEqualTo(event);
       }
+      assertThat(gateway.calls).as("calls of the adapter's own").hasValue(0);
       assertThat(atServer).hasSize(CHUNKS + 2).endsWith(LAST, "half-close");
     } finally {
       channel.shutdownNow();

@@ -1,20 +1,19 @@
 package io.cutwatch.grpc;
 
+import static io.cutwatch.grpc.Conversation.answeringServer;
+import static io.cutwatch.grpc.Conversation.closingServer;
+import static io.cutwatch.grpc.Conversation.talk;
 import static io.cutwatch.grpc.Script.on;
 import static io.cutwatch.harness.Handover.assertOrderedByStamps;
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
 import static io.grpc.MethodDescriptor.MethodType.UNARY;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
-import io.cutwatch.junit.TestRun;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ConnectivityState;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.MethodType;
@@ -22,27 +21,25 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
-import io.grpc.stub.ClientCalls;
 import io.grpc.util.TransmitStatusRuntimeExceptionInterceptor;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The token is released just before one step of a call, and taken as that step arrives. */
 class GrpcVerdictsTest {
-  private static final ServerInterceptor SWALLOW_NOTICES =
+  /** Its listener comes before the adapter's, and so widens the time between the two. */
+  private static final ServerInterceptor SLOW_LISTENER =
       new ServerInterceptor() {
         @Override
         public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-          boolean notice = call.getMethodDescriptor().getFullMethodName().contains("Notice");
-          return notice ? new ServerCall.Listener<>() {} : next.startCall(call, headers);
+          Context.current().addListener(ended -> LockSupport.parkNanos(50_000_000), Runnable::run);
+          return next.startCall(call, headers);
         }
       };
 
@@ -53,6 +50,8 @@ class GrpcVerdictsTest {
     "UNARY, half-close",
     "SERVER_STREAMING, one",
     "CLIENT_STREAMING, one",
+    "CLIENT_STREAMING, two",
+    "CLIENT_STREAMING, half-close",
     "BIDI_STREAMING, headers",
     "BIDI_STREAMING, two",
     "BIDI_STREAMING, half-close"
@@ -140,6 +139,34 @@ class GrpcVerdictsTest {
   }
 
   @Test
+  void aHandlerThatPollsItsContextHasHeardOfTheCancellation() throws Exception {
+    assertOutcome(
+        handover -> {
+          CountDownLatch arrived = new CountDownLatch(1);
+          ServerCallHandler<String, String> handler =
+              (call, headers) -> {
+                arrived.countDown();
+                while (!Context.current().isCancelled()) {
+                  Thread.onSpinWait();
+                }
+                handover.take();
+                return new ServerCall.Listener<>() {};
+              };
+          try (Loopback link =
+              new Loopback(
+                  handover.giver(), handover.taker(), BIDI_STREAMING, handler, 1, SLOW_LISTENER)) {
+            ClientCall<String, String> call = Script.start(link.newCall(), event -> {});
+            Handover.await(arrived);
+            handover.release();
+            call.cancel("no longer needed", null);
+            handover.awaitTaken();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
   void anExceptionThatAnOuterInterceptorAnswersKeepsItsStatusAndIsStamped() throws Exception {
     assertOrderedByStamps(
         handover -> {
@@ -188,69 +215,6 @@ class GrpcVerdictsTest {
         2);
   }
 
-  @Test
-  void aStreamWhoseNoticeIsNeverAnsweredGoesOnAndLeavesAGap() throws Exception {
-    Handover.Program program =
-        handover -> {
-          ServerCallHandler<String, String> server = closingServer(on("two", handover::take));
-          try (Loopback link =
-              new Loopback(
-                  handover.giver(), handover.taker(), BIDI_STREAMING, server, 1, SWALLOW_NOTICES)) {
-            talk(link.newCall(), BIDI_STREAMING, on("two", handover::release), event -> {});
-          }
-        };
-    // Both requests are gaps, and the half-close is counted.
-    Handover.assertGapAtTaker(program, 1);
-  }
-
-  @Test
-  void aCancellationWhoseNoticeIsNeverAnsweredIsStillReported() throws Exception {
-    CountDownLatch arrived = new CountDownLatch(1);
-    CompletableFuture<String> heard = new CompletableFuture<>();
-    ServerCallHandler<String, String> server = Script.server((event, call) -> arrived.countDown());
-    try (TestRun run = TestRun.start(List.of());
-        Loopback link =
-            new Loopback(run.probe("a"), run.probe("b"), UNARY, server, 1, SWALLOW_NOTICES)) {
-      ClientCall<String, String> call = Script.start(link.newCall(), heard::complete);
-      call.sendMessage("one");
-      call.halfClose();
-      Handover.await(arrived);
-      call.cancel("never mind", null);
-      assertThat(heard.get()).isEqualTo("CANCELLED");
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the stub makes the future, so the adapter cannot see who looks at it",
-      withExceptions = AssertionError.class)
-  void aFutureThatNobodyHasLookedAtHidesNoOverlap() throws Exception {
-    Handover.Program program =
-        handover -> {
-          ServerCallHandler<String, String> server =
-              answeringServer(UNARY, on("headers", handover::release), Status.Code.OK);
-          try (Loopback link = new Loopback(handover.taker(), handover.giver(), UNARY, server)) {
-            while (link.channel().getState(true) != ConnectivityState.READY) {
-              Thread.sleep(5); // Then no other thread holds the response back.
-            }
-            var grant =
-                ClientCalls.futureUnaryCall(
-                    link.newCall(CallOptions.DEFAULT.withExecutor(Runnable::run)), "request");
-            // Stands for other work, which tells the program nothing.
-            link.channel().shutdown().awaitTermination(30, TimeUnit.SECONDS);
-            handover.take();
-            grant.get();
-          }
-        };
-    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
-  }
-
-  @Test
-  void whatFollowsAHalfCloseAfterAGracefulShutdownIsAGap() throws Exception {
-    Handover.assertGapAtTaker(
-        handover -> halfCloseAfterShutdown(handover, "half-close", "half-close"), 1);
-  }
-
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
   void aFailureAtAHalfCloseAfterAGracefulShutdownIsStamped(boolean hasStatus, boolean intercepted)
@@ -290,15 +254,6 @@ class GrpcVerdictsTest {
   }
 
   @Test
-  void aHalfCloseAfterAGracefulShutdownThatIsOnlyAnsweredLeavesNoGap() throws Exception {
-    assertOutcome(
-        handover -> halfCloseAfterShutdown(handover, "two", "two"), Verdict.NEVER_HELD, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a channel that is shutting down takes no notice",
-      withExceptions = AssertionError.class)
   void aHalfCloseAfterAGracefulShutdownIsStamped() throws Exception {
     assertThat(
             Handover.verdictOf(
@@ -309,30 +264,17 @@ class GrpcVerdictsTest {
   @Test
   void anEarlierReleaseIsOrderedBeforeAHalfCloseAfterAGracefulShutdown() throws Exception {
     assertOutcome(
-        handover -> halfCloseAfterShutdown(handover, "two", "half-close"), Verdict.NEVER_HELD, 1);
+        handover -> halfCloseAfterShutdown(handover, "two", "half-close"), Verdict.NEVER_HELD, 0);
   }
 
   @Test
-  void aRoundRequestAfterAGracefulShutdownRaisesNoFalseAlarm() throws Exception {
-    assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
-        .isNotEqualTo(Verdict.DETECTED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "an envelope may not fit, and a channel that is shutting down takes no notice",
-      withExceptions = AssertionError.class)
   void aRoundRequestAfterAGracefulShutdownIsStamped() throws Exception {
     assertThat(Handover.verdictOf(GrpcVerdictsTest::roundRequestAfterShutdown))
         .isEqualTo(Verdict.NEVER_HELD);
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "the notice is refused, and the server cannot tell that from a client that was killed",
-      withExceptions = AssertionError.class)
-  void aCancellationAfterAGracefulShutdownRaisesNoFalseAlarm() throws Exception {
+  void aCancellationAfterAGracefulShutdownIsStamped() throws Exception {
     Handover.Program program =
         handover -> {
           CountDownLatch heard = new CountDownLatch(1);
@@ -340,7 +282,6 @@ class GrpcVerdictsTest {
               closingServer(on("headers", heard::countDown).andThen(on("cancel", handover::take)));
           try (Loopback link =
               new Loopback(handover.giver(), handover.taker(), BIDI_STREAMING, server)) {
-            // It sends no request, which would be a gap if the first notice timed out.
             ClientCall<String, String> call = Script.start(link.newCall(), event -> {});
             Handover.await(heard);
             link.shutDownChannel();
@@ -349,7 +290,7 @@ class GrpcVerdictsTest {
             handover.awaitTaken();
           }
         };
-    assertThat(Handover.verdictOf(program)).isNotEqualTo(Verdict.DETECTED);
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.NEVER_HELD);
   }
 
   private static void roundRequestAfterShutdown(Handover handover) throws Exception {
@@ -387,41 +328,12 @@ class GrpcVerdictsTest {
     }
   }
 
-  @Test
-  void aStreamThatIsWholeAtOnceNeedsNoNotice() throws Exception {
-    assertOutcome(
-        handover -> lingeringClientGives(handover, "headers", "two", SWALLOW_NOTICES),
-        Verdict.NEVER_HELD,
-        0);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "one, headers, DETECTED",
-    "two, two, NEVER_HELD",
-    "half-close, two, DETECTED",
-    "half-close, half-close, NEVER_HELD"
-  })
-  void aStreamWhoseStampsDifferIsNotSentAsOneRequest(
-      String releasedBefore, String takenAt, Verdict verdict) throws Exception {
-    assertOutcome(handover -> lingeringClientGives(handover, releasedBefore, takenAt), verdict, 0);
-  }
-
-  private static void lingeringClientGives(
-      Handover handover, String releasedBefore, String takenAt, ServerInterceptor... outside)
-      throws Exception {
-    ServerCallHandler<String, String> server = closingServer(on(takenAt, handover::take));
-    try (Loopback link = new Loopback(null, handover.taker(), BIDI_STREAMING, server, 1, outside)) {
-      ClientCall<String, String> call = link.newLingeringCall(requireNonNull(handover.giver()));
-      talk(call, BIDI_STREAMING, on(releasedBefore, handover::release), event -> {});
-    }
-  }
-
   private static void clientGives(
       Handover handover, MethodType type, String releasedBefore, String takenAt, int servers)
       throws Exception {
     ServerCallHandler<String, String> server = closingServer(on(takenAt, handover::take));
     try (Loopback link = new Loopback(handover.giver(), handover.taker(), type, server, servers)) {
+      link.connect(); // Or the headers could list every step's stamp.
       talk(link.newCall(), type, on(releasedBefore, handover::release), event -> {});
     }
   }
@@ -434,65 +346,5 @@ class GrpcVerdictsTest {
     try (Loopback link = new Loopback(handover.taker(), handover.giver(), type, server)) {
       talk(link.newCall(), type, step -> {}, on(takenAt, handover::take));
     }
-  }
-
-  private static ServerCallHandler<String, String> closingServer(Consumer<String> onEvent) {
-    return Script.server(
-        (event, call) -> {
-          onEvent.accept(event);
-          if (event.equals("half-close")) {
-            call.close(Status.ABORTED, new Metadata());
-          }
-        });
-  }
-
-  /** Ends with UNKNOWN by throwing, as a handler with a bug does. */
-  private static ServerCallHandler<String, String> answeringServer(
-      MethodType type, Consumer<String> beforeStep, Status.Code end) {
-    return Script.server(
-        (event, call) -> {
-          if (!event.equals("half-close")) {
-            return;
-          }
-          if (end == Status.Code.OK) {
-            beforeStep.accept("headers");
-            call.sendHeaders(new Metadata());
-            for (String message : messages(type.serverSendsOneMessage())) {
-              beforeStep.accept(message);
-              call.sendMessage(message);
-            }
-          }
-          beforeStep.accept(end.name());
-          if (end == Status.Code.UNKNOWN) {
-            throw new IllegalStateException("a failure that the test planted");
-          }
-          call.close(end.toStatus(), new Metadata());
-        });
-  }
-
-  /** Makes a whole call, and waits for its end. */
-  private static void talk(
-      ClientCall<String, String> call,
-      MethodType type,
-      Consumer<String> beforeStep,
-      Consumer<String> onEvent) {
-    CountDownLatch closed = new CountDownLatch(1);
-    Consumer<String> listener = onEvent;
-    for (Status.Code code : Status.Code.values()) {
-      listener = listener.andThen(on(code.name(), closed::countDown));
-    }
-    beforeStep.accept("headers");
-    Script.start(call, listener);
-    for (String message : messages(type.clientSendsOneMessage())) {
-      beforeStep.accept(message);
-      call.sendMessage(message);
-    }
-    beforeStep.accept("half-close");
-    call.halfClose();
-    Handover.await(closed);
-  }
-
-  private static List<String> messages(boolean onlyOne) {
-    return onlyOne ? List.of("one") : List.of("one", "two");
   }
 }

@@ -6,15 +6,11 @@ import static io.grpc.MethodDescriptor.MethodType.BIDI_STREAMING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
-import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor.MethodType;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
-import io.grpc.stub.ClientCalls;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,7 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Messages as large as gRPC allows by default have no room for an envelope, yet are stamped. */
+/** Messages as large as gRPC allows by default cannot grow, yet are stamped. */
 @Timeout(60)
 class LargeMessageTest {
   private static final List<String> MESSAGES =
@@ -73,13 +69,16 @@ class LargeMessageTest {
           try (Loopback link =
               new Loopback(
                   handover.taker(), handover.giver(), MethodType.SERVER_STREAMING, server)) {
-            Iterator<String> stream =
-                ClientCalls.blockingServerStreamingCall(
-                    link.channel(), link.method(), CallOptions.DEFAULT, "request");
-            List<Integer> lengths = new ArrayList<>();
-            stream.forEachRemaining(
-                at(takenAt, handover::take).andThen(message -> lengths.add(message.length())));
-            assertThat(lengths).isEqualTo(MESSAGES.stream().map(String::length).toList());
+            BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+            ClientCall<String, String> call =
+                Script.start(link.newCall(), at(takenAt, handover::take).andThen(heard::add));
+            call.sendMessage("request");
+            call.halfClose();
+            assertThat(heard.take()).isEqualTo("headers");
+            for (String message : MESSAGES) {
+              assertThat(heard.take().equals(message)).as("it is whole").isTrue();
+            }
+            assertThat(heard.take()).isEqualTo("OK");
           }
         },
         verdict,

@@ -74,6 +74,18 @@ final class Loopback implements AutoCloseable {
       int serverCount,
       ServerInterceptor... outsideTheAdapter)
       throws IOException {
+    this(client, Envelopes.WHERE_SAFE, server, type, handler, serverCount, outsideTheAdapter);
+  }
+
+  Loopback(
+      @Nullable Probe client,
+      Envelopes envelopes,
+      @Nullable Probe server,
+      MethodType type,
+      ServerCallHandler<String, String> handler,
+      int serverCount,
+      ServerInterceptor... outsideTheAdapter)
+      throws IOException {
     method = method(type);
     ServerServiceDefinition service =
         ServerServiceDefinition.builder("test.Tokens").addMethod(method, handler).build();
@@ -93,7 +105,9 @@ final class Loopback implements AutoCloseable {
         NettyChannelBuilder.forTarget(scheme + ":///")
             .defaultLoadBalancingPolicy("round_robin")
             .usePlaintext();
-    channel = (client == null ? builder : builder.intercept(GrpcStamps.client(client))).build();
+    channel =
+        (client == null ? builder : builder.intercept(GrpcStamps.client(client, envelopes)))
+            .build();
   }
 
   static MethodDescriptor<String, String> method(MethodType type) {
@@ -111,6 +125,12 @@ final class Loopback implements AutoCloseable {
     return channel;
   }
 
+  void connect() throws InterruptedException {
+    while (channel.getState(true) != ConnectivityState.READY) {
+      Thread.sleep(5);
+    }
+  }
+
   MethodDescriptor<String, String> method() {
     return method;
   }
@@ -121,11 +141,6 @@ final class Loopback implements AutoCloseable {
 
   ClientCall<String, String> newCall(CallOptions options) {
     return channel.newCall(method, options);
-  }
-
-  /** A call, on a link with no client adapter, whose moment of waiting never runs out. */
-  ClientCall<String, String> newLingeringCall(Probe client) {
-    return new StampedClientCall<>(client, method, CallOptions.DEFAULT, channel, timeout -> {});
   }
 
   String callBlocking(String request) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Boardless;
 import io.cutwatch.harness.Handover;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An upload fails, and gRPC replays it to another server. */
 @Timeout(60)
@@ -59,6 +60,9 @@ class RetryTest {
                       1.0,
                       "retryableStatusCodes",
                       List.of("UNAVAILABLE")))));
+
+  private volatile Runnable atFailure = () -> {};
+  private volatile CountDownLatch halfClosed = new CountDownLatch(1);
 
   @ParameterizedTest
   @CsvSource({"one, 0", "half-close, 0", "half-close, 3"})
@@ -102,53 +106,60 @@ class RetryTest {
   void eachReplayedStepHasItsOwnStamp(String releasedBefore, String takenAt, Verdict verdict)
       throws Exception {
     assertOutcome(
-        handover ->
-            upload(
-                handover.giver(),
-                handover.giver(),
-                handover.taker(),
-                Script.on(releasedBefore, handover::release),
-                Script.on(takenAt, handover::take),
-                "half-close",
-                0),
+        handover -> replay(handover, Boardless.of(handover.taker()), releasedBefore, takenAt, 0),
         verdict,
         0);
   }
 
   @Test
-  void aReplayThatOutgrowsItsHeaderLeavesAGap() throws Exception {
-    Handover.Program program =
-        handover -> {
-          Probe giver = requireNonNull(handover.giver());
-          upload(
-              giver,
-              giver,
-              handover.taker(),
-              Script.on("two", handover::release),
-              Script.on("two", handover::take),
-              "half-close",
-              100);
-        };
-    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.INCOMPLETE);
+  void aLongReplayKeepsItsLastStamp() throws Exception {
+    assertOutcome(
+        handover -> replay(handover, handover.taker(), "two", "two", 100), Verdict.NEVER_HELD, 0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the headers have room for only the first stamps",
-      withExceptions = AssertionError.class)
-  void aLongReplayKeepsItsLastStamp() {
-    SentStamps sent = new SentStamps();
-    byte[] stamp = new byte[16];
-    for (byte step = 0; step < 100; step++) {
-      stamp[0] = step;
-      sent.add(stamp.clone());
-    }
-    Metadata headers = new Metadata();
-    sent.putIn(headers);
-    assertThat(SentStamps.takeFrom(headers).of(99)).isEqualTo(stamp);
+  void acrossHostsAReplayThatOutgrowsItsHeaderLeavesAGap() throws Exception {
+    Handover.Program program =
+        handover -> replay(handover, Boardless.of(handover.taker()), "two", "two", 100);
+    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.INCOMPLETE);
   }
 
-  private static void upload(
+  /** The first server releases the token as it fails, and the second takes it. */
+  @Test
+  void aRetryIsNewsOfTheAttemptThatFailed() throws Exception {
+    assertOutcome(
+        handover -> {
+          atFailure = handover::release;
+          upload(
+              handover.bystander(),
+              requireNonNull(handover.giver()),
+              handover.taker(),
+              step -> {},
+              Script.on("headers", handover::take),
+              "half-close",
+              0);
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  /** The first server fails once the client is done, but has read nothing, and so tells nothing. */
+  private void replay(
+      Handover handover, @Nullable Probe taker, String releasedBefore, String takenAt, int fillers)
+      throws Exception {
+    halfClosed = new CountDownLatch(1);
+    atFailure = () -> Handover.await(halfClosed);
+    upload(
+        requireNonNull(handover.giver()),
+        handover.bystander(),
+        taker,
+        Script.on(releasedBefore, handover::release),
+        Script.on(takenAt, handover::take),
+        "headers",
+        fillers);
+  }
+
+  private void upload(
       Probe client,
       Probe firstServer,
       @Nullable Probe secondServer,
@@ -175,6 +186,7 @@ class RetryTest {
                             secondServer == null
                                 ? second
                                 : GrpcStamps.service(secondServer, second));
+                        atFailure.run();
                         call.close(Status.UNAVAILABLE, new Metadata());
                       }
                     }))
@@ -209,6 +221,7 @@ class RetryTest {
       call.sendMessage("two");
       beforeStep.accept("half-close");
       call.halfClose();
+      halfClosed.countDown();
       while (steps.size() < 4 + fillers) {
         steps.add(heard.take());
       }

@@ -1,9 +1,11 @@
 package io.cutwatch.grpc;
 
 import io.grpc.ClientCall;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -59,6 +61,31 @@ final class Script {
         new Metadata());
     call.request(Integer.MAX_VALUE);
     return call;
+  }
+
+  /** Tells of "headers" and of each response, as a server's call sends them. */
+  static ServerInterceptor tap(Consumer<String> onSent) {
+    return new ServerInterceptor() {
+      @Override
+      public <Q, R> ServerCall.Listener<Q> interceptCall(
+          ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        return next.startCall(
+            new SimpleForwardingServerCall<>(call) {
+              @Override
+              public void sendHeaders(Metadata sent) {
+                onSent.accept("headers");
+                super.sendHeaders(sent);
+              }
+
+              @Override
+              public void sendMessage(R response) {
+                onSent.accept((String) response);
+                super.sendMessage(response);
+              }
+            },
+            headers);
+      }
+    };
   }
 
   /** Acts on each event that starts with the prefix. */

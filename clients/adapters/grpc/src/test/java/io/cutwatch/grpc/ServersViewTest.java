@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class ServersViewTest {
   private static final int REQUESTS = 3;
+  private static final int UPLOADS = 2;
 
   private static final ServerCallHandler<String, String> STORE =
       ServerCalls.asyncClientStreamingCall(
@@ -59,26 +60,26 @@ class ServersViewTest {
             return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
               @Override
               public void onMessage(Q request) {
-                if (call.getMethodDescriptor().getType() == CLIENT_STREAMING) {
-                  seen.incrementAndGet();
-                }
+                assertThat(request).isEqualTo("x".repeat(bytes));
+                seen.incrementAndGet();
                 super.onMessage(request);
               }
             };
           }
         };
     assertUploads(bytes, STORE, meter);
-    assertThat(seen).hasValue(REQUESTS);
+    assertThat(seen).hasValue(UPLOADS * REQUESTS);
   }
 
   @Test
   void aHalfCloseNeedsNoCreditFromAThrottle() throws Exception {
-    AtomicInteger credit = new AtomicInteger(REQUESTS);
     assertUploads(
         5,
         (call, headers) ->
             STORE.startCall(
                 new SimpleForwardingServerCall<>(call) {
+                  private final AtomicInteger credit = new AtomicInteger(REQUESTS);
+
                   @Override
                   public void request(int requests) {
                     if (credit.addAndGet(-requests) >= 0) {
@@ -116,16 +117,17 @@ class ServersViewTest {
                 run.probe("client"), run.probe("server"), CLIENT_STREAMING, handler, 1, outside)) {
       BlockingQueue<String> heard = new LinkedBlockingQueue<>();
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(30, TimeUnit.SECONDS);
-      ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
-      while (!call.isReady()) {
-        Thread.sleep(5); // Or it might leave as a call with one request does.
-      }
-      for (int i = 0; i < REQUESTS; i++) {
-        call.sendMessage("x".repeat(bytes));
-      }
-      call.halfClose();
-      for (String event : List.of("headers", "stored", Status.Code.OK.name())) {
-        assertThat(heard.take()).isEqualTo(event);
+      // Only the second has envelopes.
+      for (int upload = 0; upload < UPLOADS; upload++) {
+        ClientCall<String, String> call = Script.start(link.newCall(options), heard::add);
+        for (int i = 0; i < REQUESTS; i++) {
+          call.sendMessage("x".repeat(bytes));
+          run.probe("client").flag("busy").set(i % 2 == 0); // So that each step has a new stamp.
+        }
+        call.halfClose();
+        for (String event : List.of("headers", "stored", Status.Code.OK.name())) {
+          assertThat(heard.take()).isEqualTo(event);
+        }
       }
     }
   }

@@ -18,23 +18,13 @@ import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The application's streams fill the server's limit, so that none is left for a notice. */
+/** The application's streams fill the server's limit. */
 @Timeout(60)
 class StreamLimitTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(BIDI_STREAMING);
 
   @Test
-  void thatIsNoFalseAlarm() throws Exception {
-    assertThat(Handover.verdictOf(StreamLimitTest::overTheLastStream))
-        .isNotEqualTo(Verdict.DETECTED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the notice queues behind the stream that waits for it, until it times out",
-      withExceptions = AssertionError.class)
   void theLastStreamIsStamped() throws Exception {
     assertThat(Handover.verdictOf(StreamLimitTest::overTheLastStream))
         .isEqualTo(Verdict.NEVER_HELD);

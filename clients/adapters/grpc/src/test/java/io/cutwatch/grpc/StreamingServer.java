@@ -54,10 +54,7 @@ final class StreamingServer {
             return new ClientStreamTracer() {
               @Override
               public void inboundTrailers(Metadata trailers) {
-                // A notice has the call's options too, but its trailers have no stamp.
-                if (trailers.keys().contains("cutwatch-stamp-bin")) {
-                  trailersArrived.countDown();
-                }
+                trailersArrived.countDown();
               }
             };
           }
