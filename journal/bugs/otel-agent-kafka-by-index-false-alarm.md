@@ -6,6 +6,8 @@ Found by the tester of `clients`, a model.
 
 **Cause.** The agent calls the propagator only in a batch's iterator.
 
-**Fix.** **Still open.** The adapter is never called, so it cannot even count. The manual sends Kafka's users to the Kafka adapter.
+**Fix.** **Left open then.** The adapter is never called, so it cannot even count. The manual sends Kafka's users to the Kafka adapter.
 
 **Test.** `AgentTest.aKafkaRecordThatIsReadByIndexIsAccepted` is expected to fail.
+
+**Since.** Such a record is [a standing doubt](../unseen-signals.md): `AgentTest.aKafkaBatchRaisesNoFalseAlarmAndHidesNoOverlapInRealTime`.

@@ -90,6 +90,12 @@ public interface Probe extends AutoCloseable {
    */
   void acceptLost();
 
+  /**
+   * For adapters that are not told when a signal arrives. Until the probe closes, it calls {@link
+   * #acceptLost} before each change of a flag and each stamp.
+   */
+  void acceptLostFromNowOn();
+
   /** For adapters: whether this is a sound stamp of another run, which orders nothing here. */
   default boolean isOfAnotherRun(byte[] stamp) {
     return false;
@@ -97,15 +103,6 @@ public interface Probe extends AutoCloseable {
 
   /** Returns a new channel, for this end of one ordered, reliable connection. */
   Channel channel();
-
-  /**
-   * For adapters that hold stamps back until the application acts. Each thread runs the action
-   * before it sets a flag or takes a stamp, until the result is run. The action may accept stamps,
-   * and must do nothing else with the probe.
-   */
-  default Runnable beforeEachUse(Runnable action) {
-    return () -> {};
-  }
 
   /**
    * For adapters: this host's board. The first call may create its file, of 3 MiB, so make that

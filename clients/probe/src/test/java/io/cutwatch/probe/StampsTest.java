@@ -99,6 +99,26 @@ class StampsTest {
 
   @ParameterizedTest
   @EnumSource
+  void aStandingDoubtComesBeforeEachChangeAndEachStamp(StampKind kind) {
+    ScriptedProbe process = ScriptedProbe.open("run", "a", 0xa, kind);
+    Probe probe = process.probe();
+    Flag leader = probe.flag("leader");
+    KeyedFlag lock = probe.keyedFlag("lock");
+    probe.acceptLostFromNowOn();
+    leader.set(true);
+    lock.set(7, true);
+    probe.stampText();
+    probe.channel().stamp();
+    probe.close();
+    byte[] last = probe.stamp();
+
+    assertThat(DecodedHistory.of(process).records)
+        .endsWith("doubt", "raise leader", "doubt", "raise lock[7]", "doubt", "doubt", "closed");
+    assertThat(last).as("a stamp after the close").hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void everyBitFlipTruncationAndExtensionIsDamage(StampKind kind) {
     ScriptedProbe sender = wellInformed(kind);
     for (byte[] stamp : List.of(sender.probe().stamp(), sender.probe().channel().stamp())) {

@@ -5,7 +5,8 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import java.util.Collection;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,17 @@ import org.jspecify.annotations.Nullable;
 public final class AgentPropagator implements TextMapPropagator {
   private static final AgentPropagator INSTANCE = new AgentPropagator();
 
-  private record Attached(Supplier<String> stamp, Consumer<@Nullable String> accept) {}
+  /** What arrived before the probe was attached. */
+  private final AtomicLong unstamped = new AtomicLong();
 
+  private final AtomicBoolean stamped = new AtomicBoolean();
+  private final AtomicBoolean expectsUnseen = new AtomicBoolean();
+
+  private final Propagation early =
+      new Propagation(() -> null, this::arrivedEarly, () -> expectsUnseen.set(true));
+  private volatile Propagation current = early;
+  private volatile Runnable catchUp = () -> {};
   private volatile boolean inUse;
-  private volatile @Nullable Attached attached;
-  private long arrivedEarly;
 
   private AgentPropagator() {}
 
@@ -31,46 +38,59 @@ public final class AgentPropagator implements TextMapPropagator {
   }
 
   /** Returns whether the agent propagates with this class. */
-  public static boolean attach(Supplier<String> stamp, Consumer<@Nullable String> accept) {
-    synchronized (INSTANCE) {
-      INSTANCE.attached = new Attached(stamp, accept);
-      for (; INSTANCE.arrivedEarly > 0; INSTANCE.arrivedEarly--) {
-        accept.accept(null);
-      }
-    }
+  public static boolean attach(
+      Supplier<@Nullable String> stamp,
+      Consumer<@Nullable String> accept,
+      Runnable acceptLost,
+      Runnable expectUnseen) {
+    Propagation attached = new Propagation(stamp, accept, expectUnseen);
+    INSTANCE.catchUp = () -> INSTANCE.handOver(attached, acceptLost);
+    INSTANCE.current = attached;
+    INSTANCE.catchUp.run();
     return INSTANCE.inUse;
+  }
+
+  private void arrivedEarly(@Nullable String stamp) {
+    if (stamp == null) {
+      unstamped.incrementAndGet();
+    } else {
+      stamped.set(true);
+    }
+  }
+
+  private synchronized void handOver(Propagation to, Runnable acceptLost) {
+    for (long count = unstamped.getAndSet(0); count > 0; count--) {
+      to.accept().accept(null);
+    }
+    if (stamped.getAndSet(false)) {
+      acceptLost.run();
+    }
+    if (expectsUnseen.getAndSet(false)) {
+      to.expectUnseen().run();
+    }
   }
 
   @Override
   public Collection<String> fields() {
-    return List.of(StampField.NAME);
+    return Propagation.FIELDS;
   }
 
   @Override
   public <C> void inject(Context context, @Nullable C carrier, TextMapSetter<C> setter) {
-    Attached probe = attached;
-    if (probe != null) {
-      setter.set(carrier, StampField.NAME, probe.stamp().get());
-      if (Responses.mayFollow(context)) {
-        probe.accept().accept(null);
-      }
-    }
+    propagate(with -> with.inject(context, carrier, setter));
   }
 
   @Override
   public <C> Context extract(Context context, @Nullable C carrier, TextMapGetter<C> getter) {
-    Attached probe = attached != null ? attached : attachedOrCount();
-    if (probe != null) {
-      StampField.read(carrier, getter, probe.accept());
-    }
+    propagate(with -> with.extract(context, carrier, getter));
     return context;
   }
 
-  /** A message that arrives before the probe is attached counts as unstamped. */
-  private synchronized @Nullable Attached attachedOrCount() {
-    if (attached == null) {
-      arrivedEarly++;
+  private void propagate(Consumer<Propagation> step) {
+    Propagation with = current;
+    step.accept(with);
+    if (with.equals(early)) {
+      catchUp.run(); // The probe may have been attached meanwhile.
     }
-    return attached;
   }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.opentelemetry;
 
 import io.cutwatch.probe.Probe;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public final class AgentStamps {
    * @throws IllegalStateException if the agent is absent, or does not use the extension
    */
   public static void attach(Probe probe) {
+    attach(probe, UnseenSignals.DOUBTED);
+  }
+
+  /** As {@link #attach(Probe)}, with a choice of what to assume of responses and Kafka records. */
+  public static void attach(Probe probe, UnseenSignals unseen) {
     if (!probe.isEnabled()) {
       return;
     }
@@ -43,6 +49,8 @@ public final class AgentStamps {
     }
     Supplier<String> stamp = probe::stampText;
     Consumer<@Nullable String> accept = probe::acceptText;
+    Runnable acceptLost = probe::acceptLost;
+    Runnable expectUnseen = unseen.expectation(probe);
     try {
       ClassLoader extensions =
           (ClassLoader) AGENT.getMethod("getExtensionsClassLoader").invoke(null);
@@ -50,8 +58,9 @@ public final class AgentStamps {
       attached =
           (Boolean)
               Class.forName("io.cutwatch.opentelemetry.AgentPropagator", true, extensions)
-                  .getMethod("attach", Supplier.class, Consumer.class)
-                  .invoke(null, stamp, accept);
+                  .getMethod(
+                      "attach", Supplier.class, Consumer.class, Runnable.class, Runnable.class)
+                  .invoke(null, stamp, accept, acceptLost, expectUnseen);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("the agent has not loaded the extension: " + SET_UP, e);
     }
@@ -60,6 +69,22 @@ public final class AgentStamps {
           "the agent has loaded the extension but does not propagate with it: enable its SDK, and"
               + " configure it by properties or variables, not by a declarative file");
     }
+    if (agentHearsKafka()) {
+      expectUnseen.run();
+    }
+  }
+
+  /** It hears a record only in a batch's iterator, and nothing shows that one was read by index. */
+  private static boolean agentHearsKafka() {
+    String enabled =
+        System.getProperty(
+            "otel.instrumentation.kafka.enabled",
+            System.getenv("OTEL_INSTRUMENTATION_KAFKA_ENABLED"));
+    ClassLoader application =
+        Objects.requireNonNullElse(
+            Thread.currentThread().getContextClassLoader(), ClassLoader.getSystemClassLoader());
+    return !"false".equalsIgnoreCase(enabled)
+        && application.getResource("org/apache/kafka/clients/consumer/Consumer.class") != null;
   }
 
   static boolean isAgentRunning() {

@@ -6,7 +6,6 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,42 +16,43 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * <p>OpenTelemetry propagates with requests and published messages, but <b>never with
- * responses</b>. Where a response orders two states, use the HTTP or gRPC adapter, or expect false
- * alarms. Each request counts as a response with no stamp, so that a detection shows this.
+ * responses</b>. So after its first request, whatever a process does follows a doubt: see {@link
+ * UnseenSignals}.
  */
 public final class StampPropagator implements TextMapPropagator {
-  private final Probe probe;
+  private final TextMapPropagator propagation;
 
   /**
    * @throws IllegalStateException under the Java agent, unless {@link AgentStamps} is attached
    */
   public StampPropagator(Probe probe) {
+    this(probe, UnseenSignals.DOUBTED);
+  }
+
+  /** As {@link #StampPropagator(Probe)}, with a choice of what to assume of responses. */
+  public StampPropagator(Probe probe, UnseenSignals unseen) {
     if (probe.isEnabled() && AgentStamps.isAgentRunning() && !AgentStamps.isAttached()) {
       throw new IllegalStateException("the agent ignores this propagator: " + AgentStamps.SET_UP);
     }
-    this.probe = probe;
+    propagation =
+        probe.isEnabled()
+            ? new Propagation(probe::stampText, probe::acceptText, unseen.expectation(probe))
+            : TextMapPropagator.noop();
   }
 
   @Override
   public Collection<String> fields() {
-    return List.of(StampField.NAME);
+    return Propagation.FIELDS;
   }
 
   @Override
   public <C> void inject(Context context, @Nullable C carrier, TextMapSetter<C> setter) {
-    if (probe.isEnabled()) {
-      setter.set(carrier, StampField.NAME, probe.stampText());
-      if (Responses.mayFollow(context)) {
-        probe.acceptText(null);
-      }
-    }
+    propagation.inject(context, carrier, setter);
   }
 
-  /** Leaves the context as it is: a probe knows its process's past, on whichever thread. */
   @Override
   public <C> Context extract(Context context, @Nullable C carrier, TextMapGetter<C> getter) {
-    StampField.read(carrier, getter, probe::acceptText);
-    return context;
+    return propagation.extract(context, carrier, getter);
   }
 
   @Override

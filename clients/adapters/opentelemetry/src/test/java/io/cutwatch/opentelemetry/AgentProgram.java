@@ -26,7 +26,13 @@ final class AgentProgram {
         case "taker" -> take(probe);
         case "giver" -> give(probe, Integer.parseInt(arguments[1]));
         case "reader" -> readByIndex(probe, arguments[1]);
-        case "copier" -> copy(probe, arguments[1]);
+        case "copier" -> copy(probe, arguments[1], () -> AgentStamps.attach(probe), () -> {});
+        case "late" ->
+            copy(
+                probe,
+                arguments[1],
+                () -> {},
+                () -> AgentStamps.attach(probe, UnseenSignals.STAMPED));
         default -> new StampPropagator(probe);
       }
     }
@@ -67,14 +73,15 @@ final class AgentProgram {
   }
 
   /** Raises its flag for the record before the grant. */
-  private static void copy(Probe probe, String stamp) {
-    AgentStamps.attach(probe);
+  private static void copy(Probe probe, String stamp, Runnable before, Runnable after) {
+    before.run();
     TopicPartition partition = new TopicPartition("grants", 0);
     var early = new ConsumerRecord<>("grants", 0, 0, "key", "not yet");
     var grant = new ConsumerRecord<>("grants", 0, 1, "key", "yours");
     grant.headers().add(Probe.STAMP_HEADER, stamp.getBytes(StandardCharsets.UTF_8));
     List<ConsumerRecord<String, String>> copy = new ArrayList<>();
     new ConsumerRecords<>(Map.of(partition, List.of(early, grant)), Map.of()).forEach(copy::add);
+    after.run();
     probe.flag("holds").set(copy.get(0).value().equals("not yet"));
   }
 

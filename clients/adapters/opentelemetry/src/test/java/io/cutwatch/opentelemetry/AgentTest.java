@@ -8,6 +8,7 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,8 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs processes under the real Java agent. */
 @Timeout(180)
@@ -83,35 +84,38 @@ class AgentTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the agent extracts a Kafka record's context only in a batch's iterator",
-      withExceptions = AssertionError.class)
-  void aKafkaRecordThatIsReadByIndexIsAccepted() throws Exception {
-    assertThat(verdictOfKafka("reader")).isEqualTo(Verdict.NEVER_HELD);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the agent extracts a Kafka record's context as it leaves the batch's iterator",
-      withExceptions = AssertionError.class)
-  void aCopiedKafkaBatchHidesNoOverlap() throws Exception {
-    assertThat(verdictOfKafka("copier")).isEqualTo(Verdict.DETECTED);
-  }
-
   /** The consumer's program is given a stamp from after the giver's release. */
-  private Verdict verdictOfKafka(String consumer) throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "reader, false, INCOMPLETE",
+    "reader, true, DETECTED",
+    "copier, false, NEVER_HELD",
+    "copier, true, DETECTED"
+  })
+  void aKafkaBatchRaisesNoFalseAlarmAndHidesNoOverlapInRealTime(
+      String consumer, boolean giverHoldsAgain, Verdict verdict) throws Exception {
     WatchSpec both = new WatchSpec("both", "holds@giver AND holds@" + consumer, null);
     try (TestRun run = TestRun.start(List.of(both))) {
-      run.probe("giver").flag("holds").set(true);
-      run.probe("giver").flag("holds").set(false);
-      Process reader =
-          start(run, "newest", extension.toString(), consumer, run.probe("giver").stampText());
-      String errors = errorsOf(reader);
-      if (reader.waitFor() != 0) {
-        throw new IllegalStateException(errors);
-      }
-      return run.finish().verdict();
+      Probe giver = run.probe("giver");
+      giver.flag("holds").set(true);
+      giver.flag("holds").set(false);
+      String grant = giver.stampText();
+      giver.flag("holds").set(giverHoldsAgain);
+      assertSucceeds(start(run, "newest", extension.toString(), consumer, grant));
+      giver.flag("holds").set(false);
+      assertThat(run.finish().verdict()).isEqualTo(verdict);
+    }
+  }
+
+  @Test
+  void aStampThatArrivesBeforeTheProbeIsAttachedIsADoubt() throws Exception {
+    WatchSpec both = new WatchSpec("both", "holds@giver AND holds@late", null);
+    try (TestRun run = TestRun.start(List.of(both))) {
+      Probe giver = run.probe("giver");
+      giver.flag("holds").set(true);
+      giver.flag("holds").set(false);
+      assertSucceeds(start(run, "newest", extension.toString(), "late", giver.stampText()));
+      assertThat(run.finish().verdict()).isEqualTo(Verdict.INCOMPLETE);
     }
   }
 

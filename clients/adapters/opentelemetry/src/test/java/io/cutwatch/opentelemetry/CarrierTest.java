@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Uses no instrumentation, so that it runs with any version of OpenTelemetry. */
 class CarrierTest {
-  private static final TextMapGetter<Map<String, String>> GETTER =
+  static final TextMapGetter<Map<String, String>> GETTER =
       new TextMapGetter<>() {
         @Override
         public Iterable<String> keys(Map<String, String> carrier) {
@@ -27,6 +27,28 @@ class CarrierTest {
           return carrier.get(key);
         }
       };
+
+  @ParameterizedTest
+  @CsvSource({
+    "content-type, application/json, DETECTED",
+    "content-type, application/grpc+proto, INCOMPLETE",
+    "upgrade, WebSocket, INCOMPLETE"
+  })
+  void onlyARequestThatMayOpenAStreamLeavesADoubt(String field, String value, Verdict verdict)
+      throws Exception {
+    assertOutcome(
+        handover -> {
+          Map<String, String> carrier = new HashMap<>(Map.of(field, value));
+          new StampPropagator(requireNonNull(handover.giver()))
+              .inject(Context.root(), carrier, Map::put);
+          handover.release();
+          new StampPropagator(requireNonNull(handover.taker()))
+              .extract(Context.root(), carrier, GETTER);
+          handover.take();
+        },
+        verdict,
+        0);
+  }
 
   @Test
   void theIntendedVersionIsTested() {

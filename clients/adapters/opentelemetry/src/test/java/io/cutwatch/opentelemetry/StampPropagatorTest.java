@@ -3,7 +3,6 @@ package io.cutwatch.opentelemetry;
 import static io.cutwatch.harness.Handover.assertOrderedByStamps;
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
@@ -16,7 +15,8 @@ import io.opentelemetry.sdk.trace.export.SpanExporter;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StampPropagatorTest {
   @Test
@@ -45,21 +45,59 @@ class StampPropagatorTest {
   }
 
   @Test
-  void aResponseIsCounted() throws Exception {
-    assertOutcome(StampPropagatorTest::releaseBeforeResponse, Verdict.DETECTED, 1);
+  void anOrderThatRestsOnAResponseIsAGap() throws Exception {
+    assertOutcome(StampPropagatorTest::releaseBeforeResponse, Verdict.INCOMPLETE, 0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no propagator is called for a response",
-      withExceptions = AssertionError.class)
-  void aResponseIsStamped() throws Exception {
-    assertThat(Handover.verdictOf(StampPropagatorTest::releaseBeforeResponse))
-        .isEqualTo(Verdict.NEVER_HELD);
+  void anOverlapInRealTimeIsDetectedAfterAResponse() throws Exception {
+    assertOutcome(
+        handover -> {
+          try (var service = new TracedService(handover.taker(), handover.giver(), () -> {})) {
+            service.call();
+            handover.take();
+            handover.release();
+          }
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  /** The response may have come at any time, so the doubt is passed on with the next request. */
+  @ParameterizedTest
+  @CsvSource({"DOUBTED, INCOMPLETE", "STAMPED, DETECTED"})
+  void aLaterMessagePassesTheDoubtOn(UnseenSignals unseen, Verdict verdict) throws Exception {
+    assertOutcome(
+        handover -> {
+          var between = new StampPropagator(handover.bystander(), unseen);
+          Map<String, String> carrier = new HashMap<>();
+          between.inject(Context.root(), carrier, Map::put);
+          handover.release();
+          between.inject(Context.root(), carrier, Map::put);
+          new StampPropagator(requireNonNull(handover.taker()))
+              .extract(Context.root(), carrier, CarrierTest.GETTER);
+          handover.take();
+        },
+        verdict,
+        0);
   }
 
   @Test
-  void aPublishedMessageHasNoResponseToCount() throws Exception {
+  void anOrderThatMayRestOnAStreamsLaterMessageIsAGap() throws Exception {
+    assertOutcome(
+        handover -> {
+          try (var service = new TracedService(handover.giver(), handover.taker(), () -> {})) {
+            service.call();
+            handover.release();
+            handover.take();
+          }
+        },
+        Verdict.INCOMPLETE,
+        0);
+  }
+
+  @Test
+  void aPublishedMessageHasNoResponseToDoubt() throws Exception {
     assertOutcome(
         handover -> {
           try (SdkTracerProvider tracers =
@@ -70,6 +108,7 @@ class StampPropagatorTest {
                 tracers.get("test").spanBuilder("send").setSpanKind(SpanKind.PRODUCER).startSpan();
             new StampPropagator(requireNonNull(handover.taker()))
                 .inject(Context.root().with(span), new HashMap<String, String>(), Map::put);
+            handover.release();
             handover.take();
           }
         },

@@ -76,6 +76,9 @@ public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag {
   public void acceptLost() {}
 
   @Override
+  public void acceptLostFromNowOn() {}
+
+  @Override
   public void set(boolean value, @Nullable String note) {}
 
   @Override

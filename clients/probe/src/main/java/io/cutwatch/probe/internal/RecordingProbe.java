@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +46,8 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   private boolean unborn;
   private volatile boolean lostAStamp;
 
-  /** Null while there are none, so that a call pays for one read. */
-  private volatile @Nullable List<Runnable> actionsBeforeUse;
+  private volatile boolean hearsUnseen;
 
-  private final Object actionsLock = new Object();
   private final List<DeclaredFlag> declared = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
 
@@ -219,18 +216,8 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   @Override
-  public final Runnable beforeEachUse(Runnable action) {
-    changeActions(actions -> actions.add(action));
-    return () -> changeActions(actions -> actions.remove(action));
-  }
-
-  private void changeActions(Consumer<List<Runnable>> change) {
-    synchronized (actionsLock) {
-      List<Runnable> actions =
-          new ArrayList<>(Objects.requireNonNullElse(actionsBeforeUse, List.of()));
-      change.accept(actions);
-      actionsBeforeUse = actions.isEmpty() ? null : actions;
-    }
+  public final void acceptLostFromNowOn() {
+    hearsUnseen = true;
   }
 
   @Override
@@ -245,9 +232,8 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** Call this without the lock, before a flag is set or a stamp is taken. */
   final void aboutToBeUsed() {
-    List<Runnable> actions = actionsBeforeUse;
-    if (actions != null) {
-      actions.forEach(Runnable::run);
+    if (hearsUnseen && !closed) {
+      acceptLost();
     }
   }
 
