@@ -1,6 +1,6 @@
 # Matches of healthy hosts are given up after another host loses records
 
-Found by the audit, and shown again by the tester of `history`, a model. **Mended in part.**
+Found by the audit, and shown again by the tester of `history`, a model. **Mended wherever the wall clocks can decide it; the rest is a limit.**
 
 **How it showed.** With `direct` stamps: `a` held `x` and sent nothing. `b` heard from `c` and then held `x`. `c`'s host was lost with its records, and the match became a gap.
 With `vector` stamps, the audit's `damaged-in-gap` missed 90 matches of other hosts while one host's spools were full, once any stamp of the run had been damaged.
@@ -17,7 +17,12 @@ With `direct` stamps the argument is not used, since a dropped receive may lead 
 
 **Test.** `DamageAndLossTest.withVectorStampsAGapThatDroppedNoDamageHidesNothing`, and the two after it.
 
-## A lost host: open
+## A lost host: mended where the clocks show the order
+
+[Lost records come before whatever hears of them](../doubts.md#lost-records), in real time too. So the match is reported if `a`'s interval outlasted `b`'s start,
+or any event of `b` by which `b` had heard of all that is lost. `LostSenderTest` has both, and the case that follows.
+
+## A lost host, and an end before it was last heard of: a limit
 
 These two executions leave the same records once `c`'s are lost, since a send writes nothing:
 
@@ -38,18 +43,16 @@ More in the records does not mend it:
 
 The same two executions show why a match waits while `c`'s shipper is only away (`SlowWatchesTest.aSenderWhoseShipperIsAwayDelaysNoMatchOfOthers`). There `a` lives on, so only the first and fourth rows apply.
 
-**Test.** `OpenLimitsTest.aMatchOfHealthyProcessesSurvivesTheLossOfASender`, expected to fail.
+The wall times are the same in both, too: `a`'s end comes before anything that `b` did after it heard from `c`. The case that first showed this fault is of that kind, and still ends with the gap.
 
-## A process that starts after the loss: open
+**Test.** `LostSenderTest.aMatchThatTheyCouldRuleOutIsAGapAndNoAlarm` plays both executions.
 
-With `direct` stamps, a new process begins at Lamport time 0, below the lost records. `new` raises and lowers `x`. `b` has heard from the lost `c`, and raises `x`. These leave the same records:
+## A process that starts after the loss: mended
 
-1. `new` starts after `c` was lost, and sends nothing. The intervals match.
-2. `new` ran before that, on a host whose clock is fast, and sent to `c`. They do not match.
+With `direct` stamps, a new process begins at Lamport time 0, below the lost records, so they seemed able to carry its every end. Only wall clocks show that it started later.
+This page used to say that a detection must not rest on those. It now may, since a run's clocks have a tolerance that its shippers check.
 
-Only wall clocks tell them apart, and a detection must not rest on those. A new probe would have to begin above every Lamport time of the run, which nothing on its host knows.
-
-**Test.** `OpenLimitsTest.aProcessThatStartsAfterAHostWasLostMatchesAtOnce`, expected to fail.
+**Test.** `LostSenderTest.soIsAMatchWhoseEndCameAfterTheLostRecordsWereHeardOf`.
 
 ## With a retention: mended, but for one who heard only of old losses
 
@@ -60,8 +63,12 @@ Only wall clocks tell them apart, and a detection must not rest on those. A new 
 A prelude keeps eight such receives for each process, or losses that never stop would fill it. It now keeps the first too. So whoever follows any loss of a process is led to that process,
 and a start that is not is in the clear (`UntracedLosses`). That costs one more receive for each such pair, a flag in format 4 of a base, and a search from the start. A base of an earlier format, and all that descend from it, stay as they were.
 
-**Open.** A start that follows one of the older losses is taken to follow them all. A late message can name any moment of its sender's trimmed history, so to be exact a prelude would need the time at which it heard of every loss.
+**A limit.** A start that follows one of the older losses is taken to follow them all. A late message can name any moment of its sender's trimmed history, so to be exact a prelude would need the time at which it heard of every loss.
 A tainted start is still taken to follow all of them.
 
+Two executions show it. In both, `p` has 16 gaps, a relay hears from it after each, and `b` at last accepts one old stamp of the relay, with the same Lamport time.
+In one the relay had heard of only the first gap by that time. In the other it had heard of a later one, which held a stamp from `a`'s end. Once the relay's receives
+are trimmed, the same records are left, and only the first has the match. An overlap in real time is reported in both.
+
 **Tests.** `AfterABaseTest.aTrimmedGapThatNoStartHasHeardOfHidesNoMatch` and `aTrimmedGapThatAStartFollowsMayHideAnEnd`. For the first news: `norDoManyThatAnotherProcessHasHeardOf` and `aLateMessageFromBetweenManyTrimmedGapsMayBringAnEnd`.
-`oneFromBeforeTheGapsThatCouldHideTheEndBringsNone` is expected to fail.
+For the limit: `soMayOneFromBeforeThemAll` and `noTrimmedGapHidesAnOverlapInRealTime`.

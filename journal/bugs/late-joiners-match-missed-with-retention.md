@@ -27,6 +27,8 @@ flag and key (`FirstHolds`), and drops a flag that has had over 16 keys in a his
 
 ## The rest: open
 
+The wall clocks [do not help here](../doubts.md#lost-records): a trimmed interval ended before the stranger began, so these are never overlaps in real time, and what is missing is the interval itself.
+
 - **A stranger that has accepted an old stamp** matches the first interval that ended after that stamp, which can be any of the trimmed ones. Two executions whose trimmed intervals
   lie differently around that stamp leave the same base, and have different earliest matches. Only keeping all of them would do, which is no retention.
 - **Over 16 keys.** A first interval for each key would keep all the intervals of a run whose keys never repeat.

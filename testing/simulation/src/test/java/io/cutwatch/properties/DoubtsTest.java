@@ -19,8 +19,11 @@ import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.properties.Recording.History;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -99,8 +102,45 @@ class DoubtsTest {
           var trial = new Trial(scenario, kind, seed);
           trial.trim();
           scenario.watches().forEach(watch -> requireHonest(trial, watch));
+          scenario.watches().forEach(watch -> requireOverlaps(trial, watch));
         });
     assertThat(neverHeld.sum()).isGreaterThan(50);
+  }
+
+  /** Here whole histories are lost too, but none of the match's own. */
+  @ParameterizedTest
+  @EnumSource
+  void norDoesLostHistory(StampKind kind) {
+    check(
+        Scenarios::generate,
+        Map.of(Shape.SMALL, 200, Shape.MEDIUM, 6),
+        (scenario, seed) -> {
+          int oneStepIn = scenario.steps().size() / 2 + 1;
+          Faults faults = new RandomFaults(seed, EnumSet.allOf(Faults.Fault.class), oneStepIn);
+          var trial = new Trial(scenario, kind, seed, faults);
+          if (seed % 2 == 0) {
+            trial.play(Runs.verifying(scenario, trial.recording));
+          } else {
+            trial.trim();
+          }
+          scenario.watches().forEach(watch -> requireOverlaps(trial, watch));
+        });
+    assertThat(afterADoubt.sum()).isGreaterThan(100);
+  }
+
+  private void requireOverlaps(Trial trial, Watch watch) {
+    Answer truth = answer(trial.scenario, watch);
+    Set<Object> found = new HashSet<>();
+    for (Detection detection : trial.detections(watch)) {
+      found.add(truth.matchOf(detection.bindings()).instance());
+      count(detection);
+    }
+    List<String> whole =
+        trial.recording.histories().stream().filter(History::whole).map(History::process).toList();
+    assertThat(answer(Doubts.inRealTime(trial.scenario), watch).matches())
+        .as("the overlaps in real time of %s", watch)
+        .filteredOn(match -> whole.containsAll(match.cut().keySet()))
+        .allMatch(match -> found.contains(match.instance()));
   }
 
   private void requireVariety() {
@@ -155,16 +195,13 @@ class DoubtsTest {
   private void requireHonest(Trial trial, Watch watch) {
     Answer certain = answer(trial.mostOrdered, watch);
     Answer possible = answer(trial.leastOrdered, watch);
-    Map<Object, Detection> found = new HashMap<>();
+    Set<Object> found = new HashSet<>();
     for (Detection detection : trial.detections(watch)) {
-      found.put(certain.matchOf(detection.bindings()).instance(), detection);
+      found.add(certain.matchOf(detection.bindings()).instance());
       if (!numbers(possible.matchOf(detection.bindings())).equals(numbers(detection))) {
         assertThat(detection.afterGaps()).as("the gaps of %s", detection).isNotEmpty();
       }
     }
-    assertThat(answer(Doubts.inRealTime(trial.scenario), watch).matches())
-        .as("the overlaps in real time of %s", watch)
-        .allMatch(match -> found.containsKey(match.instance()));
     if (possible.matches().isEmpty() || found.size() < possible.matches().size()) {
       assertThat(trial.gaps(watch).isEmpty())
           .as("%s has no gaps, but for %s", watch, trial.gaps(watch))
@@ -237,12 +274,19 @@ class DoubtsTest {
     private final Map<List<String>, Detection> firsts = new HashMap<>();
     private final List<Conclusion> conclusions = new ArrayList<>();
 
+    /** It uses no channels, on which one missing stamp would spoil the next too. */
     Trial(Scenario scenario, StampKind kind, long seed) {
-      this.scenario = scenario;
+      this(scenario, kind, seed, onlyDoubts(seed)::before);
+    }
+
+    private static Faults onlyDoubts(long seed) {
       int oneStampIn = List.of(2, 5, 30).get((int) (seed % 3));
-      // On a channel, one missing stamp would spoil the next too.
-      Faults direct = new RandomFaults(seed, Set.of(Faults.Fault.BAD_STAMP), oneStampIn)::before;
-      faults = direct.inALiveRun();
+      return new RandomFaults(seed, Set.of(Faults.Fault.BAD_STAMP), oneStampIn);
+    }
+
+    Trial(Scenario scenario, StampKind kind, long seed, Faults given) {
+      this.scenario = scenario;
+      faults = given.inALiveRun();
       random = Seeds.random(seed);
       recording = new Recording(scenario, kind, faults);
       mostOrdered = Doubts.mostOrdered(scenario, this::isDoubt);
@@ -250,7 +294,7 @@ class DoubtsTest {
     }
 
     boolean isDoubt(Step step) {
-      return !faults.before(step).isEmpty();
+      return faults.before(step).contains(Faults.Fault.BAD_STAMP);
     }
 
     void play(Consumer<Detection> verifying) {
@@ -260,17 +304,19 @@ class DoubtsTest {
             new Host(
                 random, recording, new Host.Share(share, shares), verifying.andThen(this::add));
         host.play(Judge.watches(scenario), Runs.facts(recording));
+        host.tell(Runs.abandoned(recording));
+        host.settle();
         scenario.watches().forEach(watch -> conclusions.add(host.conclusion(watch.name())));
       }
     }
 
     void trim() {
       var host = new TrimmingHost(random, scenario, recording, this::add);
-      List<RunFacts> facts = Runs.facts(recording);
-      host.tell(facts.get(0));
+      List<RunFacts.Loss> losses = Runs.namedLosses(recording);
+      host.tell(new RunFacts(1, Runs.roster(recording), false, List.of(), List.of(), losses));
       Judge.watches(scenario).forEach(host::addWatch);
       host.play(0, scenario.steps().size(), ROUNDS);
-      host.finish(facts.get(2));
+      host.finish(Runs.abandoned(recording));
       scenario.watches().forEach(watch -> conclusions.addAll(host.conclusions(watch.name())));
     }
 

@@ -1,0 +1,84 @@
+# A missing stamp is a gap only where a match depends on it
+
+## The problem
+
+A stamp that could not be read, or that an adapter knew to be lost, was wrong in both directions.
+
+- It was a gap of every watch, even when stamps had ordered all intervals. So adapters went to great lengths to avoid one, with calls and waits of their own.
+- It hid real overlaps. An end could match a later start only if it had heard of the damage by messages. In a one-way flow it never does: a minute after one lost stamp, an overlap of 59 s was not reported, even under `WITHIN 0ms`.
+
+Two facts mend both. A missing message can only add matches, so it cannot make `never-held` false. And a message goes forward in real time, so a stamp tells of nothing that came after its receive.
+
+## The rule
+
+A **doubt** is a receive whose stamp is missing. It has a wall time. When some intervals would match by the records, the checker asks of each end whether it is after every doubt behind the other starts, by the wall clocks or by messages.
+If so, they match. If not, the interval is passed over, and the watch has a gap that names the match.
+
+That is the same as taking each doubt for a message from everything before it, which is how the oracle has it (`Doubts.mostOrdered`). `DoubtsTest` holds the checker to exactly that execution's matches,
+and to a gap just where the execution with none of those messages has a different answer.
+
+| option | verdict |
+| --- | --- |
+| A new rule for `acceptLost()`, and the old one for damaged bytes | The first plan, and the history format has an argument for it. But the checker knows the same of both: a message came, and its stamp is unknown. Two rules would be more code, and one stray byte from an outsider would still cost a run its verdict |
+| **One rule for both** | Chosen. The price: the damage itself is no longer reported, so a run that mangles stamps where no watch cares looks healthy. And nothing may rely on a doubt to stand for lost changes of flags. A history that a restart passed over did, and now ends in a gap of its own |
+| Add the missing edge afterwards, from a record at the sender | Exact, but an edge that is added late may go backward in Lamport time, on which every search stops. Not built |
+| Report every match by the records, with a warning | A false alarm for each lost hand-over |
+
+## What the clocks are trusted with
+
+Before this, no detection of a plain watch rested on a wall clock. Now one may, once a stamp or a record is lost for good.
+
+- **Late records are still waited for.** The clocks could decide at once, but waiting gives an answer that needs no clock.
+- **A trace's times prove nothing**, since nobody checked the clocks of a log. There only messages clear a doubt.
+- **Probes of one host had differed.** Each took its own offset from two readings, and a pause between those made it slow by up to 1.5 ms. With no tolerance on one host, that is a false alarm for a hand-over of 30 µs. Found by reading; a JVM's probes now share one clock, read in a bracket.
+- **A gap's wall time can be too late.** A flag that is lowered after `close` is recorded as a gap by a later sealer, after the doubt that its stamp caused. Such an end counts from the event before it (`MissingStampsTest.aChangeAfterTheCloseRaisesNoFalseAlarm`).
+- **A killed process's open interval waits** for the restart or the finish. The shipper says when it last saw a process alive, but not when it last saw it dead, and a restart before the doubt may be unshipped.
+
+## Cost
+
+A doubt costs the checker nothing until the records show a match, beyond an event and 16 bytes of index. The hard case is a lock whose hand-overs have no stamp.
+Every earlier hold then looks like a match, and each rise went through them all again.
+
+So a watch names 16 instances, or passes over 256 matches, and then has one gap for all further ones. From there on nothing is lost by not finding them, and a rise treats its doubts as messages, on the ordinary fast path.
+
+The table has the checker's own count of effort for a turn, with microseconds in brackets. There are 100 keys under `lock[$k]@$x AND lock[$k]@$y`, and ten other messages for each turn.
+The figures are from single runs of 10,000 to 20,000 turns on a busy machine, so the times say little.
+
+| doubts | 20 holders | 600 holders, skipping only hidden intervals | 600 holders, doubts as messages |
+| --- | --- | --- | --- |
+| none | 143 (3 to 19) | 136 (7) | 135 |
+| one beside every stamp | 147 (8) | 137 (9) | 136 (10) |
+| in place of one stamp in 1,000 | 144 (5) | 532 (14) | 250 (24) |
+| in place of one in 10 | 182 (8) | 28,106 (481) | 2,373 (50) |
+| in place of all | 459 (12) | 87,272 (1,156) | 2,683 (79) |
+
+The second column was my wrong guess: I had thought that the eliminations were the cost. Nearly all of it was in the searches by which a rise asks whether it follows each earlier holder, since a no costs far more than a yes.
+
+What is left comes from rises that are later in real time but earlier in Lamport time. Under `AT LEAST 2` each of those starts a sweep over all 600 processes, so the last two rows there take about 1 ms a turn.
+`MissingStampsTest` asserts that effort grows in step with the turns.
+
+## With a retention
+
+A prelude used to keep every damaged stamp, and nine receives for each pair of processes to say who had heard of them. At thousands of doubts a second neither fits.
+
+It now keeps a history's first and last doubt, and no receive for them. Every tainted start is taken to follow all trimmed doubts. That is nearly free, because an end after them is cleared by the clocks.
+It costs a needless gap only for an interval that is older than the trimmed history and still kept. A base of a tainted run can also be cut by Lamport time again, with one reading instead of two.
+
+Two tests had played a retention over scripted histories, which no user can, and needed those receives. They now play live ones.
+
+## Lost records
+
+Records that were lost with a host have no wall time, but they came before any event that had heard of them. So the checker takes the start's last event before the end, by the clocks.
+If all that is lost lies in that event's past, the end matches. An overlap in real time is the case in which that event is the start itself.
+
+Any process's event would do, and would prove a little more. But finding one in each of 600 histories decodes old blocks of all, for every interval that is passed over, and the answer would depend on which histories had arrived.
+For a cut of over six processes only the overlap itself is tried.
+
+[What is left](bugs/healthy-hosts-match-missed-after-host-lost.md) is a predicted match whose end came before the lost records were last heard of. No record can decide that.
+
+## What the property tests found
+
+`AT LEAST` did without an interval as soon as one choice of processes left it unproved. But the doubt may lie behind only one of the other starts, and another choice has a match with that interval. It now also tries without that start.
+This took a run of six times the usual seeds, so the scenario is kept as a test.
+
+`VerifyingDoubtsTest` shows `verify` the detections of a checker that ignores doubts and lost records. It must accept none that they could rule out.
