@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -36,9 +37,7 @@ public final class RaftAnswers implements Acceptor.Handler {
       case SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
-        byte[] reply = server.installSnapshot(request).toByteArray();
-        durability.requireTerm(request.getLeaderTerm(), false);
-        yield reply;
+        yield install(request).toByteArray();
       }
       case VOTE -> {
         var request = RequestVoteRequestProto.parseFrom(frame.body());
@@ -71,6 +70,19 @@ public final class RaftAnswers implements Acceptor.Handler {
         LogEntryProto last = request.getEntries(request.getEntriesCount() - 1);
         durability.requireAppended(last.getTerm(), last.getIndex());
       }
+      return reply;
+    }
+  }
+
+  /**
+   * Not during a batch: Ratis drops the writes that are still queued (RATIS-2902), so the batch
+   * would never end, and would hold up every later batch and vote.
+   */
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    synchronized (appending) {
+      InstallSnapshotReplyProto reply = server.installSnapshot(request);
+      durability.requireTerm(request.getLeaderTerm(), false);
       return reply;
     }
   }

@@ -48,6 +48,7 @@ public final class RaftCalls implements RaftServerRpc {
   private final DamageWatch damage;
   private final AtomicLong votesAsked = new AtomicLong();
   private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, Long> supportedTerms = new ConcurrentHashMap<>();
   private volatile long preVotedTerm = -1;
   private long ledTerm = -1;
   private long firstCommit;
@@ -102,8 +103,26 @@ public final class RaftCalls implements RaftServerRpc {
       durability.requireTerm(term, true);
     }
     boolean forced = !request.getPreVote() && term != preVotedTerm + 1;
-    return RequestVoteReplyProto.parseFrom(
-        call(Frame.Kind.VOTE, request.getServerRequest(), request, forced ? FORCED_VOTE : PROMPT));
+    var reply =
+        RequestVoteReplyProto.parseFrom(
+            call(
+                Frame.Kind.VOTE,
+                request.getServerRequest(),
+                request,
+                forced ? FORCED_VOTE : PROMPT));
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      supportedTerms.merge(
+          RaftPeerId.valueOf(request.getServerRequest().getReplyId()), term, Math::max);
+    }
+    return reply;
+  }
+
+  /** The ids of the other voters whose latest vote for this one was in this term. */
+  public List<String> supportersIn(long term) {
+    return supportedTerms.entrySet().stream()
+        .filter(peer -> peer.getValue() == term)
+        .map(peer -> peer.getKey().toString())
+        .toList();
   }
 
   @Override

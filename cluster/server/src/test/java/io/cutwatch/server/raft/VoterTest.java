@@ -9,65 +9,36 @@ import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Daemons;
-import io.cutwatch.server.raft.disk.VoterDisk;
 import io.cutwatch.server.raft.log.Barriers;
-import io.cutwatch.server.raft.log.Identity;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.Replica;
 import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Seat;
-import io.cutwatch.server.raft.log.Submitter;
 import io.cutwatch.server.raft.voting.Leadership;
-import io.cutwatch.server.raft.voting.RatisStateMachine;
 import io.cutwatch.server.raft.voting.Voter;
 import io.cutwatch.server.transport.Acceptor;
-import io.cutwatch.server.transport.Dialer;
 import io.cutwatch.server.transport.Frame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** One voter, whose peers the test plays. */
-class VoterTest extends ClusterFixture {
-  private static final long TERM = 1_000;
+class VoterTest extends VoterFixture {
   private static final ByteString SLOW_TO_SYNC = ByteString.copyFrom(new byte[1 << 20]);
-
-  private final UUID group = UUID.randomUUID();
-  private final Dialer dialer = new Dialer(null);
-  private final Submitter submitter =
-      new Submitter((request, entry) -> new CompletableFuture<>(), () -> {});
-  private final Deque<AutoCloseable> started = new ArrayDeque<>();
-  private Voter voter;
-  private Replica replica;
-  private VoterDisk disk;
-
-  @AfterEach
-  void stop() throws Exception {
-    for (AutoCloseable part : started) {
-      part.close();
-    }
-    dialer.close();
-    submitter.close();
-  }
 
   /** As when a leader gives up on a slow call, and sends its batch again with more. */
   @Test
@@ -270,7 +241,7 @@ class VoterTest extends ClusterFixture {
     assertThatThrownBy(() -> voter.answer(batch)).hasMessageContaining("store its term");
   }
 
-  /** As after a user has vouched for an old disk while this voter was cut off. */
+  /** As after a user has forced an old disk while this voter was cut off. */
   @Test
   void itStopsAtALeaderThatContradictsWhatItHasCommitted() throws IOException {
     Appends leader = startFollower();
@@ -350,20 +321,6 @@ class VoterTest extends ClusterFixture {
     return root.resolve(seat.id()).resolve("voter/raft/" + group + "/current");
   }
 
-  private Path savedState() throws IOException {
-    Path saved = root.resolve("saved");
-    assertThat(replica.save(-1, saved)).isTrue();
-    return saved;
-  }
-
-  /** Sends all but the last, and returns that. */
-  private Frame allButTheLast(List<Frame> chunks) throws IOException {
-    for (Frame chunk : chunks.subList(0, chunks.size() - 1)) {
-      voter.answer(chunk);
-    }
-    return chunks.get(chunks.size() - 1);
-  }
-
   /** Or the node would never vote again. */
   @Test
   void itClosesThoughAThreadOfRatisNeverEnds() throws Exception {
@@ -420,47 +377,6 @@ class VoterTest extends ClusterFixture {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private Appends startFollower() throws IOException {
-    Seat self = Seat.fresh(cluster.address(0));
-    Seat leader = Seat.fresh(cluster.address(1));
-    start(self, List.of(self, leader));
-    return new Appends(group, TERM, leader, self);
-  }
-
-  private void start(Seat self, List<Seat> founders) throws IOException {
-    voter = startVoter(self, founders);
-  }
-
-  private Voter startVoter(Seat seat, List<Seat> founders) throws IOException {
-    Path directory = Files.createDirectory(root.resolve(seat.id()));
-    disk = new VoterDisk(directory.resolve("voter"));
-    disk.erase();
-    disk.begin(new Identity(group, seat, founders));
-    started.push(disk.mark()::end);
-    replica = new Replica(directory.resolve("scratch"), submitter);
-    started.push(replica::close);
-    var events =
-        new RatisStateMachine.Events() {
-          @Override
-          public void storageReady() {}
-
-          @Override
-          public void leaderChanged() {}
-        };
-    var ticket = Voter.Ticket.fresh(new Identity(group, seat, founders));
-    var fresh = new Voter(ticket, disk, replica, dialer, events);
-    started.push(fresh);
-    fresh.start();
-    return fresh;
-  }
-
-  /** Returns the index that is acknowledged, having checked that it is on disk. */
-  private long append(Frame batch) throws IOException {
-    long acknowledged = AppendEntriesReplyProto.parseFrom(voter.answer(batch)).getMatchIndex();
-    assertThat(voter.flushed()).isGreaterThanOrEqualTo(acknowledged);
-    return acknowledged;
   }
 
   private Frame batch(Seat from, Seat to, long first, int count) {

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * A voter's term and vote, as Ratis stores them. On a full disk, Ratis replaces that file with the
@@ -34,13 +36,17 @@ public record Ballot(long term, String votedFor) {
     return rank(term, !votedFor.isEmpty());
   }
 
-  /** Empty if both the file and its second link are spoilt. */
+  /**
+   * The later of the file and its second link: an election's write of an earlier term can land last
+   * (RATIS-2761). Empty if both are spoilt.
+   */
   static Optional<Ballot> read(Path directory) throws IOException {
     Optional<Ballot> latest = parse(directory.resolve(FILE));
     try {
-      return latest.isPresent() ? latest : parse(directory.resolve(KEPT));
+      return Stream.concat(latest.stream(), parse(directory.resolve(KEPT)).stream())
+          .max(Comparator.comparingLong(Ballot::rank));
     } catch (NoSuchFileException neverKept) {
-      return Optional.empty();
+      return latest;
     }
   }
 

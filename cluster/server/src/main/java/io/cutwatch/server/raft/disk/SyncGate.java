@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,13 @@ public final class SyncGate implements Durability {
             ballot = stored;
           }
         });
+  }
+
+  /** Throws unless the stored vote of this term is for this candidate. */
+  public void requireVoteFor(String candidate, long term) throws IOException {
+    if (!Ballot.read(directory).equals(Optional.of(new Ballot(term, candidate)))) {
+      throw new IOException("its vote in term " + term + " is not for " + candidate);
+    }
   }
 
   @Override

@@ -47,6 +47,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   private final RaftSnapshots snapshots;
   private final SyncGate gate;
   private final Events events;
+  private final CheckedRunnable<IOException> requireElected;
   private final Object progress = new Object();
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
   private volatile LifeCycle.State state = LifeCycle.State.NEW;
@@ -63,7 +64,13 @@ public final class RatisStateMachine extends BaseStateMachine {
     void leaderChanged();
   }
 
-  RatisStateMachine(Replica replica, RaftSnapshots snapshots, SyncGate gate, Events events) {
+  RatisStateMachine(
+      Replica replica,
+      RaftSnapshots snapshots,
+      SyncGate gate,
+      Events events,
+      CheckedRunnable<IOException> requireElected) {
+    this.requireElected = requireElected;
     this.gate = gate;
     this.replica = replica;
     this.snapshots = snapshots;
@@ -204,8 +211,15 @@ public final class RatisStateMachine extends BaseStateMachine {
     return position.index();
   }
 
+  /** A new leader hears this before it appends or sends anything, so throwing stops it in time. */
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    if (member.getPeerId().equals(leader)) {
+      attempt(requireElected);
+      if (failure != null) {
+        throw new IllegalStateException("it must not lead", failure);
+      }
+    }
     events.leaderChanged();
   }
 

@@ -119,7 +119,7 @@ public final class Voter implements AutoCloseable {
     snapshots = disk.snapshots(identity.group());
     gate = new SyncGate(disk.log(identity), disk.mark(), ticket.floor());
     scrubber = new Scrubber(disk.log(identity), snapshots);
-    machine = new RatisStateMachine(replica, snapshots, gate, events);
+    machine = new RatisStateMachine(replica, snapshots, gate, events, this::requireElected);
     Address self = identity.seat().address();
     RaftProperties properties = RatisSettings.of(disk.storage());
     outgoing = new RaftCalls(self.ledger(), dialer, gate, scrubber);
@@ -171,6 +171,21 @@ public final class Voter implements AutoCloseable {
             request.getEntriesList().stream().map(e -> new Position(e.getTerm(), e.getIndex())));
     if (named.anyMatch(entry -> entry.index() <= durable() && !mayHold(entry))) {
       machine.fail(new IOException("the leader lacks entries that were committed"));
+    }
+  }
+
+  /**
+   * Ratis counts votes without the server's lock (RATIS-2761), and then takes office in whatever
+   * term it has reached by then, if it is a candidate again.
+   */
+  private void requireElected() throws IOException {
+    long term = division.getInfo().getCurrentTerm();
+    gate.requireVoteFor(identity.seat().id(), term);
+    Set<String> votes = new HashSet<>(outgoing.supportersIn(term));
+    votes.add(identity.seat().id());
+    // Ratis lets a sole voter that is adding a second elect itself.
+    if (!voters().isQuorum(votes) && !voters().previous().equals(List.of(identity.seat()))) {
+      throw new IOException("it has not won the election of term " + term);
     }
   }
 
@@ -410,6 +425,10 @@ public final class Voter implements AutoCloseable {
         server.transferLeadershipAsync(
             new TransferLeadershipRequest(
                 client, server.getId(), group, calls.incrementAndGet(), to.toPeer().getId(), 500)));
+  }
+
+  public long eraAt(long index) {
+    return machine.eraAt(index);
   }
 
   public ObserverFeed feed() {
