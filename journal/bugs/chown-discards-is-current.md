@@ -10,4 +10,4 @@ Found by a model that read [the fix for a leftover `is-current`](leftover-is-cur
 
 **Cost.** None. Where Java can read no birth times, the file must still be created last.
 
-**Tests.** `RollbackTest.aWordForARestoredDiskOutlastsAChangeOfOwner` and `aChangeOfOwnerDoesNotSaveAWordThatCameWithABackup`.
+**Since then** [a command](../forcing.md) has replaced the file, and this fix and its tests have gone with it.

@@ -1,6 +1,6 @@
 # A spool that fills before it is shipped loses history
 
-A known limit. Open.
+A limit, which the [fault model](../fault-model.md) states.
 
 **Shows as** a gap, and so no `never-held`.
 
@@ -8,4 +8,4 @@ A known limit. Open.
 
 **Why it stays.** With no shipper and finite room, a probe must drop records or stop the application. It drops them, and names the gap.
 
-**Test,** expected to fail: `FullSpoolTest.soIsOneThatFillsItsSpool`.
+**Test.** `FullSpoolTest.oneThatFillsItsSpoolKeepsAllThatFitsAndNamesTheRestAsAGap`.

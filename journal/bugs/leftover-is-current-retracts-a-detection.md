@@ -9,9 +9,9 @@ When that was restored while another voter was down, it voted at once, and a sho
 
 **Fix.** A running voter removes it within 0.1 s. In a copy, a file that is older than the copy is removed with a warning, which covers backups that hold one already (`Vouching`).
 
-**Not mended.** A backup that holds the file, and is restored by a tool that keeps no modification times or as an image of the device, cannot be told from one that was just vouched for.
+**Not mended by that.** A backup that holds the file, and is restored by a tool that keeps no modification times or as an image of the device, cannot be told from one that was just vouched for.
 The file gets into a backup only if that is taken between the user's word and the vote, or was left by 0.3.0.
 
 **Cost.** The file must be created after the restore. A running voter looks for it ten times a second.
 
-**Tests.** `RollbackTest.aWordForAVoterThatVotesAlreadyIsNotKeptForLater`, `RollbackTest.aWordThatComesWithABackupDoesNotVouchForIt`.
+**Since then** [a command](../forcing.md) has replaced the file, which closes the rest. `RollbackTest.aWordDoesNotComeBackWithTheDisk` and `aWordIsUsedOnce` test it.

@@ -9,8 +9,7 @@ stop the ledger whenever one node is down. Five voters survive two lost disks.
 So the ledger stops, and deletes nothing. A voter's files are erased only after a majority of the same cluster has committed without them. Founding over them, or joining
 another cluster, moves them to `ledger/set-aside-TIME`.
 
-**Fix.** A user can vouch for the third disk, which then [goes on alone](slow-backups-cannot-be-restored.md) once empty nodes answer at the other addresses. To the rest of the system that is a restore.
-A running voter used to delete the user's word unread. It now acts on it if it has no leader.
+**Fix.** A user can [force](../forcing.md) the third disk, which then [goes on alone](slow-backups-cannot-be-restored.md) once empty nodes answer at the other addresses. To the rest of the system that is a restore.
 
 **Tests.** `LostDiskTest.aWipedNodeAndOneThatHasNothingElectNobody`, `RollbackTest.foundingOverALogThatHasLostItsIdentityKeepsThatLog`,
-`TwoLostDisksTest.theDetectionsOnTheThirdDiskCanBeReadOnceItIsVouchedFor`. `LostMajorityTest.theyCanStillBeRead`, for commits that the third had missed, is expected to fail.
+`TwoLostDisksTest.theDetectionsOnTheThirdDiskCanBeReadOnceItIsForced`. For commits that the third had missed, `LostMajorityTest.WithCommitsOnTheLostDisksOnly` tests [what can be promised](../fault-model.md).

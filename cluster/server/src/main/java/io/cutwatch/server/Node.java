@@ -35,6 +35,7 @@ import io.cutwatch.os.Headroom;
 import io.cutwatch.server.http.ApiRoutes;
 import io.cutwatch.server.http.DetectionStream;
 import io.cutwatch.server.http.HttpServer;
+import io.cutwatch.server.http.LedgerRoutes;
 import io.cutwatch.server.http.LivePage;
 import io.cutwatch.server.http.Metrics;
 import io.cutwatch.server.http.PeerRoutes;
@@ -170,6 +171,7 @@ public final class Node implements AutoCloseable {
                 api,
                 new DetectionStream(debugger, memory, inTouch),
                 new PeerRoutes(local),
+                new LedgerRoutes(ledger.forcing()),
                 new LivePage(self, /* readOnly= */ false),
                 metrics)));
     ViewerAccess viewers = config.viewers();

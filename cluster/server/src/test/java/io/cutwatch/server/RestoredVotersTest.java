@@ -5,13 +5,14 @@ import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.LedgerClient;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.NodeConfig.Start;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,8 +48,11 @@ class RestoredVotersTest {
       for (int node : voters) {
         Directories.deleteTree(cluster.directory(node));
         copy(root.resolve("backup-" + node), cluster.directory(node));
-        Files.createFile(cluster.directory(node).resolve("ledger/voter/is-current"));
         cluster.start(node, Start.RESTART);
+      }
+      for (int node : voters) {
+        var ledger = new LedgerClient(cluster.addresses.get(node), null, PATIENCE);
+        Optional.ofNullable(ledger.outlook().log()).ifPresent(ledger::force);
       }
 
       assertThat(CompletableFuture.runAsync(() -> awaitEnd(running)))

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.LedgerClient;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.model.HistoryIds;
@@ -13,10 +14,10 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,10 +65,11 @@ class TwoLostDisksTest {
     }
 
     @Test
-    void theDetectionsOnTheThirdDiskCanBeReadOnceItIsVouchedFor() throws IOException {
+    void theDetectionsOnTheThirdDiskCanBeReadOnceItIsForced() {
       eventually("it has no leader", () -> cluster.ledger(SURVIVOR).status().leader() == null);
 
-      Files.createFile(cluster.directory(SURVIVOR).resolve("ledger/voter/is-current"));
+      var ledger = new LedgerClient(cluster.addresses.get(SURVIVOR), null, Duration.ofSeconds(30));
+      ledger.force(Objects.requireNonNull(ledger.outlook().log()));
 
       eventually("all vote again", TwoLostDisksTest.this::allVote);
       assertThat(readDetections()).isOne();

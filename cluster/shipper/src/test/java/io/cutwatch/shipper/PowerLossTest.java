@@ -4,7 +4,9 @@ import static io.cutwatch.shipper.TestCluster.RUN;
 import static io.cutwatch.shipper.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
@@ -22,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host loses power, and a spool comes back as it was when it was last written to the disk. */
 class PowerLossTest {
@@ -113,15 +114,33 @@ class PowerLossTest {
     assertThat(losses()).hasSize(1);
   }
 
+  /** A probe does not wait for its spool to be synced, so the rest cannot be kept. */
   @Test
-  @ExpectedToFail(
-      value = "a probe does not wait for its spool to be synced",
-      withExceptions = AssertionError.class)
-  void aHistoryThatWasNotYetShippedIsNotLost() throws Exception {
+  void aHistoryThatWasNotYetShippedIsNamedAsLostAndWhatWasShippedStays() throws Exception {
+    try (Shipper unused = ship()) {
+      await("the first change to be stored", () -> !cluster.lengths(0).isEmpty());
+    }
+    long history = cluster.lengths(0).keySet().iterator().next();
+    byte[] shipped = cluster.bytes(0, history);
+    probe.flag("x").set(false);
+    probe.close();
+    losePower();
+
+    shipAndRetire();
+
+    assertThat(losses())
+        .extracting(request -> ((HostRequest.ReportLoss) request).loss())
+        .extracting(RunFacts.Loss::history, RunFacts.Loss::process)
+        .containsExactly(tuple(history, "a"));
+    assertThat(cluster.bytes(0, history)).startsWith(shipped);
+  }
+
+  @Test
+  void soIsOneOfWhichNothingWasShipped() throws Exception {
     probe.close();
     losePower();
     shipAndRetire();
-    assertThat(losses()).isEmpty();
+    assertThat(losses()).hasSize(1);
   }
 
   private void assertWholeAfterALossOfPower() throws Exception {

@@ -26,7 +26,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     description = "Start or stop a cluster on this machine, or take a node out of any cluster.",
-    subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class, ClusterCommand.Leave.class})
+    subcommands = {
+      ClusterCommand.Up.class,
+      ClusterCommand.Down.class,
+      ClusterCommand.Leave.class,
+      ForceCommand.class
+    })
 final class ClusterCommand {
   static final class DirectoryOption {
     @Option(

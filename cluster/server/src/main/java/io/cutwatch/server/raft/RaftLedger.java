@@ -208,6 +208,10 @@ public final class RaftLedger implements Ledger {
     return divergence.hasHalted();
   }
 
+  public Forcing forcing() {
+    return new Forcing(this, supervisor, knownPeers);
+  }
+
   public LedgerStatus status() {
     Optional<Voter> voter = supervisor.voter().filter(Voter::hasFullVote);
     Optional<Address> leader = supervisor.leader();

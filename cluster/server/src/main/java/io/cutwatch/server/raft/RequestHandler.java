@@ -86,7 +86,10 @@ final class RequestHandler implements Acceptor.Handler {
     } else if (request instanceof Request.ReadSnapshot read) {
       return CompletableFuture.completedFuture(voter.feed().readSnapshot(read));
     } else if (request instanceof Request.MayHold question) {
-      return CompletableFuture.completedFuture(voter.mayHold(question.entry()));
+      return CompletableFuture.completedFuture(
+          voter.mayHold(question.entry()) && !voter.feed().contradicts(question.print()));
+    } else if (request instanceof Request.EraAt question) {
+      return CompletableFuture.completedFuture(voter.eraAt(question.index()));
     } else if (request instanceof Request.Apply apply) {
       return office.leadership().apply(apply);
     }
@@ -108,10 +111,6 @@ final class RequestHandler implements Acceptor.Handler {
     if (group != null && knownPeers.group() == null) {
       knownPeers.learn(group, greeting.voters());
     }
-    return supervisor
-        .voter()
-        .map(voter -> voter.describe(knownPeers.seen()))
-        .or(supervisor.candidacy()::state)
-        .orElseThrow(() -> new IOException("still reading its disk"));
+    return supervisor.state().orElseThrow(() -> new IOException("still reading its disk"));
   }
 }

@@ -109,6 +109,15 @@ final class Supervisor implements Runnable {
     return candidacy;
   }
 
+  VoterDisk disk() {
+    return disk;
+  }
+
+  /** Nothing while the disk is being read. */
+  Optional<PeerState> state() {
+    return voter().map(voter -> voter.describe(knownPeers.seen())).or(candidacy::state);
+  }
+
   Optional<Office> office() {
     return Optional.ofNullable(office);
   }
@@ -175,7 +184,7 @@ final class Supervisor implements Runnable {
     }
   }
 
-  /** Returns if the node has no seat after all, or a user vouches for it while it has no leader. */
+  /** Returns if the node has no seat after all, or a user forces it while it has no leader. */
   private void serve(Ticket ticket) throws IOException, InterruptedException {
     var events =
         new RatisStateMachine.Events() {
@@ -197,11 +206,11 @@ final class Supervisor implements Runnable {
       CompletableFuture<Boolean> seating = CompletableFuture.completedFuture(true);
       while (!replica.isDamaged()) {
         voter.maintain();
-        if (disk.vouching().isGiven()) {
+        if (disk.consent().isGiven()) {
           if (voter.leader().isEmpty()) {
             return;
           }
-          disk.vouching().spend();
+          disk.consent().spend();
         }
         if (voter.equals(dispensable)) {
           throw new IOException("its snapshot is damaged");

@@ -60,7 +60,7 @@ class FailedWriteTest extends ClusterFixture {
     replaceByEmptyFile(cluster.files(0, "raft-meta.conf").get(0));
     cluster.start(0, false);
     cluster.assertStalled(0);
-    Files.createFile(cluster.directory(0).resolve("voter/is-current"));
+    cluster.force(0);
     cluster.assertComplete(0);
     cluster.stop(0);
     cluster.start(0, false);

@@ -174,16 +174,16 @@ class LostDiskTest extends ClusterFixture {
   }
 
   @Test
-  void aMovedDirectoryVotesOnceAUserVouchesForIt() throws IOException {
+  void aMovedDirectoryVotesOnceAUserForcesIt() throws IOException {
     cluster.found(3);
     cluster.record(0, 10);
     IntStream.range(0, 3).forEach(cluster::assertComplete);
     cluster.stop(0, 1, 2);
     TestCluster.copy(cluster.directory(1), root.resolve("moved"));
     TestCluster.copy(root.resolve("moved"), cluster.directory(1));
-    Files.createFile(cluster.directory(1).resolve("voter/is-current"));
     cluster.start(0, false);
     cluster.start(1, false);
+    cluster.force(1);
     cluster.assertComplete(1);
   }
 

@@ -2,6 +2,7 @@ package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,7 +12,6 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disks that are left are no majority of the voters that the best of them names. */
 class LostMajorityTest extends ClusterFixture {
@@ -29,7 +29,7 @@ class LostMajorityTest extends ClusterFixture {
 
     for (int node = 0; node < nodes / 2; node++) {
       awaitNoLeader(node);
-      cluster.vouchFor(node);
+      cluster.force(node);
     }
 
     assertWhole(nodes);
@@ -40,11 +40,11 @@ class LostMajorityTest extends ClusterFixture {
   }
 
   @Test
-  void aDiskThatIsVouchedForWaitsForAVoterThatIsOnlyAway() throws IOException {
+  void aDiskThatIsForcedWaitsForAVoterThatIsOnlyAway() throws IOException {
     commitWithoutNode0();
     startEmpty(1);
-    cluster.vouchFor(0);
     cluster.start(0, false);
+    cluster.force(0);
     awaitWaiting(0, "[" + cluster.address(2) + "] to answer");
     cluster.assertStalled(0, 1);
 
@@ -71,13 +71,13 @@ class LostMajorityTest extends ClusterFixture {
     cluster.start(2, false);
     awaitWaiting(2, "a majority");
     for (int node : new int[] {0, 1}) {
-      cluster.vouchFor(node);
       cluster.start(node, false);
+      cluster.force(node);
     }
     awaitWaiting(1, cluster.address(2) + ", which has the best log");
     cluster.assertStalled(0, 1, 2);
 
-    cluster.vouchFor(2);
+    cluster.force(2);
 
     assertWhole(3);
   }
@@ -94,12 +94,12 @@ class LostMajorityTest extends ClusterFixture {
     startEmpty(2);
     cluster.start(1, false);
     awaitWaiting(1, "a leader, elected by");
-    cluster.vouchFor(0);
     cluster.start(0, false);
+    cluster.force(0);
     awaitWaiting(0, "the old disk of " + cluster.address(1));
     cluster.assertStalled(0, 1, 2);
 
-    cluster.vouchFor(1);
+    cluster.force(1);
 
     assertWhole(3);
   }
@@ -107,21 +107,38 @@ class LostMajorityTest extends ClusterFixture {
   @Nested
   class WithCommitsOnTheLostDisksOnly {
     @BeforeEach
-    void goOn() throws IOException {
+    void loseThem() throws IOException {
       commitWithoutNode0();
+      TestCluster.copy(cluster.directory(1), backup(1));
       startEmpty(1);
       startEmpty(2);
-      cluster.vouchFor(0);
       cluster.start(0, false);
-      cluster.done(cluster.node(0).barrier());
+      cluster.until(
+          () -> cluster.outlook(0).otherVoters().stream().allMatch(LedgerOutlook.Voter::answers));
     }
 
     @Test
-    @ExpectedToFail(
-        value = "a commit is confirmed at two copies",
-        withExceptions = AssertionError.class)
-    void theyCanStillBeRead() {
-      cluster.assertComplete(0);
+    void theLossIsShownFirstAndAllThatTheThirdDiskHasIsKept() {
+      LedgerOutlook outlook = cluster.outlook(0);
+      assertThat(outlook.hasMajority()).isFalse();
+      assertThat(outlook.otherVoters()).hasSize(2).allMatch(voter -> voter.log() == null);
+      cluster.assertStalled(0, 1, 2);
+
+      cluster.force(0);
+
+      for (int node = 0; node < 3; node++) {
+        cluster.assertHasFirst(node, 10);
+      }
+    }
+
+    @Test
+    void aLostDiskThatTurnsUpLaterKeepsItsCommitsAndSaysSo() throws IOException {
+      cluster.force(0);
+      IntStream.range(0, 3).forEach(cluster::seated);
+      cluster.stop(1);
+      TestCluster.copy(backup(1), cluster.directory(1));
+
+      cluster.assertStartKeepsLostEntries(1);
     }
   }
 

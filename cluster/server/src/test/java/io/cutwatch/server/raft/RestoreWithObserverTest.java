@@ -128,8 +128,8 @@ class RestoreWithObserverTest extends ClusterFixture {
     cluster.stop(0, 1, 2);
     for (int node = 0; node < 3; node++) {
       TestCluster.copy(root.resolve("backup-" + node), cluster.directory(node));
-      cluster.vouchFor(node);
       start(node, peers);
+      cluster.force(node);
     }
   }
 

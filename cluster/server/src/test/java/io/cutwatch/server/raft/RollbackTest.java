@@ -1,13 +1,11 @@
 package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.disk.Ballot;
-import io.cutwatch.server.raft.disk.CopyDetector;
-import io.cutwatch.server.raft.disk.CopyDetectorTest;
 import io.cutwatch.server.raft.disk.MemoryMark;
 import io.cutwatch.server.raft.disk.SyncGate;
 import io.cutwatch.server.raft.disk.VoteAdmission;
@@ -16,7 +14,6 @@ import io.cutwatch.server.raft.log.Identity;
 import io.cutwatch.server.raft.log.PeerState;
 import io.cutwatch.server.raft.log.PeerState.Standing;
 import io.cutwatch.server.raft.log.Position;
-import io.cutwatch.server.raft.log.RaftSnapshots;
 import io.cutwatch.server.raft.log.Seat;
 import io.cutwatch.server.raft.log.Sighting;
 import io.cutwatch.server.raft.log.Voters;
@@ -24,18 +21,14 @@ import io.cutwatch.server.transport.Acceptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that are older than they look, while the only voter that could tell is away. */
 class RollbackTest extends ClusterFixture {
@@ -93,8 +86,8 @@ class RollbackTest extends ClusterFixture {
   @Test
   void aUsersWordDoesNotOutweighTheMark() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
-    cluster.vouchFor(1);
     cluster.start(1, false);
+    cluster.force(1);
     cluster.start(2, false);
     cluster.assertStalled(1, 2);
   }
@@ -103,8 +96,8 @@ class RollbackTest extends ClusterFixture {
   void aVoterWhoseCommitsWereGivenUpByAUsersWordSaysSoAndKeepsThem() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
     cluster.reboot(1);
-    cluster.vouchFor(1);
     cluster.start(1, false);
+    cluster.force(1);
     cluster.start(2, false);
     cluster.done(cluster.node(1).barrier());
     Path segment = cluster.files(0, "log_inprogress.*").get(0);
@@ -115,7 +108,7 @@ class RollbackTest extends ClusterFixture {
     cluster.until(() -> cluster.node(0).status().waitingFor().contains("the cluster has lost"));
     cluster.done(cluster.node(0).barrier());
     Path voter = cluster.directory(0).resolve("voter");
-    assertThat(setAside(0).resolve(voter.relativize(segment))).hasBinaryContent(committed);
+    assertThat(cluster.setAside(0).resolve(voter.relativize(segment))).hasBinaryContent(committed);
   }
 
   /** It told its followers that the entry would commit on arrival, but it never arrived. */
@@ -153,7 +146,7 @@ class RollbackTest extends ClusterFixture {
     foundAndReboot();
     for (int node : List.of(0, 1)) {
       cluster.start(node, false);
-      cluster.vouchFor(node);
+      cluster.force(node);
     }
     cluster.assertComplete(0);
   }
@@ -174,99 +167,127 @@ class RollbackTest extends ClusterFixture {
     cluster.stop(0, 1, 2);
     for (int node = 0; node < 3; node++) {
       TestCluster.copy(root.resolve("backup-" + node), cluster.directory(node));
-      cluster.vouchFor(node);
       cluster.start(node, false);
+      cluster.force(node);
     }
     IntStream.range(0, 3).forEach(cluster::assertComplete);
   }
 
   @Test
-  void aWordForAVoterThatVotesAlreadyIsNotKeptForLater() throws IOException {
-    cluster.found(1);
-    cluster.seated(0);
-    cluster.vouchFor(0);
-    cluster.until(() -> Files.notExists(cluster.directory(0).resolve("voter/is-current")));
+  void aWordForAVoterThatHasAMajorityIsNotKeptForLater() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    cluster.force(0);
+
+    loseAllDisksBut0();
+
+    cluster.assertStalled(0, 1, 2);
   }
 
   @Test
-  void aWordThatComesWithABackupDoesNotVouchForIt() throws IOException {
-    foundAndReboot();
-    cluster.vouchFor(1);
-    TestCluster.copy(cluster.directory(1), root.resolve("backup"));
-    cluster.vouchFor(0);
-    cluster.start(0, false);
-    TestCluster.copy(root.resolve("backup"), cluster.directory(1));
-    Path word = cluster.directory(1).resolve("voter/is-current");
-    Files.setLastModifiedTime(word, FileTime.from(Instant.now().minus(Duration.ofDays(1))));
-    cluster.start(1, false);
-    cluster.until(() -> cluster.node(1).status().waitingFor().contains("its files are a copy"));
-    cluster.assertStalled(0, 1);
-    cluster.vouchFor(1);
-    cluster.assertComplete(1);
+  void aWordIsUsedOnce() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    loseAllDisksBut0();
+    cluster.force(0);
+    IntStream.range(0, 3).forEach(cluster::seated);
+
+    loseAllDisksBut0();
+
+    cluster.assertStalled(0, 1, 2);
   }
 
-  @Test
-  void aWordForARestoredDiskOutlastsAChangeOfOwner() throws Exception {
-    foundAndReboot();
-    CopyDetectorTest.run(root, "cp -a node-1 backup && rm -r node-1 && cp -a backup node-1");
-    assumeTrue(
-        new CopyDetector(cluster.directory(1).resolve("voter")).origin() != null,
-        "this JVM or file system has no birth times");
-    cluster.vouchFor(0);
-    cluster.vouchFor(1);
-    CopyDetectorTest.run(root, "chown -R $(id -u):$(id -g) node-1");
-    cluster.start(0, false);
-    cluster.start(1, false);
-    cluster.assertComplete(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "touch voter/is-current && sleep 0.02 && cp -a voter ../old && rm -r voter && cp -a ../old voter",
-        "touch voter/is-current && sleep 0.02 && cp -a voter ../old && cp -a ../old/. voter"
-      })
-  void aChangeOfOwnerDoesNotSaveAWordThatCameWithABackup(String restore) throws Exception {
-    cluster.found(1);
-    cluster.stop(0);
-    CopyDetectorTest.run(cluster.directory(0), restore + " && chown -R $(id -u):$(id -g) voter");
-    try (var disk = new VoterDisk(cluster.directory(0).resolve("voter"))) {
-      disk.inspect(RaftSnapshots::check, Voters.NONE);
-      assertThat(disk.vouching().isGiven()).isFalse();
+  private void loseAllDisksBut0() throws IOException {
+    cluster.stop(1, 2);
+    for (int node : List.of(1, 2)) {
+      cluster.reboot(node);
+      Directories.deleteTree(cluster.directory(node));
+      cluster.start(node, false);
     }
+    cluster.until(() -> cluster.node(0).status().leader() == null);
   }
 
-  /** As a snapshot of a running virtual machine would, this brings back the mark too. */
+  /** The disk is as an image would bring it back: just as it was after the word. */
   @Test
-  @ExpectedToFail(
-      value = "a machine that is set back with its memory is just as it was when it was current",
-      withExceptions = AssertionError.class)
-  void aMachineThatIsSetBackWithItsMemoryLosesNoCommit() throws IOException {
+  void aWordDoesNotComeBackWithTheDisk() throws IOException {
+    foundAndReboot();
+    cluster.start(1, false);
+    cluster.force(1);
+    cluster.stop(1);
+    // An earlier release took this file for a user's word.
+    Files.createFile(cluster.directory(1).resolve("voter/is-current"));
+
+    cluster.start(0, false);
+    cluster.force(0);
+    cluster.start(1, false);
+    cluster.assertStalled(0, 1);
+
+    cluster.force(1);
+    cluster.assertComplete(1);
+  }
+
+  @Test
+  void aWordForALongerLogDoesNotPassToAShorterOne() throws IOException {
+    foundAndReboot();
+    cluster.start(0, false);
+    cluster.start(1, false);
+    cluster.force(0);
+    LedgerOutlook.Log log = Objects.requireNonNull(cluster.outlook(1).log());
+
+    cluster.node(1).forcing().force(new LedgerOutlook.Log(log.term(), log.index() + 1));
+
+    cluster.assertStalled(0, 1);
+  }
+
+  @Test
+  void commitsThatAnOldDiskIsKnownToLackAreShown() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    cluster.start(1, false);
+
+    LedgerOutlook outlook = cluster.outlook(1);
+
+    assertThat(outlook.knownCommitted())
+        .isGreaterThan(Objects.requireNonNull(outlook.log()).index());
+  }
+
+  /** Nothing on the two disks shows that the word is wrong. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWrongWordIsShownTheSilentVoterWhichKeepsItsCommits(boolean knowsThemCommitted)
+      throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    cluster.reboot(1);
+    cluster.start(1, false);
+    cluster.start(2, false);
+    assertThat(cluster.outlook(1).otherVoters())
+        .contains(new LedgerOutlook.Voter(cluster.address(0).toString(), false, null));
+
+    cluster.force(1);
+    cluster.outgrowTheLog(1, 2);
+    if (!knowsThemCommitted) {
+      cluster.reboot(0);
+      Files.delete(cluster.directory(0).resolve("peers"));
+    }
+
+    cluster.assertStartKeepsLostEntries(0);
+  }
+
+  /**
+   * As a snapshot of a running virtual machine would, this brings back the mark too. The voters
+   * then use the same terms again, so only the content tells the lost entries from the new ones.
+   */
+  @Test
+  void commitsThatAMachineForgotWithItsMemoryAreKeptByTheVoterThatHasThem() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
     var disk = new VoterDisk(cluster.directory(1).resolve("voter"));
     Files.write(MemoryMark.file(disk.identity().seat().id()), markOfTheImage);
-    assertNothingIsLostIfTheOthersGoOn();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "nothing on the two disks shows that the word is wrong",
-      withExceptions = AssertionError.class)
-  void aWrongWordLosesNoCommit() throws IOException {
-    commitWithoutNode2ThenSetNode1Back();
-    cluster.reboot(1);
-    cluster.vouchFor(1);
-    assertNothingIsLostIfTheOthersGoOn();
-  }
-
-  /** Waiting for node 0 would pass too. */
-  private void assertNothingIsLostIfTheOthersGoOn() {
     cluster.start(1, false);
     cluster.start(2, false);
-    var answers = cluster.node(1).barrier().thenApply(done -> true);
-    if (answers.completeOnTimeout(false, 60, TimeUnit.SECONDS).join()) {
-      cluster.assertComplete(1);
+    for (int entry = 0; entry < 200; entry++) {
+      cluster.done(cluster.node(1).barrier());
     }
+
+    cluster.assertStartKeepsLostEntries(0);
   }
 
   @Test
@@ -277,7 +298,7 @@ class RollbackTest extends ClusterFixture {
     TestCluster.copy(cluster.directory(1), cluster.directory(3));
     cluster.start(3, false);
     cluster.until(() -> Files.notExists(cluster.directory(3).resolve("voter/identity")));
-    assertThat(setAside(3).resolve("identity"))
+    assertThat(cluster.setAside(3).resolve("identity"))
         .hasSameBinaryContentAs(cluster.directory(1).resolve("voter/identity"));
   }
 
@@ -290,7 +311,7 @@ class RollbackTest extends ClusterFixture {
     Files.delete(cluster.directory(0).resolve("peers"));
     cluster.start(0, true);
     cluster.seated(0);
-    assertThat(setAside(0)).isDirectoryRecursivelyContaining("glob:**log_*");
+    assertThat(cluster.setAside(0)).isDirectoryRecursivelyContaining("glob:**log_*");
   }
 
   private void foundAndReboot() throws IOException {
@@ -339,13 +360,5 @@ class RollbackTest extends ClusterFixture {
             Map.of(),
             null);
     return new Acceptor(seat.address().ledger(), null, frame -> Codec.encode(state));
-  }
-
-  private Path setAside(int node) throws IOException {
-    List<Path> all = Directories.list(cluster.directory(node));
-    return all.stream()
-        .filter(path -> path.toFile().getName().startsWith("set-aside-"))
-        .findAny()
-        .orElseThrow(() -> new AssertionError("nothing was set aside: " + all));
   }
 }

@@ -38,11 +38,9 @@ class SlowBackupTest extends ClusterFixture {
   void theBackupsCanBeRestored() throws IOException {
     for (int node = 0; node <= OBSERVER; node++) {
       TestCluster.copy(backup(node), cluster.directory(node));
-      if (node != OBSERVER) {
-        cluster.vouchFor(node);
-      }
       cluster.start(node, false);
     }
+    cluster.force(0, 1, 2);
 
     assertThat(cluster.node(2).barrier()).succeedsWithin(Duration.ofSeconds(30));
     IntStream.rangeClosed(0, OBSERVER).forEach(cluster::assertComplete);

@@ -52,8 +52,8 @@ class StuckBestLogTest extends ClusterFixture {
 
   @Test
   void theyGoOnAtAUsersWord() throws IOException {
-    cluster.vouchFor(1);
-    cluster.vouchFor(2);
+    cluster.force(1);
+    cluster.force(2);
 
     cluster.assertComplete(1);
     Files.delete(scratch);

@@ -3,12 +3,14 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Findings;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.admission.KnownPeers;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -260,8 +263,25 @@ final class TestCluster implements AutoCloseable {
     Files.deleteIfExists(MemoryMark.file(disk.identity().seat().id()));
   }
 
-  void vouchFor(int node) throws IOException {
-    Files.createFile(directory(node).resolve("voter/is-current"));
+  /** As a user does with a running node, once it has read its disk. */
+  void force(int... nodes) {
+    for (int node : nodes) {
+      Optional.ofNullable(outlook(node).log()).ifPresent(node(node).forcing()::force);
+    }
+  }
+
+  LedgerOutlook outlook(int node) {
+    var outlook = new AtomicReference<LedgerOutlook>();
+    until(
+        () -> {
+          try {
+            outlook.set(node(node).forcing().outlook());
+            return true;
+          } catch (UnavailableException stillReading) {
+            return false;
+          }
+        });
+    return outlook.get();
   }
 
   /**
@@ -280,14 +300,41 @@ final class TestCluster implements AutoCloseable {
 
   /** The node shows just what {@link #record} has committed, in that order. */
   void assertComplete(int node) {
+    assertHasFirst(node, recorded);
+  }
+
+  /** The node shows just so many of them. */
+  void assertHasFirst(int node, long count) {
     done(node(node).barrier());
     LedgerView view = node(node).view();
-    assertThat(view.run(RUN).watch(WATCH).detections()).isEqualTo(recorded);
-    for (long from = 0; from < recorded; from += 1000) {
+    assertThat(view.run(RUN).watch(WATCH).detections()).isEqualTo(count);
+    for (long from = 0; from < count; from += 1000) {
       assertThat(view.detections(RUN, WATCH, from, 1000))
           .extracting(RecordedDetection::detection)
-          .isEqualTo(Findings.range(WATCH, from, Math.min(from + 1000, recorded)));
+          .isEqualTo(Findings.range(WATCH, from, Math.min(from + 1000, count)));
     }
+  }
+
+  /** The node comes back with entries that the others have lost, says so, and keeps its log. */
+  void assertStartKeepsLostEntries(int node) throws IOException {
+    List<Path> segments = files(node, "log_.*");
+    Path segment = segments.get(segments.size() - 1);
+    byte[] entries = Files.readAllBytes(segment);
+
+    start(node, false);
+
+    until(() -> node(node).status().waitingFor().contains("the cluster has lost"));
+    done(node(node).barrier());
+    Path kept = setAside(node).resolve(directory(node).resolve("voter").relativize(segment));
+    assertThat(kept).hasBinaryContent(entries);
+  }
+
+  Path setAside(int node) throws IOException {
+    List<Path> all = Directories.list(directory(node));
+    return all.stream()
+        .filter(path -> path.toFile().getName().startsWith("set-aside-"))
+        .findAny()
+        .orElseThrow(() -> new AssertionError("nothing was set aside: " + all));
   }
 
   /** For longer than a restart with a quorum takes, the nodes neither answer nor elect a leader. */

@@ -175,17 +175,20 @@ public final class Candidacy {
   /**
    * Observes, and applies for a vote: often while one seems to be free, otherwise now and then.
    * Returns nothing if no leader appears and the old files deserve another look, since they may
-   * have become readable, or a user may have vouched for them.
+   * have become readable, or a user may have forced them.
    */
   private Optional<Ticket> join() throws IOException, InterruptedException {
     long ledNanos = System.nanoTime();
+    boolean wasForced = disk.consent().isGiven();
     for (int pauses = 1; ; pauses++) {
       notice.postObserving(disk.exists() ? readmission.oldLog() : Position.NONE);
       replica.clearIfDamaged();
       UUID group = knownPeers.group();
       Optional<Observer.Source> source = observer.source();
       if (group == null || source.isEmpty()) {
-        if (disk.exists() && System.nanoTime() - ledNanos > SECOND_LOOK.toNanos()) {
+        boolean newlyForced = !wasForced && disk.consent().isGiven();
+        if (disk.exists()
+            && (newlyForced || System.nanoTime() - ledNanos > SECOND_LOOK.toNanos())) {
           return Optional.empty();
         }
         askAround();
@@ -193,6 +196,7 @@ public final class Candidacy {
         continue;
       }
       ledNanos = System.nanoTime();
+      disk.consent().spend();
       knownPeers.save();
       Address leader = source.get().leader();
       Voters voters = knownPeers.voters();

@@ -63,7 +63,7 @@ final class Notice {
   }
 
   /**
-   * {@code oldLog} is the end of a log with which it could vote at a user's word, if it has one.
+   * {@code oldLog} is the end of a log with which it could vote if a user forced it, if it has one.
    */
   void postObserving(Position oldLog) {
     post("", Standing.OBSERVING, 0, oldLog, knownPeers.voters());

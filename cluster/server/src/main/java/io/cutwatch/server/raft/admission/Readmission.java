@@ -67,7 +67,7 @@ final class Readmission {
   String waitingFor() {
     Path kept = contradicted;
     return kept != null && Files.exists(kept)
-        ? "a user to remove " + kept + ", which holds commits that the cluster has lost"
+        ? "a user to remove " + kept + ", which holds entries that the cluster has lost"
         : "";
   }
 
@@ -154,12 +154,12 @@ final class Readmission {
               Stream.concat(knownPeers.contacts().stream(), named.stream()).distinct().toList());
       var admission = new VoteAdmission(self, answers);
       knownPeers.learn(content.identity().group(), admission.voters());
-      boolean vouched = disk.vouching().isGiven();
-      boolean alone = vouched && admission.lacksDisks();
+      boolean forced = disk.consent().covers(last);
+      boolean alone = forced && admission.lacksDisks();
       named = alone ? admission.named() : List.of();
       Sighting seen = admission.witnessed();
       Optional<PeerState> leader = confirmedLeader(answers);
-      if (seen.isBeyond(last) && (!vouched || leader.isPresent())) {
+      if (seen.isBeyond(last) && (!forced || leader.isPresent())) {
         return rolledBack(content, seen);
       }
       if (leader.isPresent()) {
@@ -174,7 +174,7 @@ final class Readmission {
       if (!admission.quorumAnswers()) {
         quorumSinceNanos = System.nanoTime();
       }
-      Proof proof = proof(content, seen, vouched);
+      Proof proof = proof(content, seen, forced);
       Optional<String> obstacle =
           alone
               ? admission.obstacleToGoingAlone()
@@ -191,7 +191,7 @@ final class Readmission {
       if (seen.isBeyond(admission.best())) {
         LOG.warn(
             "All voters answer, and none has the entries up to {}. They are given up, since this"
-                + " disk is vouched for",
+                + " disk is forced",
             seen.index());
       }
       long highest = answers.stream().mapToLong(PeerState::term).max().orElse(0);
@@ -199,12 +199,12 @@ final class Readmission {
       // A disk that may be old may have forgotten terms. Were one used again, Raft would take
       // different entries for the same, and nobody could tell that commits were lost.
       long era = Math.max(seen.era(), Eras.of(Math.max(highest, content.ballot().term())));
-      long spentTerm = vouched || proof != Proof.CURRENT ? Eras.termBeyond(era) : lowestTerm;
+      long spentTerm = forced || proof != Proof.CURRENT ? Eras.termBeyond(era) : lowestTerm;
       Position needed = proof == Proof.CURRENT ? last : admission.best();
       Optional<Ticket> ticket = resume(content, lowestTerm, spentTerm, needed);
       if (alone) {
         LOG.warn(
-            "Most voters have lost their disks. This one is vouched for, so the ledger goes on from"
+            "Most voters have lost their disks. This one is forced, so the ledger goes on from"
                 + " its entry {}. Any later commits are lost",
             last.index());
         content.log().append(new Voters(List.of(content.identity().seat()), List.of()), spentTerm);
@@ -217,12 +217,12 @@ final class Readmission {
     return Duration.ofNanos(System.nanoTime() - nanos);
   }
 
-  /** A user's word does not outweigh evidence. */
-  private Proof proof(VoterDisk.Content content, Sighting seen, boolean vouched) {
+  /** A user's consent does not outweigh evidence. */
+  private Proof proof(VoterDisk.Content content, Sighting seen, boolean forced) {
     if (seen.isBeyond(content.last()) || disk.mark().committed() > content.last().index()) {
-      return vouched ? Proof.RESTORED : Proof.COPY;
+      return forced ? Proof.RESTORED : Proof.COPY;
     }
-    return vouched ? Proof.CURRENT : content.proof();
+    return forced ? Proof.CURRENT : content.proof();
   }
 
   /** A quorum without this node has every commit, so whatever its disk forgot does no harm. */
@@ -253,8 +253,16 @@ final class Readmission {
       committed = Math.max(committed, disk.mark().committed());
     }
     Position entry = content.log().at(Math.min(committed, content.last().index()));
-    var question = new Request.MayHold(entry);
+    var question = new Request.MayHold(entry, content.log().print(entry.index()));
+    Position last = content.last();
     try {
+      // A disk hears of a commit late, so its last entries count too if a new era has replaced
+      // them.
+      long era =
+          rpc.await(leader.address(), new Request.EraAt(last.index()), Long.class, Rpc.QUESTION);
+      if (last.index() >= 0 && era > Eras.of(last.term())) {
+        return Optional.of(false);
+      }
       return Optional.of(
           entry.index() < 0 || rpc.await(leader.address(), question, Boolean.class, Rpc.QUESTION));
     } catch (IOException e) {
@@ -266,8 +274,8 @@ final class Readmission {
   private Optional<Ticket> contradicted() throws IOException {
     contradicted = disk.setAside();
     LOG.error(
-        "The cluster has lost entries that this node has committed, as when an old disk was"
-            + " vouched for. Its files are kept in {}. It will rejoin as a new member",
+        "The cluster has lost entries that this node may have committed, as when an old disk was"
+            + " forced. Its files are kept in {}. It will rejoin as a new member",
         contradicted);
     return Optional.empty();
   }

@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,14 +84,6 @@ public final class CopyDetector {
     return new Origin(
         String.join(" ", birth(link), birth(file), attribute(file, "lastModifiedTime")),
         attribute(link, "ctime") + " " + attribute(file, "mode"));
-  }
-
-  /** When the newest of the anchor's files and this one was made. Null if that cannot be told. */
-  @Nullable FileTime newestBirth(Path other) throws IOException {
-    if (!Files.isSymbolicLink(link) || !Files.exists(file) || birthTime(link).equals(EPOCH)) {
-      return null;
-    }
-    return Collections.max(List.of(birthTime(link), birthTime(file), birthTime(other)));
   }
 
   private static FileTime birthTime(Path path) throws IOException {

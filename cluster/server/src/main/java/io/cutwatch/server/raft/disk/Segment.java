@@ -3,6 +3,7 @@ package io.cutwatch.server.raft.disk;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.log.EntryPrint;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +42,8 @@ record Segment(
     boolean exact,
     boolean unreadable,
     Map<Long, Long> terms,
-    List<LogEntryProto> configurations) {
+    List<LogEntryProto> configurations,
+    List<EntryPrint> prints) {
   private static final Pattern NAME =
       Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
   private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
@@ -116,6 +118,7 @@ record Segment(
     long namedEnd = namedEnd(file);
     var terms = new TreeMap<Long, Long>();
     List<LogEntryProto> configurations = new ArrayList<>();
+    List<EntryPrint> prints = new ArrayList<>();
     long end = start - 1;
     int length = 0;
     if (Arrays.equals(HEADER, Arrays.copyOf(bytes, HEADER.length))) {
@@ -127,6 +130,7 @@ record Segment(
           break;
         }
         end++;
+        prints.add(EntryPrint.of(entry));
         length = in.getTotalBytesRead();
         if (terms.isEmpty() || terms.lastEntry().getValue() != entry.getTerm()) {
           terms.put(end, entry.getTerm());
@@ -137,7 +141,15 @@ record Segment(
       }
     }
     return new Segment(
-        file, start, end, length, length == bytes.length, read.cut(), terms, configurations);
+        file,
+        start,
+        end,
+        length,
+        length == bytes.length,
+        read.cut(),
+        terms,
+        configurations,
+        prints);
   }
 
   /** Null at the end of the file, and at padding, a torn entry or damage. */

@@ -2,6 +2,7 @@ package io.cutwatch.server.raft.disk;
 
 import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.log.EntryPrint;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
 import io.cutwatch.server.raft.log.Voters;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads Ratis's log without starting Ratis, which would vote at once. Then {@linkplain #mend mends}
@@ -43,10 +45,10 @@ public final class StoredLog {
   /**
    * Changes nothing.
    *
-   * @param vouched the voters to go by if their list is lost, or none
+   * @param assumed the voters to go by if their list is lost, or none
    * @throws DamagedFileException unless the log goes on from the snapshot, up to a torn end
    */
-  StoredLog(Path directory, RaftSnapshots snapshots, Position snapshot, Voters vouched)
+  StoredLog(Path directory, RaftSnapshots snapshots, Position snapshot, Voters assumed)
       throws IOException {
     this.directory = directory;
     this.snapshots = snapshots;
@@ -66,13 +68,13 @@ public final class StoredLog {
     if (configurationAtSnapshot.isEmpty()
         && configurations.isEmpty()
         && snapshot.index() >= 0
-        && !vouched.current().isEmpty()) {
-      configurationAtSnapshot = Optional.of(vouched.toEntry(snapshot));
+        && !assumed.current().isEmpty()) {
+      configurationAtSnapshot = Optional.of(assumed.toEntry(snapshot));
     }
     configurationAtSnapshot.ifPresent(entry -> configurations.put(entry.getIndex(), entry));
     if (last().index() >= 0 && configurations.isEmpty()) {
       throw new DamagedFileException(
-          directory + ": the list of voters is lost, see docs/ledger.md");
+          directory + ": the list of voters is lost, see `cutwatch cluster force`");
     }
   }
 
@@ -173,6 +175,15 @@ public final class StoredLog {
     return index <= snapshot.index()
         ? snapshot
         : new Position(terms.floorEntry(index).getValue(), index);
+  }
+
+  /** Null unless the entry is in the log's files. */
+  public @Nullable EntryPrint print(long index) {
+    return segments.stream()
+        .filter(segment -> segment.start() <= index && index <= segment.end())
+        .map(segment -> segment.prints().get((int) (index - segment.start())))
+        .findAny()
+        .orElse(null);
   }
 
   Optional<Voters> voters() {

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * prove that it has forgotten nothing.
  *
  * <p>If all answer, but too few have their disks, no quorum will ever form. The best log then goes
- * on alone at a user's word, and the others join it as new members.
+ * on alone if a user forces it, and the others join it as new members.
  */
 public final class VoteAdmission {
   /** How long a quorum waits for the remaining voters. */
@@ -39,7 +39,7 @@ public final class VoteAdmission {
 
   /** What is known of a disk's age, apart from what the other voters have seen. */
   public enum Proof {
-    /** It has reached its {@link MemoryMark}, or a user has vouched for it. */
+    /** It has reached its {@link MemoryMark}, or a user has forced it. */
     CURRENT,
     /** Nothing shows that it was set back, and nothing that it was not. */
     NONE,
@@ -115,7 +115,7 @@ public final class VoteAdmission {
           "the voters "
               + missing
               + ", as it cannot prove that its disk is current (if they are gone for good, see"
-              + " docs/ledger.md)");
+              + " `cutwatch cluster force`)");
     }
     if (!missing.isEmpty() && waited.compareTo(GRACE) < 0) {
       return Optional.of("the remaining voters");
@@ -136,7 +136,8 @@ public final class VoteAdmission {
         usable.stream().filter(p -> p.standing() == Standing.RETURNING).findFirst().orElseThrow();
     return next.equals(self)
         ? Optional.empty()
-        : Optional.of(next.address() + " to vote first (if it cannot, see docs/ledger.md)");
+        : Optional.of(
+            next.address() + " to vote first (if it cannot, see `cutwatch cluster force`)");
   }
 
   /** The disks that answer can form no quorum, with this one or without. */
@@ -144,7 +145,7 @@ public final class VoteAdmission {
     return !voters.isQuorum(ids(usable.stream()));
   }
 
-  /** What a disk that is vouched for must wait for, before it goes on as the only voter. */
+  /** What a disk that is forced must wait for, before it goes on as the only voter. */
   public Optional<String> obstacleToGoingAlone() {
     List<Address> missing = silent(named());
     if (!missing.isEmpty()) {
@@ -156,15 +157,15 @@ public final class VoteAdmission {
     }
     return bestDisk.equals(self)
         ? oldDisk()
-        : Optional.of(bestDisk.address() + ", which has the best log, to be vouched for");
+        : Optional.of(bestDisk.address() + ", which has the best log, to be forced");
   }
 
-  /** It may be the best of the backups, and the user may be about to vouch for it. */
+  /** It may be the best of the backups, and the user may be about to force it. */
   private Optional<String> oldDisk() {
     return answers.stream()
         .filter(peer -> !peer.hasUsableDisk() && !peer.last().equals(Position.NONE))
         .findFirst()
-        .map(peer -> "the old disk of " + peer.address() + " to be vouched for, or emptied");
+        .map(peer -> "the old disk of " + peer.address() + " to be forced, or emptied");
   }
 
   private List<Address> silent(List<Address> nodes) {

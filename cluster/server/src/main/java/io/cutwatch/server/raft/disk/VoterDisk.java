@@ -36,7 +36,7 @@ public final class VoterDisk implements AutoCloseable {
   private final Path identityFile;
   private final CopyDetector anchor;
   private final MemoryMark mark;
-  private final Vouching vouching;
+  private final Consent consent = new Consent();
 
   /** This process has let the disk vote, so a claim that it left unfinished makes no copy. */
   private boolean admitted;
@@ -65,15 +65,14 @@ public final class VoterDisk implements AutoCloseable {
     this.identityFile = root.resolve("identity");
     this.anchor = new CopyDetector(root);
     this.mark = new MemoryMark(root);
-    this.vouching = new Vouching(root);
   }
 
   public Path storage() {
     return root.resolve("raft");
   }
 
-  public Vouching vouching() {
-    return vouching;
+  public Consent consent() {
+    return consent;
   }
 
   public RaftSnapshots snapshots(UUID group) {
@@ -114,7 +113,7 @@ public final class VoterDisk implements AutoCloseable {
    * NoSuchFileException}; any other error may pass.
    *
    * @param readSnapshot checks or loads the latest one
-   * @param remembered the voters as last heard of, which count only at a user's word
+   * @param remembered the voters as last heard of, which count only with a user's consent
    */
   public Content inspect(
       CheckedFunction<RaftSnapshots, Position, IOException> readSnapshot, Voters remembered)
@@ -124,11 +123,8 @@ public final class VoterDisk implements AutoCloseable {
     String id = identity.seat().id();
     RaftSnapshots snapshots = snapshots(identity.group());
     boolean copied = !admitted && !anchor.matches(stored.anchor(), stored.origin());
-    if (copied) {
-      vouching.dropIfOlderThan(identityFile, anchor.newestBirth(identityFile));
-    }
-    Voters vouched = vouching.isGiven() ? remembered : Voters.NONE;
-    var log = new StoredLog(log(identity), snapshots, readSnapshot.apply(snapshots), vouched);
+    Voters assumed = consent.isGiven() ? remembered : Voters.NONE;
+    var log = new StoredLog(log(identity), snapshots, readSnapshot.apply(snapshots), assumed);
     Optional<Ballot> written = Ballot.read(log(identity));
     // A term that Ratis failed to store is one in which it gave no vote, but entries may have it.
     Ballot ballot =
@@ -173,7 +169,7 @@ public final class VoterDisk implements AutoCloseable {
         identityFile, Codec.encode(new Stored(identity, anchor.fingerprint(), anchor.origin())));
     Directories.sync(root.resolve(".."));
     Directories.sync(root.resolve("../.."));
-    vouching.spend();
+    consent.spend();
   }
 
   /** Whether it holds a log that this cluster knows nothing of. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Fetch.class),
   @JsonSubTypes.Type(Request.ReadSnapshot.class),
   @JsonSubTypes.Type(Request.MayHold.class),
+  @JsonSubTypes.Type(Request.EraAt.class),
   @JsonSubTypes.Type(Request.Apply.class),
   @JsonSubTypes.Type(Request.Dismiss.class)
 })
@@ -93,7 +94,10 @@ public sealed interface Request {
   record ReadSnapshot(Position snapshot, String file, long offset) implements Request {}
 
   /** Answered with false if the voter's log shows that it lacks this entry. */
-  record MayHold(Position entry) implements Request {}
+  record MayHold(Position entry, @Nullable EntryPrint print) implements Request {}
+
+  /** Answered with the {@linkplain Eras era} of the voter's log at this index, or at its end. */
+  record EraAt(long index) implements Request {}
 
   /**
    * Asks the leader for a vote, and is answered with whether there is one to be had.

@@ -10,7 +10,6 @@ import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,13 +65,9 @@ public record ObserverFeed(Voter voter, RaftLog log, RatisStateMachine machine, 
   }
 
   /** Whether another entry is committed in its place. One in the snapshot cannot be told. */
-  private boolean contradicts(@Nullable EntryPrint held) throws IOException {
+  public boolean contradicts(@Nullable EntryPrint held) throws IOException {
     LogEntryProto own = held == null ? null : read(held.index());
-    if (own == null) {
-      return false;
-    }
-    ByteBuffer content = own.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
-    return !EntryPrint.of(own.getIndex(), content).equals(held);
+    return own != null && !EntryPrint.of(own).equals(held);
   }
 
   /** Null if the entry is to be had only from the snapshot. */

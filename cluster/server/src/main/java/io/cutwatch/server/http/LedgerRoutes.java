@@ -1,0 +1,22 @@
+package io.cutwatch.server.http;
+
+import io.cutwatch.api.LedgerOutlook;
+import io.cutwatch.server.raft.Forcing;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.HttpStatus;
+
+/** This node's own ledger, served with no majority too. {@code LedgerClient} is the other end. */
+public record LedgerRoutes(Forcing forcing) implements Routes {
+  @Override
+  public void addTo(RoutesConfig routes) {
+    routes.get("/api/ledger", request -> Routes.answer(request, forcing.outlook()));
+    routes.post(
+        "/api/ledger/force",
+        request -> {
+          forcing.force(
+              new LedgerOutlook.Log(
+                  Routes.number(request, "term"), Routes.number(request, "index")));
+          request.status(HttpStatus.NO_CONTENT);
+        });
+  }
+}

@@ -1,0 +1,107 @@
+package io.cutwatch.server.raft;
+
+import io.cutwatch.api.LedgerOutlook;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.server.raft.admission.KnownPeers;
+import io.cutwatch.server.raft.log.Eras;
+import io.cutwatch.server.raft.log.PeerState;
+import io.cutwatch.server.raft.log.Position;
+import io.cutwatch.server.raft.log.Sighting;
+import io.cutwatch.wire.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Lets a user make this node go on from its own log, while the ledger has no majority. */
+public final class Forcing {
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final RaftLedger ledger;
+  private final Supervisor supervisor;
+  private final KnownPeers knownPeers;
+
+  Forcing(RaftLedger ledger, Supervisor supervisor, KnownPeers knownPeers) {
+    this.ledger = ledger;
+    this.supervisor = supervisor;
+    this.knownPeers = knownPeers;
+  }
+
+  /** What {@link #force} would give up, as far as the nodes that answer can tell. */
+  public LedgerOutlook outlook() {
+    boolean hasMajority = hasMajority();
+    PeerState self =
+        supervisor
+            .state()
+            .orElseThrow(() -> new UnavailableException("it has yet to read its ledger"));
+    List<Address> voters = new ArrayList<>(self.voters().addresses());
+    voters.remove(self.address());
+    List<PeerState> answers = greet(voters);
+    long committed =
+        Stream.concat(Stream.of(self), answers.stream())
+            .flatMap(peer -> peer.seen().values().stream())
+            .max(Comparator.naturalOrder())
+            .filter(seen -> seen.era() >= Eras.of(self.last().term()))
+            .map(Sighting::index)
+            .orElse(-1L);
+    return new LedgerOutlook(
+        hasMajority,
+        ledger.status().waitingFor(),
+        supervisor.disk().exists() ? logOf(self) : null,
+        Math.max(committed, supervisor.disk().mark().committed()),
+        voters.stream().map(voter -> describe(voter, answers)).toList());
+  }
+
+  /**
+   * Does nothing if there is a majority after all.
+   *
+   * @param shown the end of this node's log in the outlook that the user saw
+   */
+  public void force(LedgerOutlook.Log shown) {
+    if (hasMajority()) {
+      return;
+    }
+    if (!supervisor.disk().exists()) {
+      throw new BadInputException(supervisor.self() + " has no voter's ledger to go on from");
+    }
+    supervisor.disk().consent().give(new Position(shown.term(), shown.index()));
+  }
+
+  /** A leader that has just been lost is still named, so only a commit shows one. */
+  private boolean hasMajority() {
+    if (supervisor.leader().isEmpty()) {
+      return false;
+    }
+    try {
+      Threads.await(ledger.barrier(), PATIENCE);
+      return true;
+    } catch (UnavailableException noMajority) {
+      return false;
+    }
+  }
+
+  private List<PeerState> greet(List<Address> voters) {
+    try {
+      return knownPeers.greet(voters);
+    } catch (InterruptedException e) {
+      throw Threads.interrupted(e);
+    }
+  }
+
+  private static LedgerOutlook.Voter describe(Address voter, List<PeerState> answers) {
+    Optional<PeerState> answer =
+        answers.stream().filter(peer -> peer.address().equals(voter)).findAny();
+    return new LedgerOutlook.Voter(
+        voter.toString(),
+        answer.isPresent(),
+        answer.filter(peer -> !peer.last().equals(Position.NONE)).map(Forcing::logOf).orElse(null));
+  }
+
+  private static LedgerOutlook.Log logOf(PeerState peer) {
+    return new LedgerOutlook.Log(peer.last().term(), peer.last().index());
+  }
+}
