@@ -19,6 +19,9 @@ final class Attempts extends ClientStreamTracer.Factory {
   /** What a sender puts in place of a stamp that it does not have. */
   private static final byte[] LOST = {(byte) 0xff};
 
+  /** Headers have a limit, which a few more vector stamps could pass. */
+  private static final int MOST_PASSED_ON_BYTES = 256;
+
   private final Probe probe;
   private final Connections connections;
   private final String service;
@@ -46,7 +49,7 @@ final class Attempts extends ClientStreamTracer.Factory {
     begun.incrementAndGet();
     for (byte[] stamp : stampsOfEnded) {
       probe.accept(stamp);
-      headers.put(Headers.STAMP, stamp);
+      headers.put(Headers.STAMP, stamp.length <= MOST_PASSED_ON_BYTES ? stamp : LOST);
     }
     return new Attempt();
   }

@@ -8,6 +8,7 @@ import io.opentelemetry.context.propagation.TextMapGetter;
 import io.opentelemetry.context.propagation.TextMapPropagator;
 import io.opentelemetry.context.propagation.TextMapSetter;
 import io.opentelemetry.sdk.trace.ReadableSpan;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,10 +28,12 @@ record Propagation(
   static final List<String> FIELDS = List.of(Probe.STAMP_HEADER);
 
   /** A program may have OpenTelemetry's context with neither its API nor its SDK. */
-  private static final boolean HAS_SDK = links(() -> isPublishing(Context.root()));
+  private static final boolean HAS_SDK = hasSdk();
 
   /** Getters have this since OpenTelemetry 1.50. */
-  private static final boolean HAS_GET_ALL = links(() -> new NoFields().getAll(null, ""));
+  private static final boolean HAS_GET_ALL =
+      Arrays.stream(TextMapGetter.class.getMethods())
+          .anyMatch(method -> method.getName().equals("getAll"));
 
   @Override
   public Collection<String> fields() {
@@ -76,23 +79,11 @@ record Propagation(
         || "websocket".equalsIgnoreCase(getter.get(carrier, "upgrade"));
   }
 
-  private static boolean links(Supplier<?> use) {
+  private static boolean hasSdk() {
     try {
-      return use.get() != null;
+      return !isPublishing(Context.root());
     } catch (LinkageError absent) {
       return false;
-    }
-  }
-
-  private static final class NoFields implements TextMapGetter<Object> {
-    @Override
-    public Iterable<String> keys(Object carrier) {
-      return List.of();
-    }
-
-    @Override
-    public @Nullable String get(@Nullable Object carrier, String key) {
-      return null;
     }
   }
 }

@@ -6,9 +6,14 @@ import io.grpc.ManagedChannel;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
+import io.opentelemetry.api.GlobalOpenTelemetry;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.context.Context;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +38,7 @@ final class AgentProgram {
                 arguments[1],
                 () -> {},
                 () -> AgentStamps.attach(probe, UnseenSignals.STAMPED));
+        case "publisher" -> publish(probe);
         default -> new StampPropagator(probe);
       }
     }
@@ -83,6 +89,22 @@ final class AgentProgram {
     new ConsumerRecords<>(Map.of(partition, List.of(early, grant)), Map.of()).forEach(copy::add);
     after.run();
     probe.flag("holds").set(copy.get(0).value().equals("not yet"));
+  }
+
+  /** Raises its flag if the publication was stamped. */
+  private static void publish(Probe probe) {
+    System.setProperty("otel.instrumentation.kafka.enabled", "false");
+    AgentStamps.attach(probe);
+    Span span =
+        GlobalOpenTelemetry.getTracer("test")
+            .spanBuilder("send")
+            .setSpanKind(SpanKind.PRODUCER)
+            .startSpan();
+    Map<String, String> carrier = new HashMap<>();
+    GlobalOpenTelemetry.getPropagators()
+        .getTextMapPropagator()
+        .inject(Context.root().with(span), carrier, Map::put);
+    probe.flag("holds").set(carrier.containsKey(Probe.STAMP_HEADER));
   }
 
   static void call(int port) {

@@ -107,6 +107,18 @@ class AgentTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"newest", "oldest"})
+  void aPublicationLeavesNoDoubt(String agent) throws Exception {
+    WatchSpec both = new WatchSpec("both", "holds@giver AND holds@publisher", null);
+    try (TestRun run = TestRun.start(List.of(both))) {
+      run.probe("giver").flag("holds").set(true);
+      run.probe("giver").flag("holds").set(false);
+      assertSucceeds(start(run, agent, extension.toString(), "publisher"));
+      assertThat(run.finish().verdict()).isEqualTo(Verdict.DETECTED);
+    }
+  }
+
   @Test
   void aStampThatArrivesBeforeTheProbeIsAttachedIsADoubt() throws Exception {
     WatchSpec both = new WatchSpec("both", "holds@giver AND holds@late", null);
