@@ -113,7 +113,7 @@ class DoubtsTest {
   void norDoesLostHistory(StampKind kind) {
     check(
         Scenarios::generate,
-        Map.of(Shape.SMALL, 200, Shape.MEDIUM, 6),
+        Map.of(Shape.SMALL, 600, Shape.MEDIUM, 18),
         (scenario, seed) -> {
           int oneStepIn = scenario.steps().size() / 2 + 1;
           Faults faults = new RandomFaults(seed, EnumSet.allOf(Faults.Fault.class), oneStepIn);
