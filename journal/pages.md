@@ -17,8 +17,8 @@ Caches were cold at every tick, so they are high, and they compare only within a
 
 Stores repeat where each stream stands every 100 ms, and name it in full each time. So no lost message matters, and an idle stream can be forgotten.
 
-Streams are placed by the top six bits of their histories' ids, and not by host. A history's stores then follow from its id, which the census
-of lost histories, a mirror's reads and the conversion of old stores all need. The price is 64 places in all, and two streams for most hosts of 600 processes.
+Streams are placed by the top six bits of their histories' ids, and not by host. A history's stores then follow from its id, which the
+verifying of a leave, a mirror's reads and the conversion of old stores all need. The price is 64 places in all, and two streams for most hosts of 600 processes.
 
 A piece's header is 11 bytes, where slots on a link made it 7. In return a page needs no other to be understood, in the log or on a mirror.
 

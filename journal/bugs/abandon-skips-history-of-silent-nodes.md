@@ -12,3 +12,5 @@ Once its store was leaving, and another node had been restarted since.
 **Cost.** On over three nodes, a loss now waits whenever two are down, and not only when both hold that history.
 
 **Test.** `StoreCensusTest.twoSilentNodesMayHaveAHistoryThatNoOtherKnows`. Its earlier form took a history with three answering holders for certain, which a moved copy refutes.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, with its tests.

@@ -11,3 +11,5 @@ Found by the tester of the newest cluster fixes, a model.
 **Still open,** by reading: a hole in a group that no longer belongs on its store is not counted.
 
 **Test.** `StockTest.oneThatCanBeFilledIsThoughTheGroupBelongsOnTheNode`.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, with its tests.

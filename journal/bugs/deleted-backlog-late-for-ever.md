@@ -12,8 +12,7 @@ All that could be read is stored first. Other failures, such as a lack of file h
 
 **Cost.** None known. The cause in the gap now reads "its spool was deleted before the history was stored in full".
 
-**Still open.** If the spool is deleted after the list and the shipper then restarts, the history stays late until it is abandoned. `status` names it, unless the run has a retention.
-The list removes the history's mark, so the next shipper knows nothing of it. A fix would keep the mark until all is confirmed, and have a shipper look at the marks of finished runs. It has not been tried.
-`DeletedBacklogTest.soItIsIfTheShipperThenRestarts` is expected to fail.
+**After a restart.** If the spool was deleted after the list and the shipper then restarted, the history still stayed late. Keeping its mark until all is confirmed was not enough, since a process that ran before any shipper leaves none.
+The list now says which histories are not delivered, and the view names their hosts. The next shipper looks at that run, finds the deletion, and the ledger makes losses of those histories.
 
-**Test.** `DeletedBacklogTest`.
+**Test.** `DeletedBacklogTest`, and `HandoverRulesTest` for the ledger's part.

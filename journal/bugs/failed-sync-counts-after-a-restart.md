@@ -10,4 +10,6 @@ A loss needs a leave to end on that copy, and the power to fail before the first
 **Fixes that were weighed, and not tried.** Writing all replayed pages to a new log doubles the logs at each start, which a full disk refuses. Writing a log again in place puts good copies at risk on a failing disk.
 Reporting no copies until the filing hides true ones for as long as a disk is full.
 
-**Test.** `UnsyncedPagesTest.aConfirmedPageWhoseSyncFailedIsNoCopyAfterARestart` is expected to fail.
+**Fix.** A leave no longer counts the log at all, but only [segments that were read back](../recorded-lengths.md). `status` may still count such a page in the second before its filing.
+
+**Test.** `UnsyncedPagesTest.aConfirmedPageWhoseSyncFailedIsVerifiedOnlyOnceItIsInASegment`.

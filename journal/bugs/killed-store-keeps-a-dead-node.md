@@ -18,3 +18,5 @@ A sync is noted before anyone hears of it. The note is made from what the store 
 
 **Tests.** `LeaveTest.aDeadNodeCanGoThoughTheOtherHolderHasBeenKilledSince`, `AbandoningBesideADeadNodeTest.afterAKill`, and `StoreMarkTest`, which tries a kill before and after each change of a file.
 Expected to fail: two in `AbandoningBesideADeadNodeTest`.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, and so are its stalls.

@@ -22,3 +22,5 @@ a silent node may have the last copy if a second node does not vouch either, or 
 The verdict on an abandoned history of theirs waits for that node too. Each stopped node leaves a few bytes in `/dev/shm`, and a stop and a start each read the log once more.
 
 **Tests.** `LeaveTest.aStoppedNodeStaysIfTheOtherCopyHasGone` and `aDeadNodeCanGoThoughTheOthersHaveBeenRestartedSince`, `RefillTest`, `StoreCensusTest.oneSilentHolderIsADoubtBesideARefillOrIfItWasAlone`.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, and so are its stalls.

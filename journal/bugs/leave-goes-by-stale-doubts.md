@@ -11,3 +11,5 @@ Found by the tester of the newest cluster fixes, a model.
 **Cost.** One more call to each node for each run.
 
 **Test.** `CopyHandoverTest`.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, with its tests.

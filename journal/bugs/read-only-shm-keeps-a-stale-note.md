@@ -15,3 +15,5 @@ B vouched, `cluster leave` of A ended with 0, and the history was gone.
 For that machine's memory this is a [stand-in that ran elsewhere](replaced-store-vouches.md).
 
 **Test.** `MemoryNoteTest.aNoteThatCannotBeReplacedIsNotBelieved`, which needs root.
+
+**Closed for the store,** which [keeps no note any more](../recorded-lengths.md). The voter's note remains.

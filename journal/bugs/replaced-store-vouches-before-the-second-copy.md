@@ -16,3 +16,5 @@ Suspected from the code by a fixer, a model, and then shown on real nodes by ano
 A doubt holds up only a leave or an abandoned history's verdict beside a silent node.
 
 **Tests.** `EarlyVouchingTest` and `StockTest`.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, with its tests.

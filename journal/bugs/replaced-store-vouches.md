@@ -13,3 +13,5 @@ Such a start also draws a new `lineage`, so files that have served on another ma
 **Still open.** If the stand-in ran with another `/dev/shm`, and the old directory returns to the old one with no reboot, nothing on that machine has changed. The ledger would have to record each member's lineage. That was not tried.
 
 **Tests.** `RefillTest.aStoreThatWasReplacedForAWhileIsADoubt` and those after it, of which `soIsOneThatHadAStandInOnAnotherMachine` is expected to fail.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, and so is what was still open.

@@ -12,3 +12,5 @@ B vouched, `cluster leave` of A ended with 0, and the history was gone.
 **Cost.** None.
 
 **Test.** `StoreMarkTest.orOneWhoseStartWritesALogInThePlaceOfALostOne`.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, with its tests.

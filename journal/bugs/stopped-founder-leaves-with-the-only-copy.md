@@ -23,3 +23,5 @@ That file has since given way to [a wider rule](leave-beside-an-old-backup-loses
 
 **Two more ways,** found by the tester of the newest fixes, a model. Once a node could start with a log that it cannot read, a silent node could leave with the only readable copy: such a store now counts as refilling.
 And the refilling node could leave first, which took the doubt with it: it now stays while a node is silent. The tests are `RefillTest` and `LeaveTest.aReplacedDiskCannotTakeItsDoubtAwayWithIt`.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, and so are its stalls.

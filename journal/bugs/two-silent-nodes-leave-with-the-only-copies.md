@@ -18,3 +18,5 @@ that is not given up. Otherwise it is refused, and names the nodes, the run and 
 Both leaves then succeeded, and history was lost. Now the lists are proof only if no history or host of the run is lost, and some watch has a final conclusion, which shows that every history ended where it was listed.
 So a run with such a loss, or with no watch, also keeps two silent nodes in until one is started or the run is deleted. One dead node can always be removed.
 The tests are `theyStayThoughTheHostWasAbandoned` and `theyStayIfAProcessOutlivedTheFinish`. `theyCanLeave`, for a run with no watch, is expected to fail.
+
+**Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, and so are its stalls.

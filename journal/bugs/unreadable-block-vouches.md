@@ -13,3 +13,5 @@ Found by the tester of the newest cluster fixes, a model.
 - `status` advises `abandon` only when no node has a doubt, so a bad sector in an only copy would hide that advice.
 
 **Test,** expected to fail: `ReadErrorTest.aBlockThatCannotBeReadIsADoubt`.
+
+**Closed.** A leave now waits until the nodes that stay have [read back what was confirmed](../recorded-lengths.md). `ReadErrorTest.aBlockThatCannotBeReadIsNeverVerified` takes that test's place.

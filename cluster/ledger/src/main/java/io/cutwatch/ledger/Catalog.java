@@ -1,8 +1,11 @@
 package io.cutwatch.ledger;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 
 /** All of the ledger but the detections. It lives in the heap; its fields are a stored format. */
+@JsonIgnoreProperties("aloneUpToRun") // Version 6 has it.
 final class Catalog {
   private static final int REMEMBERED_REQUESTS = 20_000;
 
@@ -21,8 +25,7 @@ final class Catalog {
   final Map<String, Member> members = new TreeMap<>();
   final TreeSet<String> leaving = new TreeSet<>();
 
-  /** By member, the id of the last run that had begun while it was the only one that stayed. */
-  final Map<String, Long> aloneUpToRun = new TreeMap<>();
+  final HandoverRecord handover = new HandoverRecord();
 
   /** The latest requests, oldest first, each with its refusal or the empty string. */
   final Map<UUID, String> outcomes = new LinkedHashMap<>();
@@ -75,13 +78,9 @@ final class Catalog {
   }
 
   void putMember(Member member) {
-    List<String> staying =
-        members.keySet().stream().filter(m -> !leaving.contains(m)).limit(2).toList();
-    if (staying.size() == 1) {
-      aloneUpToRun.put(staying.get(0), lastRunId);
-    }
     members.put(member.name(), member);
     leaving.remove(member.name());
+    membersChanged();
   }
 
   void beginLeave(String name) {
@@ -90,6 +89,69 @@ final class Catalog {
       throw new BadInputException(name + " is the only node that would stay");
     }
     leaving.add(name);
+    membersChanged();
+  }
+
+  /**
+   * Epochs start with the first record of lengths. A catalog from before version 7 has none, so a
+   * node that replays the log of that time must count none either.
+   */
+  private void membersChanged() {
+    if (handover.epoch > 0) {
+      handover.beginEpoch(lastRunId);
+    }
+  }
+
+  /** Returns the runs whose facts have changed. */
+  List<String> record(Command.RecordLengths command) {
+    if (!members.containsKey(command.node())) {
+      return List.of();
+    }
+    Map<String, List<HistoryLength>> byRun = new LinkedHashMap<>();
+    command.runs().forEach((run, packed) -> byRun.put(run, HistoryLength.unpack(packed)));
+    byRun.keySet().retainAll(runs.keySet());
+    if (handover.epoch == 0) {
+      handover.beginEpoch(lastRunId);
+      runs.values()
+          .forEach(run -> run.lengths.predatesRecords = run.hasLosses() && run.toRun().concluded());
+    }
+    List<String> changed = new ArrayList<>();
+    byRun.forEach(
+        (name, lengths) -> {
+          long before = run(name).factsVersion();
+          run(name).record(lengths);
+          if (run(name).factsVersion() != before) {
+            changed.add(name);
+          }
+        });
+    if (command.epoch() != null) {
+      handover.recorded(command.node(), command.epoch());
+    }
+    return changed;
+  }
+
+  void report(Command.ReportLengths report) {
+    RunRecord run = runs.get(report.run());
+    if (run != null && report.epoch() == handover.epoch) {
+      List<HistoryLength> lengths = HistoryLength.unpack(report.lengths());
+      run.record(lengths);
+      if (report.complete()) {
+        handover.reported(run, new HostId(report.host(), report.spool()), !lengths.isEmpty());
+      }
+    }
+  }
+
+  void list(Command.ListHistories list) {
+    RunRecord run = run(list.run());
+    run.list(list);
+    handover.listed(run, list);
+  }
+
+  void finishLeave(String name) {
+    if (leaving.contains(name) && !handover.toHandover(this).permitsRemoval(name)) {
+      throw new BadInputException(Refusals.UNVERIFIED);
+    }
+    endLeave(name);
   }
 
   void endLeave(String name) {
@@ -97,14 +159,13 @@ final class Catalog {
       throw new BadInputException(name + " has joined again, so it stays");
     }
     members.remove(name);
-    aloneUpToRun.remove(name);
     leaving.remove(name);
   }
 
   void removeMember(String name) {
     requireMember(name);
     members.remove(name);
-    aloneUpToRun.remove(name);
+    membersChanged();
   }
 
   private void requireMember(String name) {

@@ -9,7 +9,11 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.DetectionCodec;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import io.cutwatch.wire.Message;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,11 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.PutMembers.class),
   @JsonSubTypes.Type(Command.BeginLeave.class),
+  @JsonSubTypes.Type(Command.RecordLengths.class),
+  @JsonSubTypes.Type(Command.ReportLengths.class),
+  @JsonSubTypes.Type(Command.WriteOff.class),
+  @JsonSubTypes.Type(Command.Verified.class),
+  @JsonSubTypes.Type(Command.FinishLeave.class),
   @JsonSubTypes.Type(Command.EndLeave.class),
   @JsonSubTypes.Type(Command.RemoveMember.class)
 })
@@ -181,18 +190,26 @@ public sealed interface Command {
    *
    * @param complete the host looked for histories after it had learned of the finish, and has now
    *     listed them all. This confirms its spool
+   * @param undelivered those of the histories that have not ended, or are not confirmed to their
+   *     end. Logs before version 7 lack it
    */
   record ListHistories(
-      String run, String host, long spool, List<RunFacts.Listed> histories, boolean complete)
+      String run,
+      String host,
+      long spool,
+      List<RunFacts.Listed> histories,
+      boolean complete,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> undelivered)
       implements Command {
     public ListHistories(
         String run, String host, List<RunFacts.Listed> histories, boolean complete) {
-      this(run, host, HostId.UNKNOWN_SPOOL, histories, complete);
+      this(run, host, HostId.UNKNOWN_SPOOL, histories, complete, List.of());
     }
   }
 
   /**
    * Records for good that a spool's list may lack histories, if the run still waits for that list.
+   * Otherwise the histories are lost that it had listed but not delivered.
    *
    * @param run null for every run
    * @param unlessListed if not empty, the doubt is only whether the run has these histories listed,
@@ -236,10 +253,10 @@ public sealed interface Command {
    * Concludes one share of a watch. Submit it only once the share's detections are committed. It is
    * dropped if the watch is gone or the facts have changed.
    */
-  record Conclude(String run, long watchId, Conclusion conclusion) implements Command {}
+  record Conclude(String run, long watchId, Conclusion conclusion) implements Repeatable {}
 
   /** Made by {@link ConclusionBatches}. If one is refused, those before it stand. */
-  record ConcludeAll(String run, List<Conclude> conclusions) implements Command {}
+  record ConcludeAll(String run, List<Conclude> conclusions) implements Repeatable {}
 
   /**
    * Raises {@link Run#spread}. It is dropped if that is as high already, or if the run is gone or
@@ -283,10 +300,74 @@ public sealed interface Command {
   /** Adds nodes, all at once. One that was leaving stays. */
   record PutMembers(List<Member> members) implements Command {}
 
-  /** Marks a member as leaving, so that its copies and its vote go to others. */
+  /**
+   * Marks a member as leaving, so that its copies and its vote go to others. It begins a new epoch
+   * even if the member was leaving already, so that no old word counts.
+   */
   record BeginLeave(String name) implements Command {}
 
-  /** Removes a member. Refused unless it is still leaving. */
+  /** A command that is harmless to repeat, so that its outcome need not be remembered. */
+  sealed interface Repeatable extends Command {}
+
+  /**
+   * Raises the lengths of histories to what a store has. Deleted runs are passed over.
+   *
+   * @param runs each with its {@link HistoryLength#pack packed} lengths
+   * @param epoch if not null, the ledger now has all that the node had confirmed when it heard of
+   *     this epoch
+   */
+  record RecordLengths(String node, Map<String, byte[]> runs, @Nullable Long epoch)
+      implements Repeatable {
+    /**
+     * As few commands as will hold these lengths, to be committed in order. The last has the epoch.
+     */
+    public static List<Command> inParts(
+        String node, Map<String, List<HistoryLength>> lengthsByRun, @Nullable Long epoch) {
+      List<Command> commands = new ArrayList<>();
+      Map<String, byte[]> runs = new LinkedHashMap<>();
+      int count = 0;
+      for (var run : lengthsByRun.entrySet()) {
+        for (List<HistoryLength> part : HistoryLength.inParts(run.getValue())) {
+          if (count + part.size() > HistoryLength.MAX_PER_MESSAGE
+              || runs.size() == Message.MAX_RUNS) {
+            commands.add(new RecordLengths(node, runs, null));
+            runs = new LinkedHashMap<>();
+            count = 0;
+          }
+          if (!part.isEmpty()) {
+            runs.put(run.getKey(), HistoryLength.pack(part));
+            count += part.size();
+          }
+        }
+      }
+      if (count > 0 || epoch != null) {
+        commands.add(new RecordLengths(node, runs, epoch));
+      }
+      return commands;
+    }
+  }
+
+  /** As {@link HostRequest.ReportLengths}. It is dropped unless the epoch is still the ledger's. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record ReportLengths(
+      String run, String host, long spool, long epoch, byte[] lengths, boolean complete)
+      implements Repeatable {}
+
+  /**
+   * Gives up the confirmed bytes of lost histories that no store has any more. Each goes from its
+   * {@link HistoryLength#confirmed} back to its {@link HistoryLength#readable}, unless it is not
+   * lost or has another length by now.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record WriteOff(String run, byte[] lengths) implements Command {}
+
+  /** Says how far a node is in a round. It is dropped if that round is over. */
+  record Verified(String node, long round, Handover.Progress progress) implements Repeatable {}
+
+  /** Removes a member. Refused unless it is still leaving, and {@link Handover#permitsRemoval}. */
+  record FinishLeave(String name) implements Command {}
+
+  /** Removes a member that is still leaving. Logs before version 7 hold it. */
   record EndLeave(String name) implements Command {}
 
   /** Removes a member at once. Logs that releases up to 0.3.0 wrote hold it. */

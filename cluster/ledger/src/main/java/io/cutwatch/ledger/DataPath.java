@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.ClusterView.RunState;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,15 @@ public final class DataPath {
       return new Command.RetireHost(r.host().name(), r.host().spool(), r.runs(), r.stays());
     } else if (request instanceof HostRequest.ListHistories r) {
       return new Command.ListHistories(
-          r.run(), r.host().name(), r.host().spool(), r.histories(), r.complete());
+          r.run(), r.host().name(), r.host().spool(), r.histories(), r.complete(), r.undelivered());
+    } else if (request instanceof HostRequest.ReportLengths r) {
+      return new Command.ReportLengths(
+          r.run(),
+          r.host().name(),
+          r.host().spool(),
+          r.epoch(),
+          HistoryLength.pack(r.lengths()),
+          r.complete());
     } else if (request instanceof HostRequest.DoubtList r) {
       return new Command.DoubtList(
           r.run(), r.host().name(), r.host().spool(), r.cause(), r.unlessListed());
@@ -39,7 +48,8 @@ public final class DataPath {
               run.name(),
               finished ? RunState.FINISHED : RunState.RUNNING,
               finished ? ledger.awaitedHosts(run.name()) : List.of(),
-              run.startedMicros()));
+              run.startedMicros(),
+              ledger.deliveringHosts(run.name())));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

@@ -1,6 +1,7 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -66,8 +68,8 @@ public final class LedgerState implements LedgerView {
         } catch (RuntimeException e) {
           outcome = malformed(command, e);
         }
-        // Findings are harmless to repeat, and would crowd out the requests that are not.
-        if (!(command instanceof Command.Conclude || command instanceof Command.ConcludeAll)) {
+        // Those would crowd out the requests that must not be repeated.
+        if (!(command instanceof Command.Repeatable)) {
           catalog.remember(request, outcome);
         }
       }
@@ -160,6 +162,15 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.EndLeave leave) {
       catalog.endLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.FinishLeave leave) {
+      catalog.finishLeave(leave.name());
+      news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.RecordLengths record) {
+      catalog.record(record).forEach(run -> news.add(listener -> listener.runChanged(run)));
+    } else if (command instanceof Command.ReportLengths report) {
+      catalog.report(report);
+    } else if (command instanceof Command.Verified word) {
+      catalog.handover.verified(word);
     } else if (command instanceof Command.OfRetention change) {
       catalog.run(change.run()).changeRetention(change, bases);
       if (!(command instanceof Command.PutBasePiece)) {
@@ -194,8 +205,7 @@ public final class LedgerState implements LedgerView {
       catalog.run(rearm.run()).rearm(rearm);
       return rearm.run();
     } else if (command instanceof Command.ListHistories list) {
-      var host = new HostId(list.host(), list.spool());
-      catalog.run(list.run()).list(host, list.histories(), list.complete());
+      catalog.list(list);
       return list.run();
     } else if (command instanceof Command.Lose lose) {
       catalog.run(lose.run()).lose(lose.loss());
@@ -203,6 +213,9 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.LoseAll lose) {
       lose.losses().forEach(catalog.run(lose.run())::lose);
       return lose.run();
+    } else if (command instanceof Command.WriteOff gone) {
+      catalog.run(gone.run()).writeOff(HistoryLength.unpack(gone.lengths()));
+      return gone.run();
     } else if (command instanceof Command.RaiseSpread raise) {
       if (!catalog.deletedRuns.contains(raise.run())) {
         catalog.run(raise.run()).raiseSpread(raise.spread());
@@ -350,6 +363,12 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
+  public synchronized List<HostId> deliveringHosts(String run) {
+    RunRecord record = shown().runs.get(run);
+    return record == null ? List.of() : record.lengths.deliveringHosts(record);
+  }
+
+  @Override
   public synchronized Optional<String> outcome(UUID request) {
     return Optional.ofNullable(shown().outcomes.get(request));
   }
@@ -365,9 +384,46 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
-  public synchronized boolean wasAloneWith(String member, String run) {
+  public synchronized long epoch() {
+    return shown().handover.epoch;
+  }
+
+  @Override
+  public synchronized long round() {
+    return shown().handover.round;
+  }
+
+  @Override
+  public synchronized Handover handover() {
+    return shown().handover.toHandover(shown());
+  }
+
+  @Override
+  public synchronized Map<Long, Long> confirmedLengths(String run) {
     RunRecord record = shown().runs.get(run);
-    return record != null && record.id <= shown().aloneUpToRun.getOrDefault(member, 0L);
+    return record == null ? Map.of() : record.lengths.select(record, history -> true);
+  }
+
+  @Override
+  public synchronized boolean isLost(String run, long history) {
+    RunRecord record = shown().runs.get(run);
+    return record != null && record.isLost(history);
+  }
+
+  @Override
+  public synchronized Map<Long, Long> lengthsOfLost(String run) {
+    RunRecord record = shown().runs.get(run);
+    return record == null || !record.hasLosses()
+        ? Map.of()
+        : record.lengths.select(record, record::isLost);
+  }
+
+  @Override
+  public synchronized List<HistoryLength> unrecorded(String run, List<HistoryLength> lengths) {
+    RunRecord record = shown().runs.get(run);
+    return record == null
+        ? List.of()
+        : lengths.stream().filter(each -> record.lengths.isNews(each, record)).toList();
   }
 
   // Detections never change, so they are read and decoded without the lock. The table may be

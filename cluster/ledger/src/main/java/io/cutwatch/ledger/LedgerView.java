@@ -1,8 +1,10 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -50,6 +52,9 @@ public interface LedgerView {
   /** The hosts whose lists the run needs and lacks so far; none if there is no such run. */
   List<HostId> awaitedHosts(String run);
 
+  /** The hosts that have listed some history of the run, and have yet to ship its end. */
+  List<HostId> deliveringHosts(String run);
+
   /** If a recent command had this id, its refusal, or the empty string if it was accepted. */
   Optional<String> outcome(UUID request);
 
@@ -59,11 +64,28 @@ public interface LedgerView {
   /** The members that are handing their copies and their votes to the others. */
   Set<String> leaving();
 
+  /** As {@link ClusterView#epoch}. */
+  long epoch();
+
+  /** As {@link Handover#round}, and far cheaper. */
+  long round();
+
+  /** It looks at every history. */
+  Handover handover();
+
+  /** How much of each history must exist, trimmed bytes included; none if there is no such run. */
+  Map<Long, Long> confirmedLengths(String run);
+
+  /** Whether a loss covers the rest of this history. */
+  boolean isLost(String run, long history);
+
   /**
-   * Whether the cluster has grown from this member alone since the run began. One node confirms
-   * single copies.
+   * As {@link #confirmedLengths}, for the lost histories alone. Their losses count from there on.
    */
-  boolean wasAloneWith(String member, String run);
+  Map<Long, Long> lengthsOfLost(String run);
+
+  /** Those of these lengths whose recording would change something. */
+  List<HistoryLength> unrecorded(String run, List<HistoryLength> lengths);
 
   /** The run's detections from sequence {@code after + 1} on, those of removed watches included. */
   List<RecordedDetection> detections(String run, long after, int limit);

@@ -1,5 +1,7 @@
 package io.cutwatch.ledger;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Map;
 
 /**
@@ -7,5 +9,11 @@ import java.util.Map;
  *
  * @param name the address of its HTTP API, from which its other ports follow
  * @param addresses unused, but part of the stored format
+ * @param zone its failure domain, or empty
  */
-public record Member(String name, Map<String, String> addresses) {}
+public record Member(
+    String name, Map<String, String> addresses, @JsonSetter(nulls = Nulls.AS_EMPTY) String zone) {
+  public Member(String name) {
+    this(name, Map.of(), "");
+  }
+}

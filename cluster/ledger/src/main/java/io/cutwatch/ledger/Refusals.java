@@ -22,6 +22,9 @@ public final class Refusals {
   public static final String OVERTAKEN =
       "another request has just changed a roster or the watches; ask again";
 
+  /** For a {@link Command.FinishLeave} that lacks its evidence. */
+  public static final String UNVERIFIED = "the nodes that stay have not verified its copies";
+
   private static final String OMISSION = " [...] ";
 
   private Refusals() {}

@@ -14,6 +14,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.RosterCheck;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -40,6 +42,8 @@ final class RunRecord {
 
   @Nullable RetentionRecord retention;
   final Map<String, WatchRecord> watches = new LinkedHashMap<>();
+  final RunLengths lengths = new RunLengths();
+
   private final long startedMicros;
   private final boolean onlyNamedHosts;
   private @Nullable Long finishedMicros;
@@ -53,6 +57,7 @@ final class RunRecord {
   private transient @Nullable RunFacts facts;
   private transient @Nullable Map<Long, WatchRecord> watchesById;
   private transient @Nullable Set<Object> lost;
+  private transient @Nullable Boolean losesUnlisted;
   private final transient KeptGaps keptGaps = new KeptGaps();
 
   @JsonCreator
@@ -228,6 +233,7 @@ final class RunRecord {
     boolean wasAwaited = spools.awaitsName(host.name());
     boolean joins = finishedMicros == null && (!onlyNamedHosts || spools.isNamed(host.name()));
     spools.register(host, earlierSpools, joins);
+    lengths.hostRegistered(host, earlierSpools);
     return spools.awaitsName(host.name()) != wasAwaited && hostsChanged();
   }
 
@@ -242,7 +248,19 @@ final class RunRecord {
   boolean doubtList(HostId host, String cause, Map<Long, Long> unlessListed) {
     boolean dispelled =
         !unlessListed.isEmpty() && unlessListed.entrySet().stream().allMatch(this::isListed);
-    return !dispelled && spools.awaits(host) && loseUnlisted(cause);
+    if (dispelled) {
+      return false;
+    }
+    return spools.awaits(host) ? loseUnlisted(cause) : loseUndelivered(host, cause);
+  }
+
+  /** The host has given its list, so only what it had yet to ship can have gone. */
+  private boolean loseUndelivered(HostId host, String cause) {
+    long before = factsVersion;
+    for (long history : lengths.undeliveredBy(host)) {
+      lose(new Loss(history, Objects.requireNonNull(listed.get(history)).process(), cause));
+    }
+    return factsVersion != before;
   }
 
   private boolean isListed(Map.Entry<Long, Long> length) {
@@ -250,12 +268,17 @@ final class RunRecord {
     return known != null && known.length() >= length.getValue();
   }
 
-  void list(HostId host, List<Listed> histories, boolean complete) {
-    if (complete && finishedMicros == null) {
+  Map<Long, Listed> listed() {
+    return listed;
+  }
+
+  void list(Command.ListHistories list) {
+    if (list.complete() && finishedMicros == null) {
       throw new BadInputException("run \"" + name + "\" is not finished");
     }
+    lengths.listed(list, this);
     int changes = 0;
-    for (Listed history : histories) {
+    for (Listed history : list.histories()) {
       Listed known = listed.get(history.history());
       if (known == null
           || history.length() > known.length()
@@ -267,8 +290,8 @@ final class RunRecord {
     if (changes > 0) {
       factsChanged(changes);
     }
-    if (complete) {
-      confirm(host);
+    if (list.complete()) {
+      confirm(new HostId(list.host(), list.spool()));
     }
   }
 
@@ -277,11 +300,44 @@ final class RunRecord {
   }
 
   void lose(Loss loss) {
+    if (lost().add(subject(loss))) {
+      losses.add(loss);
+      factsChanged();
+    }
+  }
+
+  private Set<Object> lost() {
     if (lost == null) {
       lost = losses.stream().map(RunRecord::subject).collect(Collectors.toCollection(HashSet::new));
     }
-    if (lost.add(subject(loss))) {
-      losses.add(loss);
+    return lost;
+  }
+
+  boolean hasLosses() {
+    return !losses.isEmpty();
+  }
+
+  /** Once every host has spoken, a history that none has listed went with a loss that has no id. */
+  boolean isLost(long history) {
+    if (!hasLosses()) {
+      return false;
+    }
+    if (losesUnlisted == null) {
+      losesUnlisted =
+          facts().hasEveryList() && losses.stream().anyMatch(loss -> loss.history() == null);
+    }
+    return lost().contains(history) || (losesUnlisted && !listed.containsKey(history));
+  }
+
+  /** A verdict may have been reached without the bytes of a lost history that turn up now. */
+  void record(List<HistoryLength> longer) {
+    if (lengths.record(longer, this) && !lengths.predatesRecords) {
+      factsChanged();
+    }
+  }
+
+  void writeOff(List<HistoryLength> gone) {
+    if (lengths.writeOff(gone, this)) {
       factsChanged();
     }
   }
@@ -340,6 +396,7 @@ final class RunRecord {
   private void factsChanged(int changes) {
     factsVersion += changes;
     facts = null;
+    losesUnlisted = null;
     watches.values().forEach(WatchRecord::reopenAll);
   }
 

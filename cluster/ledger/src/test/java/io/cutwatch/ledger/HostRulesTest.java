@@ -24,13 +24,13 @@ class HostRulesTest {
     start(RUN);
     register(2);
     finish();
-    commit(new Command.ListHistories(RUN, "h", 2, List.of(), true));
+    commit(new Command.ListHistories(RUN, "h", 2, List.of(), true, List.of()));
     commit(new Command.RetireHost("h", 2, List.of(RUN), false));
     commit(new Command.ListHistories(RUN, "h", List.of(), true));
     assertThat(awaited()).containsExactly(1L);
 
     register(3, 1L);
-    commit(new Command.ListHistories(RUN, "h", 3, List.of(), true));
+    commit(new Command.ListHistories(RUN, "h", 3, List.of(), true, List.of()));
     assertThat(state.run(RUN).facts().unconfirmedHosts()).isEmpty();
     assertThat(state.hosts()).containsExactly(new HostId("h", 3));
   }
@@ -78,7 +78,7 @@ class HostRulesTest {
     register(1);
     start(RUN);
     finish();
-    commit(new Command.ListHistories(RUN, "h", 1, List.of(), true));
+    commit(new Command.ListHistories(RUN, "h", 1, List.of(), true, List.of()));
     start("live");
 
     commit(new Command.DoubtList(null, "h", 1, "deleted", Map.of()));

@@ -238,7 +238,7 @@ class LedgerRulesTest {
     state.apply(request, start);
     for (Command command :
         List.of(
-            new Command.PutMember(new Member("n", Map.of("http", "n:1"))),
+            new Command.PutMember(new Member("n")),
             new Command.FinishRun(RUN, null, List.of(), 2),
             new Command.ListHistories(RUN, "h", List.of(new Listed(1, "a", 10, 3)), true))) {
       state.apply(UUID.randomUUID(), Codec.decode(Codec.encode(command), Command.class));

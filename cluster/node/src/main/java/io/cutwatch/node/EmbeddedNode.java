@@ -140,9 +140,7 @@ public final class EmbeddedNode extends LocalDebugger {
         new JobSnapshots(
             new JobSnapshots.Config(
                 ledger, histories, data.checkers(), Donors.NONE, scheduler, Runnable::run, false));
-    var context =
-        new NodeContext(
-            scheduler, ledger, histories, saved, MemoryAccount.ofGuest(), NodeContext::noCensus);
+    var context = new NodeContext(scheduler, ledger, histories, saved, MemoryAccount.ofGuest());
     Function<Run, Set<Job>> jobs =
         run -> ready.test(run) ? Set.of(Job.whole(run.name())) : Set.of();
     resources.add(new CheckerHost(checkers, context, jobs, job -> true)).start();
@@ -152,7 +150,6 @@ public final class EmbeddedNode extends LocalDebugger {
         new LocalPeer(
             data,
             histories,
-            status -> false,
             checkers,
             saved,
             new Insights(ledger, checkers, saved),

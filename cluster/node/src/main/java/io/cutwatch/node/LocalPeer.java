@@ -13,14 +13,12 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
-import io.cutwatch.node.peers.Stock;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalPeer implements Peer {
   private final DiskForecast disk = new DiskForecast();
   private final DataDirectory data;
-  private final Predicate<StoreStatus> mayLackCopies;
   private final Histories histories;
   private final LedgerView ledger;
   private final Checkers checkers;
@@ -41,7 +38,6 @@ public final class LocalPeer implements Peer {
   public LocalPeer(
       DataDirectory data,
       Histories histories,
-      Predicate<StoreStatus> mayLackCopies,
       Checkers checkers,
       JobSnapshots snapshots,
       Insights insights,
@@ -53,7 +49,6 @@ public final class LocalPeer implements Peer {
     this.snapshots = snapshots;
     this.insights = insights;
     this.data = data;
-    this.mayLackCopies = mayLackCopies;
     this.histories = histories;
     names = new ProcessNames(histories, ledger);
     this.checkers = checkers;
@@ -75,8 +70,7 @@ public final class LocalPeer implements Peer {
         jvm.availableProcessors(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
-        new NodeHealth.Store(
-            store.diskBytes(), missing, store.problem(), mayLackCopies.test(store)),
+        new NodeHealth.Store(store.diskBytes(), missing, store.problem()),
         checkers.health());
   }
 
@@ -84,19 +78,14 @@ public final class LocalPeer implements Peer {
   public Inventory inventory() {
     StoreStatus store = histories.status();
     var missing = new MissingCopies(ledger, store);
-    List<StoreStatus.Lack> shorter = missing.shorterThanListed(histories);
+    List<StoreStatus.Lack> shorter = missing.shorterThanRecorded(histories);
     return new Inventory(
         store.hosts(),
-        store.doubts(),
+        store.blindSpots(),
         missing.knownToStore() + shorter.size(),
         missing.unfillable(shorter),
         data.checkerBytes(),
         disk.secondsUntilFull());
-  }
-
-  @Override
-  public Stock stock() {
-    return Stock.of(histories.status());
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.cutwatch.server;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.node.Refill;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.server.raft.RaftLedger;
@@ -22,31 +21,36 @@ final class Membership {
   private final NodeConfig config;
   private final RaftLedger ledger;
   private final StoreOwner owner;
-  private final Refill refill;
+
   private final Map<String, Address> parsed = new ConcurrentHashMap<>();
 
-  Membership(NodeConfig config, RaftLedger ledger, StoreOwner owner, Refill refill) {
-    this.refill = refill;
+  Membership(NodeConfig config, RaftLedger ledger, StoreOwner owner) {
+
     this.owner = owner;
     this.config = config;
     this.ledger = ledger;
   }
 
   List<Address> members() {
-    return ledger.view().members().stream()
-        .map(member -> parsed.computeIfAbsent(member.name(), Address::parse))
-        .toList();
+    return ledger.view().members().stream().map(this::addressOf).toList();
   }
 
   List<ClusterView.Member> stores() {
     // In this order, or a node that leaves in between would be an owner again for a moment.
     Set<String> leaving = ledger.view().leaving();
-    return members().stream()
+    return ledger.view().members().stream()
         .map(
             node ->
                 new ClusterView.Member(
-                    node.toString(), node.store(), leaving.contains(node.toString())))
+                    node.name(),
+                    addressOf(node).store(),
+                    leaving.contains(node.name()),
+                    node.zone()))
         .toList();
+  }
+
+  private Address addressOf(Member member) {
+    return parsed.computeIfAbsent(member.name(), Address::parse);
   }
 
   boolean isLeaving() {
@@ -89,9 +93,6 @@ final class Membership {
     catchUp();
     owner.refuseOtherThan(ledger.view().clusterId());
     boolean unused = ledger.view().runs().isEmpty() && ledger.view().deletedRuns().isEmpty();
-    if (unused || !isMember()) {
-      refill.end(); // It can have had no copies.
-    }
     // A founder may be started again before it has got in. Once it has, only a leave takes it out.
     boolean founding = unused && owner.isUnclaimed();
     // Whoever entered this founder entered all of them, and some may have left since.
@@ -109,8 +110,7 @@ final class Membership {
 
   private void add(List<Address> nodes) {
     if (!members().containsAll(nodes) || (config.start() == NodeConfig.Start.JOIN && isLeaving())) {
-      List<Member> members =
-          nodes.stream().map(node -> new Member(node.toString(), Map.of())).toList();
+      List<Member> members = nodes.stream().map(node -> new Member(node.toString())).toList();
       Threads.await(ledger.submit(new Command.PutMembers(members)), PATIENCE);
     }
   }

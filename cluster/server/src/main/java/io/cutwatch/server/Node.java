@@ -5,7 +5,6 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.LocalPeer;
-import io.cutwatch.node.Refill;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
@@ -18,14 +17,13 @@ import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Standby;
-import io.cutwatch.node.checking.StoreCensus;
 import io.cutwatch.node.checking.ThreadScheduler;
+import io.cutwatch.node.handover.CopyVerifier;
+import io.cutwatch.node.handover.LengthRecorder;
 import io.cutwatch.node.histories.StoredHistories;
 import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
-import io.cutwatch.node.peers.Stock;
-import io.cutwatch.node.requests.CopyHandover;
+import io.cutwatch.node.requests.Leaves;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.node.retention.Retainer;
@@ -45,15 +43,12 @@ import io.cutwatch.server.raft.LedgerStatus;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.store.StoreConfig;
-import io.cutwatch.store.StoreMark;
 import io.cutwatch.wire.Address;
-import io.cutwatch.wire.Placement;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -72,8 +67,7 @@ public final class Node implements AutoCloseable {
   private final RaftLedger ledger;
   private final Membership membership;
   private final StoredHistories store;
-  private final StoreMark mark;
-  private final Refill refill;
+  private final List<Runnable> handover;
   private final CheckerHost host;
   private final Retainer retainer;
   private final Standby standby;
@@ -90,15 +84,13 @@ public final class Node implements AutoCloseable {
     DataDirectory data = resources.add(DataDirectory.open(config.directory()));
     ledger = resources.add(startLedger(config, data));
     var owner = new StoreOwner(data.store());
-    mark = resources.add(new StoreMark(data.store(), self.toString(), owner.cluster()));
-    refill = new Refill(mark);
-    Membership cluster = new Membership(config, ledger, owner, refill);
+    Membership cluster = new Membership(config, ledger, owner);
     membership = cluster;
 
     var checkers = new Checkers();
     var storeConfig =
         new StoreConfig(
-            self.toString(), data.store(), config.listen().store(), config.credential(), mark);
+            self.toString(), data.store(), config.listen().store(), config.credential());
     store =
         resources.add(new StoredHistories(storeConfig, checkers, ledger, own -> cluster.stores()));
 
@@ -119,7 +111,6 @@ public final class Node implements AutoCloseable {
         new LocalPeer(
             data,
             store,
-            refill::mayLackCopies,
             checkers,
             saved,
             new Insights(ledger, checkers, saved),
@@ -137,14 +128,17 @@ public final class Node implements AutoCloseable {
             new DetectionGate(ledger, room::hasRoom),
             store,
             saved,
-            MemoryAccount.ofNode(),
-            run -> StoreCensus.take(peers, ledger.view(), run));
+            MemoryAccount.ofNode());
     host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
     retainer =
         resources.add(
             new Retainer(
                 new Retainer.Parts(ledger, store, peers, plans, scheduler, background),
                 data.baseAges()));
+    var recorder = resources.add(new LengthRecorder(self.toString(), ledger, store.account()));
+    var verifier = resources.add(new CopyVerifier(self.toString(), ledger, store.account()));
+    handover =
+        List.of(scheduler.wakerOf("lengths", recorder), scheduler.wakerOf("verifier", verifier));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var departures = new Departures(this::remove);
@@ -215,9 +209,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void remove(UUID request, Address node) {
-    var copies =
-        new CopyHandover(ledger.view(), peers, () -> new Placement(membership.stores()), node);
-    ledger.removeNode(request, node, copies::await);
+    ledger.removeNode(request, node, () -> new Leaves(ledger.view(), peers).awaitHandover(node));
   }
 
   private Peers peers() {
@@ -261,14 +253,14 @@ public final class Node implements AutoCloseable {
     try {
       if (!entered) {
         membership.enter();
-        long cluster = ledger.view().clusterId();
-        if (cluster == 0 || !store.undoWhatTheLedgerLacks()) {
+        if (ledger.view().clusterId() == 0 || !store.undoWhatTheLedgerLacks()) {
           return;
         }
-        mark.belongTo(cluster);
+
         store.followLedger();
         host.start();
         retainer.start();
+        handover.forEach(Runnable::run);
         entered = true;
       }
       if (!serving.get() && !awaitsVote(ledger.status())) {
@@ -278,7 +270,6 @@ public final class Node implements AutoCloseable {
       if (!membership.wasRemoved()) {
         standby.review(peers, System.nanoTime());
         host.clusterChanged();
-        reviewRefill();
       } else {
         LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.self());
         serving.set(false);
@@ -287,19 +278,6 @@ public final class Node implements AutoCloseable {
     } catch (UnavailableException e) {
       LOG.log(Level.DEBUG, "The ledger has not caught up", e);
     }
-  }
-
-  private void reviewRefill() {
-    try {
-      refill.review(store.status(), membership.isLeaving(), this::isMadeUpFor);
-    } catch (CompletionException e) {
-      LOG.log(Level.DEBUG, "The store is too busy to answer", e);
-    }
-  }
-
-  private boolean isMadeUpFor() {
-    var members = peers.addresses();
-    return Stock.makeUpFor(config.self(), members, peers.ask(members, Peer::stock));
   }
 
   RaftLedger ledger() {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,17 +39,8 @@ final class StoreOwner {
 
   /** Whether the store has never been a part of a cluster. */
   boolean isUnclaimed() {
-    return cluster() == null;
-  }
-
-  @Nullable Long cluster() {
     try {
-      return Directories.list(store).stream()
-          .map(file -> file.getFileName().toString())
-          .filter(name -> name.matches(PREFIX + "[0-9a-f]{1,16}"))
-          .map(name -> Long.parseUnsignedLong(name.substring(PREFIX.length()), 16))
-          .findFirst()
-          .orElse(null);
+      return Directories.list(store).stream().noneMatch(StoreOwner::isMark);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

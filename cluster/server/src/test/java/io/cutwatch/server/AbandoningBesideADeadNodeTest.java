@@ -11,16 +11,16 @@ import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.launch.FreePorts;
+import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.peers.RemotePeer;
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.server.NodeConfig.Start;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
-import io.cutwatch.store.StoreMark;
 import io.cutwatch.wire.Address;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,14 +32,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost history gets its verdict with one node of three dead, whose bytes the others all have. */
 @Tag("slow")
 @Timeout(300)
 class AbandoningBesideADeadNodeTest {
   private static final String RUN = "run";
-  private static final Duration IN_VAIN = Duration.ofSeconds(20);
+  private static final Duration IN_VAIN = Duration.ofSeconds(8);
 
   @TempDir Path root;
 
@@ -68,9 +67,7 @@ class AbandoningBesideADeadNodeTest {
     loseAHistory(false);
     stop(1);
     var second = resources.add(new NodeProcess(root.resolve("1"), addresses, 1));
-    var peer = new RemotePeer(new HttpNode(addresses.get(1), null));
     awaitAllWell();
-    eventually("it has no doubt", () -> !peer.health().store().refilling());
     stop(0);
     second.kill();
     start(1, Start.RESTART);
@@ -79,27 +76,39 @@ class AbandoningBesideADeadNodeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after a reboot nothing tells a store from an older copy",
-      withExceptions = AssertionError.class)
-  void afterAReboot() throws Exception {
+  void afterTheOtherHasComeBackWithAnEmptyStore() throws Exception {
     loseAHistoryAndTheFounder(false);
-    long cluster = Objects.requireNonNull(nodes.get(1)).ledger().view().clusterId();
     stop(1);
-    Files.delete(StoreMark.noteOf(cluster, addresses.get(1).toString()).file());
+    Directories.deleteTree(root.resolve("1").resolve("store"));
     start(1, Start.RESTART);
 
-    assertThat(abandoningSettlesWithin(IN_VAIN)).isTrue();
+    assertThat(abandoningSettlesWithin(PATIENCE)).isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing records that the founder's single copies have been copied since",
-      withExceptions = AssertionError.class)
+  void butNotWhileTheDeadOneMayHaveRecordedBytesThatTheOthersLack() throws Exception {
+    loseAHistory(false);
+    LedgerView ledger = Objects.requireNonNull(nodes.get(1)).ledger().view();
+    eventually("it is recorded", () -> !ledger.confirmedLengths(RUN).isEmpty());
+    List.of(0, 1, 2).forEach(this::stop);
+    for (int node = 1; node <= 2; node++) {
+      Directories.deleteTree(root.resolve(String.valueOf(node)).resolve("store"));
+      Directories.deleteTree(root.resolve(String.valueOf(node)).resolve("checkers"));
+      start(node, Start.RESTART);
+    }
+    client.runs();
+    assertThat(abandoningSettlesWithin(IN_VAIN)).isFalse();
+
+    start(0, Start.RESTART);
+    assertThat(client.awaitVerdicts(RUN, PATIENCE)).isTrue();
+    eventually("the history is back", () -> client.histories(RUN).size() == 1);
+  }
+
+  @Test
   void ifTheRunBeganOnTheDeadNodeAlone() throws Exception {
     loseAHistoryAndTheFounder(true);
 
-    assertThat(abandoningSettlesWithin(IN_VAIN)).isTrue();
+    assertThat(abandoningSettlesWithin(PATIENCE)).isTrue();
   }
 
   private void loseAHistoryAndTheFounder(boolean alone) throws InterruptedException {
@@ -126,9 +135,7 @@ class AbandoningBesideADeadNodeTest {
     }
     for (Address node : addresses) {
       var peer = new RemotePeer(new HttpNode(node, null));
-      eventually(
-          "it has a copy, and no doubt",
-          () -> !peer.copies(RUN).isEmpty() && !peer.health().store().refilling());
+      eventually("it has a copy", () -> !peer.copies(RUN).isEmpty());
     }
   }
 

@@ -6,19 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.Abandon;
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
-import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Shortage;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Resources;
-import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
@@ -26,7 +29,6 @@ import io.cutwatch.server.NodeConfig.Start;
 import io.cutwatch.server.raft.Relay;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
-import io.cutwatch.store.StoreMark;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
@@ -52,6 +54,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of members, by an operator who does not wait for a clean status. */
 @Timeout(240)
@@ -122,7 +125,7 @@ class LeaveTest {
     move.assertDone();
   }
 
-  /** Nothing is listed of a run that goes on, so no length shows what the new nodes lack. */
+  /** Its host is away too, so nobody can say what the run that goes on has had confirmed. */
   @Test
   void aStoppedFounderStaysWhileItMayHaveTheOnlyCopy() throws Exception {
     var move = new Move();
@@ -149,7 +152,7 @@ class LeaveTest {
     FLIPPED_SEGMENT
   }
 
-  /** Nothing is listed of a run that goes on, so only the disk's own doubt shows the danger. */
+  /** Nothing is listed of a run that goes on, so only its recorded lengths show the danger. */
   @ParameterizedTest
   @CsvSource({
     "REPLACED, true",
@@ -164,14 +167,9 @@ class LeaveTest {
   void aStoppedNodeStaysIfTheOtherCopyHasGone(Disk disk, boolean finished) throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 3, null));
     List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, disk, finished);
-    if (disk == Disk.FLIPPED_SEGMENT) {
-      eventually("it has read the segment", () -> isInDoubt(cluster.addresses.get(1)));
-    }
-    cluster.stop(1); // The doubt outlasts a restart.
-    restart(cluster, 1);
-
     assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)))
-        .hasMessageContainingAll("only copies", cluster.addresses.get(1).toString(), RUN);
+        .hasMessageContainingAll(
+            "only copies", cluster.addresses.get(0).toString(), "run " + RUN + ", process");
 
     restart(cluster, 0);
     cluster.client.removeMember(cluster.addresses.get(0));
@@ -182,7 +180,7 @@ class LeaveTest {
     }
   }
 
-  /** The store cannot tell that it has lost files, but the host's list shows it. */
+  /** No store can tell that it has lost files. */
   @Test
   @Tag("slow")
   void aStoppedNodeStaysIfTheOthersLackListedHistory() throws Exception {
@@ -197,15 +195,12 @@ class LeaveTest {
           Directories.deleteTree(file);
         }
       }
-      try (StoreMark mark = markOf(cluster, node)) {
-        mark.vouch();
-      }
     }
     cluster.start(1, Start.RESTART);
     restart(cluster, 2);
 
     assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(0)))
-        .hasMessageContaining("the others lack listed history");
+        .hasMessageContainingAll("only copies", "process a: bytes 0 to");
   }
 
   @Test
@@ -227,7 +222,6 @@ class LeaveTest {
     cluster.stop(1);
     NodeProcess second = resources.add(new NodeProcess(cluster, 1));
     awaitClean(cluster.client, 3);
-    awaitNoDoubt(cluster);
     cluster.startShipper();
     cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
     cluster.stop(2);
@@ -249,7 +243,6 @@ class LeaveTest {
     List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, Disk.REPLACED, false);
     cluster.start(0, Start.RESTART);
     awaitClean(cluster.client, 3);
-    awaitNoDoubt(cluster);
     cluster.stop(0);
 
     cluster.client.removeMember(cluster.addresses.get(0));
@@ -259,17 +252,73 @@ class LeaveTest {
 
   @Test
   @Tag("slow")
-  void aReplacedDiskCannotTakeItsDoubtAwayWithIt() throws Exception {
-    TestCluster cluster = resources.add(new TestCluster(root, 5, null));
-    awaitClean(cluster.client, 5);
-    cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
-    cluster.stop(4);
-    Directories.deleteTree(cluster.directory(4).resolve("store"));
-    cluster.stop(3);
-    restart(cluster, 4);
+  void aDeadNodeStaysWhileAHostIsAwayThatMayHaveHadMoreConfirmed() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, Disk.KEPT, false);
+    cluster.stopShipper();
+    Address dead = cluster.addresses.get(0);
 
-    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(4)))
-        .hasMessageContainingAll("only copies", "may have lost", RUN);
+    assertThatThrownBy(() -> cluster.client.removeMember(dead))
+        .hasMessageContainingAll("only copies", "host host");
+    assertThat(cluster.client.shortage(dead))
+        .isEqualTo(
+            new Shortage(
+                List.of(),
+                List.of(new Shortage.Host(RUN, "host", null)),
+                List.of(dead.toString())));
+
+    cluster.client.acceptLoss(dead, cluster.client.shortage(dead));
+    cluster.client.removeMember(dead);
+    assertHasAtLeast(cluster, confirmed);
+    assertThat(cluster.run(RUN).facts().losses())
+        .singleElement()
+        .matches(loss -> loss.cause().contains("abandoned"));
+  }
+
+  @Test
+  @Tag("slow")
+  void aLiveNodeCanGoWhileAHostIsAway() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, Disk.REPLACED, false);
+    cluster.stopShipper();
+    restart(cluster, 0);
+
+    cluster.client.removeMember(cluster.addresses.get(0));
+    assertHasAtLeast(cluster, confirmed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("slow")
+  void aLossThatIsAcceptedIsNamedAndBecomesAGap(boolean finished) throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    StoredHistory lost = stopTheTwoWithCopies(cluster, Disk.REPLACED, finished).get(0);
+    Address dead = cluster.addresses.get(0);
+    assertThatThrownBy(() -> cluster.client.shortage(dead)).hasMessageContaining("not leaving");
+    assertThatThrownBy(() -> cluster.client.removeMember(dead))
+        .hasMessageContaining(Shortage.REFUSAL);
+
+    Shortage shortage = cluster.client.shortage(dead);
+    assertThat(shortage.histories())
+        .containsExactly(
+            new Shortage.History(RUN, lost.history(), finished ? "a" : "?", 0, lost.length()));
+    assertThatThrownBy(
+            () -> cluster.client.acceptLoss(dead, new Shortage(List.of(), List.of(), List.of())))
+        .hasMessageContaining("more would be lost");
+    assertThat(cluster.run(RUN).facts().losses()).isEmpty();
+
+    cluster.client.acceptLoss(dead, shortage);
+    cluster.client.removeMember(dead);
+    cluster.client.addWatches(RUN, List.of(new WatchSpec("late", "f@a", null)));
+    cluster.client.finishRun(RUN, RunFinish.of(List.of("a")));
+    List<WatchReport> watches = cluster.finalReport(RUN).watches();
+    assertThat(watches)
+        .extracting(WatchReport::verdict)
+        .containsExactly(Verdict.DETECTED, Verdict.INCOMPLETE);
+    assertThat(watches.get(1).gaps())
+        .anyMatch(
+            gap -> lost.history().equals(gap.history()) && gap.reason().contains(dead.toString()));
+    awaitClean(cluster.client, 2);
   }
 
   /** Only nodes 0 and 1 get a history. Then 0 stays down, and 1 returns with such a disk. */
@@ -282,9 +331,9 @@ class LeaveTest {
     cluster.stop(1);
     HostFixture.copy(store, root.resolve("backup"));
     restart(cluster, 1);
-    awaitNoDoubt(cluster);
     cluster.stop(2);
     List<StoredHistory> confirmed = confirmAHistory(cluster, finished);
+    cluster.stopShipper();
     if (disk == Disk.FLIPPED_SEGMENT || disk == Disk.FLIPPED_TRAILER) {
       emptyTheLog(cluster, 1);
     }
@@ -298,9 +347,6 @@ class LeaveTest {
       flipABit(files(store, "pages-.*"), length -> 0);
     } else if (disk == Disk.FLIPPED_SEGMENT) {
       flipABit(files(store, "segment-[-0-9]*"), length -> 0);
-      try (StoreMark mark = markOf(cluster, 1)) {
-        assertThat(mark.vouches()).as("only reading the segment shows the damage").isTrue();
-      }
     } else if (disk != Disk.KEPT) {
       Directories.deleteTree(store);
     }
@@ -309,6 +355,7 @@ class LeaveTest {
     }
     cluster.start(1, Start.RESTART);
     restart(cluster, 2);
+    cluster.startShipper();
     return confirmed;
   }
 
@@ -322,9 +369,9 @@ class LeaveTest {
         cluster.client.finishRun(RUN, RunFinish.of(List.of("a")));
         cluster.finalReport(RUN);
       }
-      cluster.stopShipper();
-      return cluster.client.histories(RUN);
     }
+    cluster.awaitFreedSpools();
+    return cluster.client.histories(RUN);
   }
 
   /** A start files the pages that are confirmed again within its first second. */
@@ -339,12 +386,6 @@ class LeaveTest {
           restart(cluster, node);
           return filed;
         });
-  }
-
-  private static StoreMark markOf(TestCluster cluster, int node) {
-    Path store = cluster.directory(node).resolve("store");
-    return new StoreMark(
-        store, cluster.addresses.get(node).toString(), new StoreOwner(store).cluster());
   }
 
   private static List<Path> files(Path store, String pattern) {
@@ -372,16 +413,6 @@ class LeaveTest {
     cluster.client.runs();
   }
 
-  private static void awaitNoDoubt(TestCluster cluster) {
-    for (Address node : cluster.addresses) {
-      eventually("it has all that the others have", () -> !isInDoubt(node));
-    }
-  }
-
-  private static boolean isInDoubt(Address node) {
-    return new RemotePeer(new HttpNode(node, null)).health().store().refilling();
-  }
-
   /** A history that goes on may have had more on its way. */
   private static void assertHasAtLeast(TestCluster cluster, List<StoredHistory> confirmed) {
     assertThat(cluster.client.histories(RUN))
@@ -391,7 +422,8 @@ class LeaveTest {
   }
 
   @Test
-  void aHoleThatNobodyCanFillKeepsNoNodeFromLeaving() throws Exception {
+  @Tag("slow")
+  void aHoleThatNobodyCanFillKeepsANodeUntilItsHistoryIsAbandoned() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 2, null));
     awaitClean(cluster.client, 2);
     cluster.client.startRun(RUN, RunStart.watching(List.of()));
@@ -412,6 +444,10 @@ class LeaveTest {
         "both have the hole",
         () -> cluster.client.status().nodes().stream().allMatch(n -> n.missingCopies() == 1));
 
+    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(1)))
+        .hasMessageContainingAll("no node can account", "bytes 0 to 60");
+
+    cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HISTORY, HistoryIds.format(history)));
     cluster.client.removeMember(cluster.addresses.get(1));
 
     assertThat(cluster.client.runs()).hasSize(1);

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.RunStart;
+import io.cutwatch.ledger.Command;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.HistoryLength;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,12 +25,21 @@ class RenamedNodeTest {
 
   @Test
   @SuppressWarnings("try")
-  void anEmptyStoreDoesNotVouchForItsOldName() throws Exception {
+  void anEmptyStoreDoesNotAnswerForItsOldName() throws Exception {
     try (var cluster = new TestCluster(root, 5, null)) {
       eventually(
           "all vote",
           () -> IntStream.range(0, 5).allMatch(n -> cluster.ledger(n).status().memberId() != null));
       cluster.client.startRun("run", RunStart.watching(List.of()));
+      var length = new HistoryLength(1, 10, 10);
+      cluster
+          .ledger(0)
+          .submit(
+              new Command.RecordLengths(
+                  cluster.addresses.get(4).toString(),
+                  Map.of("run", HistoryLength.pack(List.of(length))),
+                  null))
+          .join();
       cluster.stop(3);
       cluster.stop(4);
       Directories.deleteTree(cluster.directory(4));

@@ -1,6 +1,7 @@
 package io.cutwatch.server;
 
 import static io.cutwatch.node.Patience.PATIENCE;
+import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.ClusterClient;
@@ -11,11 +12,15 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.server.raft.RaftLedger;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +81,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** As a node does when it joins. */
   void enrol(Address node) {
-    var member = new Command.PutMember(new Member(node.toString(), Map.of()));
+    var member = new Command.PutMember(new Member(node.toString()));
     nodes.values().iterator().next().ledger().submit(member).join();
   }
 
@@ -101,6 +106,29 @@ public final class TestCluster implements AutoCloseable {
       shipper.close();
       shipper = null;
     }
+  }
+
+  /** Waits until the stores alone have what the processes have written so far. */
+  void awaitFreedSpools() {
+    eventually(
+        "the spools are freed",
+        () -> {
+          try {
+            var spool = new Spool(root.resolve("spool"));
+            for (var run : client.runs()) {
+              for (SpoolEntry history : spool.run(run.name()).histories()) {
+                try (SpoolReader reader = history.open()) {
+                  if (reader.released() < reader.length()) {
+                    return false;
+                  }
+                }
+              }
+            }
+            return true;
+          } catch (IOException justDeleted) {
+            return false;
+          }
+        });
   }
 
   Probe probe(String run, String process) {

@@ -2,7 +2,6 @@ package io.cutwatch.server;
 
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Abandon;
@@ -27,14 +26,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of a history's three stores are stopped, and are then told to leave a cluster of five. */
 @Tag("slow")
@@ -76,7 +73,7 @@ class TwoSilentNodesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theyStayWhileTheyMayHaveTheOnlyCopies(boolean finished) {
+  void theyStayWhileTheyMayHaveTheOnlyCopies(boolean finished) throws InterruptedException {
     cluster.stop(holders.get(2));
     endProcesses();
     eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
@@ -99,6 +96,7 @@ class TwoSilentNodesTest {
     }
 
     cluster.start(holders.get(0), Start.RESTART);
+    cluster.startShipper();
     eventually("it is back", () -> cluster.ledger(holders.get(0)).status().leader() != null);
     leave(1);
     leave(0);
@@ -166,26 +164,21 @@ class TwoSilentNodesTest {
     assertThat(cluster.client.histories(RUN)).hasSize(2).isEqualTo(confirmed);
   }
 
-  @Nested
-  class WithAFinishedRunThatHasNoWatch {
-    @BeforeEach
-    void stopTwoOnceTheOthersHaveAll() {
-      endProcesses();
-      cluster.client.removeWatch(RUN, "w");
-      finish();
-      eventually("no copy is missing", TwoSilentNodesTest.this::noCopyIsMissing);
-      cluster.stop(holders.get(0));
-      cluster.stop(holders.get(1));
-      cluster.client.runs();
-    }
+  @Test
+  void theyCanLeaveThoughTheRunHasNoWatchAndItsHostHasGone() {
+    endProcesses();
+    cluster.client.removeWatch(RUN, "w");
+    finish();
+    eventually("no copy is missing", this::noCopyIsMissing);
+    eventually("the host has listed", () -> cluster.run(RUN).facts().hasEveryList());
+    cluster.stopShipper();
+    cluster.stop(holders.get(0));
+    cluster.stop(holders.get(1));
+    cluster.client.runs();
 
-    @Test
-    @ExpectedToFail(
-        value = "only a final verdict shows that no history has grown past its listed length",
-        withExceptions = AssertionError.class)
-    void theyCanLeave() {
-      assertThatCode(() -> leave(0)).doesNotThrowAnyException();
-    }
+    leave(0);
+    leave(1);
+    assertThat(cluster.client.histories(RUN)).hasSize(2);
   }
 
   private long storedBytes() {

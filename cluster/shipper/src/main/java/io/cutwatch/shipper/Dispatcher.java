@@ -60,6 +60,7 @@ public final class Dispatcher {
   private final Router router;
   private final RunIntake intake;
   private final Retirement retirement;
+  private final LengthReports lengthReports;
   private @Nullable String cluster;
   private Placement placement = new Placement(List.of());
   private boolean routed;
@@ -85,6 +86,7 @@ public final class Dispatcher {
     registration = new Registration(host, onlyRun == null, spools, requests, clock, this::greet);
     intake = new RunIntake(this, spools, onlyRun, world.endedKept());
     retirement = new Retirement(this, intake);
+    lengthReports = new LengthReports(this, intake);
     warnings = new Warnings(clock);
     streams = new Streams(world.streamNumbers(), world.windowBytes(), spoolTrouble);
     router = new Router(this, world.dialer(), stores);
@@ -146,6 +148,10 @@ public final class Dispatcher {
 
   private void upkeep(long now) {
     upkeepAtMillis = now + TICKS_PER_UPKEEP * tickMillis;
+    ClusterView view = views.current();
+    if (view != null) {
+      lengthReports.advance(view);
+    }
     router.connect();
     if (streams.removeDone() || router.isOutdated()) {
       routeSoon();
@@ -158,7 +164,6 @@ public final class Dispatcher {
     if (now >= reportAtMillis) {
       reportAtMillis = now + REPORT_MILLIS;
       reportSpoolUse();
-      ClusterView view = views.current();
       if (view != null && registration.isWrongIn(view)) {
         views.confirm();
       }
@@ -235,6 +240,7 @@ public final class Dispatcher {
   private void startOver() {
     intake.close();
     requests.clear();
+    lengthReports.startOver();
     retirement.startOver();
   }
 

@@ -98,7 +98,16 @@ final class Registration {
 
   /** Whether a finished run waits for this very spool. */
   boolean isAwaitedBy(ClusterView.Run run) {
-    return run.awaitedHosts().stream()
+    return isAmong(run.awaitedHosts());
+  }
+
+  /** Whether a finished run waits for the end of a history that this spool has listed. */
+  boolean deliversTo(ClusterView.Run run) {
+    return isAmong(run.deliveringHosts());
+  }
+
+  private boolean isAmong(List<HostId> hosts) {
+    return hosts.stream()
         .anyMatch(host -> host.spool() != HostId.UNKNOWN_SPOOL && ids.contains(host.spool()));
   }
 

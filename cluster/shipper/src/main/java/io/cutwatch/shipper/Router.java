@@ -123,13 +123,14 @@ final class Router {
       }
     }
     // A store that a newcomer has displaced goes on counting until all the new ones answer.
+    // A leaver does not, since no leave would see to the pages that it had helped to confirm.
     boolean settled = stream.deliveries.size() == stores.size();
     for (Delivery old : before) {
       Address store = old.link.address;
       if (!settled
           && old.link.isUp()
           && !stores.contains(store)
-          && placement.stores().contains(store)) {
+          && placement.staying().contains(store)) {
         needed.add(store);
         stream.deliveries.add(old);
       }

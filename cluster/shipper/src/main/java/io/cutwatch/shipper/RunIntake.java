@@ -82,6 +82,10 @@ final class RunIntake {
         .toList();
   }
 
+  boolean mayShip(String run) {
+    return onlyRun == null || onlyRun.equals(run);
+  }
+
   void look(ClusterView view, Depth depth) {
     sawEverything = true;
     Set<String> names = new LinkedHashSet<>();
@@ -93,11 +97,12 @@ final class RunIntake {
     names.addAll(runs.keySet());
     for (ClusterView.Run run : view.runs()) {
       if (dispatcher.registration.mayListFor(run)
+          || dispatcher.registration.deliversTo(run)
           || (depth.includes(Depth.FRESH) && hasBeenHere(run, view))) {
         names.add(run.name());
       }
     }
-    names.removeIf(name -> onlyRun != null && !onlyRun.equals(name));
+    names.removeIf(name -> !mayShip(name));
     passedOver.removeIf(name -> depth.includes(Depth.REVIEW) && !names.contains(name));
     heldBack.keySet().retainAll(names);
     for (String name : names) {

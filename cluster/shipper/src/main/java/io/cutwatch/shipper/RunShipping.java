@@ -1,7 +1,6 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.model.RunFacts;
-import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -84,6 +83,11 @@ final class RunShipping {
   /** Whether some spools are not yet open, and so neither shipped nor known. */
   boolean isBehind() {
     return behind;
+  }
+
+  /** Whether it has opened all the spools that it found at its last look. */
+  boolean knowsEverySpool() {
+    return listed || opened != null;
   }
 
   /** Opens the spools that are new. If one cannot be opened, it throws after trying the rest. */
@@ -353,15 +357,15 @@ final class RunShipping {
 
   /** Asks the ledger to list histories. {@code then} runs once it has them all. */
   void list(List<Shipment> all, boolean complete, Runnable then) {
-    List<RunFacts.Listed> part = new ArrayList<>();
+    List<Shipment> part = new ArrayList<>();
     for (Shipment shipment : all) {
       if (part.size() == MAX_HISTORIES_PER_REQUEST) {
         listPart(part, false, () -> {});
         part = new ArrayList<>();
       }
-      shipment.listedLength = shipment.length;
+      shipment.listedLength = shipment.isDelivered() ? shipment.length : -1;
       if (shipment.length > 0) {
-        part.add(shipment.listing());
+        part.add(shipment);
       }
     }
     if (complete || !part.isEmpty()) {
@@ -371,16 +375,22 @@ final class RunShipping {
     }
   }
 
-  private void listPart(List<RunFacts.Listed> part, boolean complete, Runnable then) {
-    HostId host = dispatcher.registration.id();
+  private void listPart(List<Shipment> part, boolean complete, Runnable then) {
+    List<RunFacts.Listed> listings = part.stream().map(Shipment::listing).toList();
+    List<Long> undelivered =
+        part.stream().filter(each -> !each.isDelivered()).map(each -> each.id).toList();
+    List<RunFacts.Listed> delivered =
+        part.stream().filter(Shipment::isDelivered).map(Shipment::listing).toList();
     dispatcher.requests.add(
-        new HostRequest.ListHistories(name, host, part, complete),
+        new HostRequest.ListHistories(
+            name, dispatcher.registration.id(), listings, complete, undelivered),
         () -> {
-          part.forEach(this::noteListed);
+          delivered.forEach(this::noteListed);
           then.run();
         });
   }
 
+  /** Until then a mark stays, from which a later shipper can tell that the spool was deleted. */
   private void noteListed(RunFacts.Listed listing) {
     Shipment shipment = shipments.get(listing.history());
     try {

@@ -22,7 +22,7 @@ final class Shipment {
   /** When the process was last known to be alive, with a history no longer than {@link #length}. */
   long aliveMicros;
 
-  /** The length that the ledger has been asked to list, or -1. */
+  /** The length that the ledger has been asked to list as delivered, or -1. */
   long listedLength = -1;
 
   private State state;
@@ -171,6 +171,11 @@ final class Shipment {
 
   long confirmed() {
     return confirmed;
+  }
+
+  /** How much has been put into pages. */
+  long paged() {
+    return paged;
   }
 
   /** Frees the bytes that are confirmed. */

@@ -78,7 +78,7 @@ final class StoreLink extends DialledLink {
 
   void flush() {
     if (!queued.isEmpty()) {
-      link.send(new Message.Pages(queued, dispatcher.clock.wallMicros()));
+      link.send(new Message.Pages(queued, dispatcher.clock.wallMicros(), dispatcher.views.epoch()));
       queued = new ArrayList<>();
       queuedBytes = 0;
       awaitingSinceMillis = Math.min(awaitingSinceMillis, dispatcher.clock.millis());

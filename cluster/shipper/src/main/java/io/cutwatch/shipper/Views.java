@@ -43,6 +43,10 @@ final class Views {
     return current;
   }
 
+  long epoch() {
+    return current == null ? 0 : current.epoch();
+  }
+
   ClusterView.@Nullable Run run(String name) {
     return runs.get(name);
   }

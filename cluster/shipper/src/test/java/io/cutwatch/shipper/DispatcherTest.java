@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Stretch;
@@ -27,6 +28,7 @@ class DispatcherTest implements Clock {
   private static final class TestLink implements Link {
     final Handler handler;
     final List<Message.Pages> frames = new ArrayList<>();
+    final List<HostRequest> requests = new ArrayList<>();
 
     TestLink(Handler handler) {
       this.handler = handler;
@@ -36,6 +38,8 @@ class DispatcherTest implements Clock {
     public void send(Message message) {
       if (message instanceof Message.Pages pages) {
         frames.add(pages);
+      } else if (message instanceof Message.Request request) {
+        requests.add(request.request());
       }
     }
 
@@ -147,6 +151,56 @@ class DispatcherTest implements Clock {
     ticks(3);
 
     assertThat(to("a").frames).hasSize(3).allMatch(frame -> frame.sentMicros() % 10_000 == 3_000);
+  }
+
+  @Test
+  void aLeaverGetsNoMorePagesThoughAnotherStoreIsDown() {
+    to("b").handler.closed();
+    beginLeaveOfC();
+    ticks(24);
+    assertThat(to("c").frames).isEmpty();
+    assertThat(to("a").frames).isNotEmpty().allMatch(frame -> frame.epoch() == 1);
+  }
+
+  @Test
+  void lengthsAreReportedOnceThePagesThatALeaverMayHaveAreConfirmed() {
+    ticks(1);
+    beginLeaveOfC();
+    ticks(24);
+    assertThat(reports()).isEmpty();
+
+    Stretch last = to("a").last();
+    from(
+        "a",
+        new Message.Positions(
+            List.of(new Message.Position(last.stream(), last.end(), last.end()))));
+    ticks(24);
+    assertThat(reports())
+        .singleElement()
+        .satisfies(
+            report -> {
+              assertThat(report.epoch()).isOne();
+              assertThat(report.complete()).isTrue();
+              assertThat(report.lengths()).hasSize(100).allMatch(each -> each.confirmed() > 0);
+            });
+  }
+
+  private void beginLeaveOfC() {
+    ClusterView known = Objects.requireNonNull(shipper.views.current());
+    List<ClusterView.Member> members =
+        STORES.stream()
+            .map(name -> new ClusterView.Member(name, new Address(name, 1), name.equals("c")))
+            .toList();
+    from("a", new Message.View(new ClusterView("cluster", 2, 1, members, known.runs(), List.of())));
+    links.values().forEach(link -> link.frames.clear());
+  }
+
+  private List<HostRequest.ReportLengths> reports() {
+    return links.values().stream()
+        .flatMap(link -> link.requests.stream())
+        .filter(HostRequest.ReportLengths.class::isInstance)
+        .map(HostRequest.ReportLengths.class::cast)
+        .toList();
   }
 
   private void ticks(int count) {

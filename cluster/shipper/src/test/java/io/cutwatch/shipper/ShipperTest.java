@@ -201,7 +201,7 @@ class ShipperTest {
           .containsSubsequence(
               new HostRequest.ReportLoss(
                   RUN, new RunFacts.Loss(entry.id(), "a", RunShipping.REBOOT)),
-              new HostRequest.ListHistories(RUN, cluster.host(), List.of(), true));
+              new HostRequest.ListHistories(RUN, cluster.host(), List.of(), true, List.of()));
       assertThat(cluster.lengths(0)).isEmpty();
     }
   }

@@ -119,6 +119,19 @@ final class TestCluster implements AutoCloseable {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** As the ledger does once the host has listed a history that it has yet to ship. */
+  synchronized void awaitDelivery() {
+    runs =
+        List.of(
+            new ClusterView.Run(
+                RUN,
+                ClusterView.RunState.FINISHED,
+                List.of(),
+                ClusterView.Run.UNKNOWN_START,
+                hosts));
+    publish();
+  }
+
   /** The last to register. */
   synchronized HostId host() {
     return hosts.get(0);
@@ -131,7 +144,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   private synchronized void publish() {
-    ClusterView view = new ClusterView(directory.toString(), ++version, members(), runs, hosts);
+    ClusterView view = new ClusterView(directory.toString(), ++version, 0, members(), runs, hosts);
     stores.forEach(store -> store.viewChanged(view));
   }
 

@@ -58,6 +58,7 @@ final class FileKeeper {
   private final Queue<Chore> chores = new ArrayDeque<>();
   private long sealAtMillis;
   private boolean filingWanted;
+  private volatile boolean filingIsUrgent;
   private boolean busy;
 
   /**
@@ -147,6 +148,11 @@ final class FileKeeper {
     }
   }
 
+  /** Has what is in memory written to segments soon. Any thread may call this. */
+  void fileSoon() {
+    filingIsUrgent = true;
+  }
+
   @Nullable String problem() {
     return health.problem();
   }
@@ -162,7 +168,13 @@ final class FileKeeper {
       return;
     }
     List<BooleanSupplier> kinds =
-        List.of(this::fileRecent, this::doChore, this::writeStarts, this::salvage, this::tidy);
+        List.of(
+            this::fileRecent,
+            this::doChore,
+            this::writeStarts,
+            this::salvage,
+            this::tidy,
+            this::readBack);
     for (int tries = 0; tries < kinds.size(); tries++) {
       turn = (turn + 1) % kinds.size();
       if (kinds.get(turn).getAsBoolean()) {
@@ -185,7 +197,9 @@ final class FileKeeper {
     }
     long growing = catalog.partitions().stream().filter(each -> each.recent.bytes() > 0).count();
     if (Math.max(log.newBytes(), catalog.unfiledBytes) >= limits.logBytesFor(growing)
-        || clock.millis() >= sealAtMillis) {
+        || clock.millis() >= sealAtMillis
+        || filingIsUrgent) {
+      filingIsUrgent = false;
       sealAtMillis = clock.millis() + MAX_LOG_AGE_MILLIS;
       log.seal();
       filingWanted = !log.hasOldFiles();
@@ -310,6 +324,18 @@ final class FileKeeper {
       run(() -> file.salvage(partition, now), () -> {}, () -> {});
     }
     return true;
+  }
+
+  private boolean readBack() {
+    long now = clock.millis();
+    for (Partition partition : catalog.partitions()) {
+      Segment unread = partition.readBack.next(partition.segments, now);
+      if (unread != null) {
+        run(() -> partition.files.readBack(unread), () -> {}, () -> {});
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Checks, frees or merges segments. */

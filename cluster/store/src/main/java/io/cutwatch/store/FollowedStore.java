@@ -77,7 +77,7 @@ final class FollowedStore extends DialledLink {
     } else if (message instanceof Message.AllTold all) {
       offers.noteAllTold(all.placement(), store.clock.millis());
     } else if (message instanceof Message.Pages pages && !asked.isEmpty()) {
-      accept(pages.stretches());
+      accept(pages.stretches(), pages.epoch());
     } else if (message instanceof Message.Bytes bytes && questions.containsKey(bytes.id())) {
       answer(bytes);
     } else {
@@ -155,11 +155,11 @@ final class FollowedStore extends DialledLink {
     }
   }
 
-  private void accept(List<Stretch> stretches) {
+  private void accept(List<Stretch> stretches, long epoch) {
     for (Stretch stretch : stretches) {
       Stream stream = store.catalog.findStream(stretch.stream());
       if (stream != null) {
-        store.accept(stream, stretch, stream.partition.belongsHere);
+        store.accept(stream, stretch, epoch, stream.partition.belongsHere);
         stream.fetchedAtMillis = store.clock.millis();
       }
     }

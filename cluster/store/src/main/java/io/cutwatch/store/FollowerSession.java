@@ -132,6 +132,9 @@ final class FollowerSession implements Link.Handler {
     for (Partition partition : store.catalog.partitions()) {
       if (isConcerned(partition) || told.containsKey(partition)) {
         boolean surplus = surplusGroups.contains(partition.group);
+        if (surplus) {
+          partition.readBack.want(store.clock.millis());
+        }
         Long before = told.put(partition, partition.coverage.version());
         sendInParts(
             partition.coverage.changedSince(before == null ? 0 : before).stream()
@@ -158,13 +161,25 @@ final class FollowerSession implements Link.Handler {
     long bytes = 0;
     for (Message.Position position : positions) {
       Stream stream = store.catalog.findStream(position.stream());
-      if (stream != null && stream.next() > position.held() && bytes < MAX_PAGE_BYTES_PER_ANSWER) {
+      if (stream != null
+          && mayServe(stream)
+          && stream.next() > position.held()
+          && bytes < MAX_PAGE_BYTES_PER_ANSWER) {
         Stretch stretch = stream.stretch(position.held(), stream.next(), MAX_PAGE_BYTES_PER_ANSWER);
         stretches.add(stretch);
         bytes += stretch.bytes();
       }
     }
-    answer(new Message.Pages(stretches), bytes);
+    answer(new Message.Pages(stretches, 0, store.epoch()), bytes);
+  }
+
+  /**
+   * A leaver that has not heard of its leave would keep a page, and so confirm it with one copy on
+   * the stores that stay. A store that is behind the page's sender cannot tell who is leaving.
+   */
+  private boolean mayServe(Stream stream) {
+    Placement own = store.catalog.placement();
+    return stream.epoch <= store.epoch() && (own.stays(member) || placement == own.fingerprint());
   }
 
   private void serveBytes(Message.FetchBytes fetch) {

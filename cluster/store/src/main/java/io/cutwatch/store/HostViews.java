@@ -13,11 +13,13 @@ final class HostViews {
 
   private final Map<String, List<HostId>> registered;
   private final List<Map<String, List<HostId>>> awaitedByRun;
+  private final List<Map<String, List<HostId>>> deliveringByRun;
 
   HostViews(ClusterView whole) {
     this.whole = whole;
     registered = byName(whole.hosts());
     awaitedByRun = whole.runs().stream().map(run -> byName(run.awaitedHosts())).toList();
+    deliveringByRun = whole.runs().stream().map(run -> byName(run.deliveringHosts())).toList();
   }
 
   ClusterView forHost(String host) {
@@ -25,13 +27,16 @@ final class HostViews {
     for (int i = 0; i < awaitedByRun.size(); i++) {
       ClusterView.Run run = whole.runs().get(i);
       List<HostId> awaited = awaitedByRun.get(i).getOrDefault(host, List.of());
+      List<HostId> delivering = deliveringByRun.get(i).getOrDefault(host, List.of());
       runs.add(
-          run.awaitedHosts().isEmpty()
+          run.awaitedHosts().isEmpty() && run.deliveringHosts().isEmpty()
               ? run
-              : new ClusterView.Run(run.name(), run.state(), awaited, run.startedMicros()));
+              : new ClusterView.Run(
+                  run.name(), run.state(), awaited, run.startedMicros(), delivering));
     }
     List<HostId> hosts = registered.getOrDefault(host, List.of());
-    return new ClusterView(whole.cluster(), whole.version(), whole.members(), runs, hosts);
+    return new ClusterView(
+        whole.cluster(), whole.version(), whole.epoch(), whole.members(), runs, hosts);
   }
 
   private static Map<String, List<HostId>> byName(List<HostId> hosts) {

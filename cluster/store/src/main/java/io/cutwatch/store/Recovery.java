@@ -33,7 +33,7 @@ final class Recovery {
       stream
           .stretch(stream.handed(), stream.next(), Long.MAX_VALUE)
           .pages()
-          .forEach(stream.partition.recovered::add);
+          .forEach(page -> stream.partition.recovered.add(stream.id, page));
     }
   }
 

@@ -241,14 +241,11 @@ final class Repairer {
             missing.merge(offer.history(), Math.max(0, lacked), Math::max);
           }
         }
-        Set<Long> withHoles = partition.coverage.withHoles();
-        withHoles.forEach(history -> missing.putIfAbsent(history, 0L));
+        partition.coverage.withHoles().forEach(history -> missing.putIfAbsent(history, 0L));
         inDamagedFiles(partition).forEach(history -> missing.putIfAbsent(history, 0L));
         missing.forEach(
             (history, offered) ->
-                lacks.add(
-                    new StoreStatus.Lack(
-                        partition.run.name, history, offered > 0, withHoles.contains(history))));
+                lacks.add(new StoreStatus.Lack(partition.run.name, history, offered > 0)));
         histories += missing.size() + partition.segments.suspects.size();
         bytes += missing.values().stream().mapToLong(Long::longValue).sum();
       }

@@ -54,7 +54,7 @@ final class ShipperSession implements Link.Handler {
   @Override
   public void received(Message message) {
     if (message instanceof Message.Pages pages) {
-      accept(pages.stretches(), new Page.Transit(pages.sentMicros(), store.clock.wallMicros()));
+      accept(pages, new Page.Transit(pages.sentMicros(), store.clock.wallMicros()));
     } else if (message instanceof Message.Request request) {
       forward(request);
     } else if (message instanceof Message.SpoolUse latest) {
@@ -66,12 +66,13 @@ final class ShipperSession implements Link.Handler {
     }
   }
 
-  private void accept(List<Stretch> stretches, Page.Transit transit) {
+  private void accept(Message.Pages pages, Page.Transit transit) {
+    List<Stretch> stretches = pages.stretches();
     for (int i = 0; i < stretches.size(); i++) {
       Stretch stretch = stretches.get(i).after(transit);
       if (!store.catalog.isDeleted(stretch.stream().run())) {
         Stream stream = store.catalog.stream(stretch.stream());
-        store.accept(stream, stretch, true);
+        store.accept(stream, stretch, pages.epoch(), store.isStaying());
         if (stream.next() < stretch.end()) {
           throw new MalformedException("a shipper left out pages that are not confirmed");
         }

@@ -72,6 +72,7 @@ public final class Store {
   private final Worker transposer;
   private final Surplus surplus;
   private final FetchedBytes fetched;
+  private final StoreAccount account;
   private final List<String> unknownRuns = new ArrayList<>();
   private @Nullable ClusterView view;
   private Set<String> runsInView = Set.of();
@@ -107,6 +108,7 @@ public final class Store {
     shippers = new Shippers(this);
     surplus = new Surplus(this, limits.surplusMillis());
     fetched = new FetchedBytes(disk, world.workers().apply("fetched"), clock);
+    account = new StoreAccount(catalog, files, clock);
     Recovery.load(disk, catalog, log);
   }
 
@@ -209,6 +211,37 @@ public final class Store {
         stream.recount(catalog.placement().quorum());
       }
     }
+    if (last != null && last.epoch() != next.epoch()) {
+      catalog.partitions().forEach(partition -> partition.readBack.startOver());
+    }
+    publishStanding();
+  }
+
+  private void publishStanding() {
+    if (view != null) {
+      account.publish(view.epoch(), catalog.ownGroups(), isStaying() || accountsForAll());
+    }
+  }
+
+  /** Whether its partitions show every byte that it has helped to confirm, or yet may. */
+  private boolean accountsForAll() {
+    return log.unreadable().isEmpty()
+        && catalog.setAside.files().stream().allMatch(DamagedFile::isGone)
+        && catalog.streams().stream().noneMatch(stream -> stream.kept > stream.handed());
+  }
+
+  /** A store that leaves keeps no new page, since nothing may be confirmed on its word. */
+  boolean isStaying() {
+    return catalog.placement().stays(member);
+  }
+
+  /** That of its view. */
+  long epoch() {
+    return view == null ? 0 : view.epoch();
+  }
+
+  public StoreAccount account() {
+    return account;
   }
 
   private void deleteRun(String name) {
@@ -255,6 +288,7 @@ public final class Store {
     transpose();
     files.step();
     fetched.tick();
+    publishStanding();
     flush();
   }
 
@@ -268,6 +302,14 @@ public final class Store {
     List<Mirror> mirrors = new ArrayList<>();
     for (String name : repairer.mirroredRuns()) {
       Mirror mirror = catalog.findOrMakeRun(name).mirror;
+      if (mirror != null) {
+        mirror.raiseLowered(
+            history ->
+                catalog
+                    .partition(name, Placement.groupOf(history))
+                    .coverage
+                    .firstMissing(history, 0));
+      }
       if (mirror != null && mirror.cache.bytes() > 0) {
         mirrors.add(mirror);
       }
@@ -298,7 +340,8 @@ public final class Store {
   }
 
   /** Takes pages. If {@code keep}, they go to the disk, and not only to the mirror. */
-  void accept(Stream stream, Stretch stretch, boolean keep) {
+  void accept(Stream stream, Stretch stretch, long sendersEpoch, boolean keep) {
+    stream.epoch = Math.max(stream.epoch, sendersEpoch);
     for (int i = 0; i < stretch.pages().size(); i++) {
       stretch.pages().get(i).check(stream.id.group());
     }
@@ -398,8 +441,7 @@ public final class Store {
     RunStorage run = catalog.run(name);
     List<Copy> copies = new ArrayList<>();
     for (Partition partition : run == null ? List.<Partition>of() : run.partitions.values()) {
-      partition.recent.transpose();
-      copies.addAll(partition.recovered.addedTo(partition.coverage.copies()));
+      copies.addAll(partition.recovered.addedTo(partition::copies));
     }
     return copies;
   }
@@ -464,7 +506,7 @@ public final class Store {
     catalog.setAside.files().stream()
         .filter(DamagedFile::isUnreadable)
         .forEach(file -> unreadable.add(file.name));
-    var doubts = new StoreStatus.Doubts(repairer.unheard(), unreadable);
+    var blindSpots = new StoreStatus.BlindSpots(repairer.unheard(), unreadable);
     return new StoreStatus(
         diskBytes,
         histories,
@@ -472,9 +514,7 @@ public final class Store {
         missing.bytes(),
         new StoreStatus.Share(catalog.ownGroups(), missing.lacks()),
         problem,
-        doubts,
-        catalog.setAside.everFound() + log.unreadable().size(),
-        catalog.streams().stream().anyMatch(Stream::isReconfirming),
+        blindSpots,
         shippers.status());
   }
 }

@@ -43,6 +43,7 @@ public final class StoreCatalog {
   private final List<Partition> partitions = new ArrayList<>();
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
   private final Set<String> deletedRuns = new HashSet<>();
+  private Set<Integer> ownGroups = Set.of();
   private Placement placement = new Placement(List.of());
 
   StoreCatalog(String member, Disk disk, StoreLimits limits) {
@@ -76,10 +77,7 @@ public final class StoreCatalog {
   }
 
   Set<Integer> ownGroups() {
-    return IntStream.range(0, Placement.GROUPS)
-        .filter(group -> placement.belongsOn(member, group))
-        .boxed()
-        .collect(Collectors.toSet());
+    return ownGroups;
   }
 
   /** The run must not be deleted. */
@@ -116,6 +114,11 @@ public final class StoreCatalog {
 
   void setMembers(List<ClusterView.Member> members) {
     placement = new Placement(members);
+    ownGroups =
+        IntStream.range(0, Placement.GROUPS)
+            .filter(group -> placement.belongsOn(member, group))
+            .boxed()
+            .collect(Collectors.toUnmodifiableSet());
     partitions.forEach(
         partition -> partition.belongsHere = placement.belongsOn(member, partition.group));
   }

@@ -10,16 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param member this node's id in the cluster's view; a directory may be reused under a new id
  * @param listen with port 0, any free port
- * @param mark follows the files, if the store has peers to vouch to
  */
 public record StoreConfig(
-    String member,
-    Path directory,
-    Address listen,
-    @Nullable Credential credential,
-    @Nullable StoreMark mark) {
-  public StoreConfig(
-      String member, Path directory, Address listen, @Nullable Credential credential) {
-    this(member, directory, listen, credential, null);
-  }
-}
+    String member, Path directory, Address listen, @Nullable Credential credential) {}

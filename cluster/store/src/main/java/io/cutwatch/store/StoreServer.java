@@ -2,7 +2,6 @@ package io.cutwatch.store;
 
 import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.store.bytes.GrowthListener;
-import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.InlineWorker;
 import io.cutwatch.store.disk.LocalDisk;
 import io.cutwatch.store.disk.StoreLimits;
@@ -52,13 +51,8 @@ public final class StoreServer implements AutoCloseable {
             Math.min(MAX_LINK_THREADS, Runtime.getRuntime().availableProcessors() / 2));
     thread = new StoreThread(transport);
     try {
-      StoreMark mark = config.mark();
-      Disk files = mark == null ? disk : new MarkedDisk(disk, mark);
-      var world = new Store.Environment(Clock.SYSTEM, files, thread, this::newWorker, thread);
+      var world = new Store.Environment(Clock.SYSTEM, disk, thread, this::newWorker, thread);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
-      if (mark != null) {
-        mark.recovered();
-      }
       prefetches = new Prefetches(store);
       address = transport.listen(config.listen(), link -> thread.guard(store.accept(link)));
     } catch (IOException | RuntimeException e) {
@@ -144,6 +138,10 @@ public final class StoreServer implements AutoCloseable {
   /** As {@link #histories}, but only for the bytes that this store keeps itself. */
   public void kept(String run, GrowthListener into) {
     store.kept(run, into);
+  }
+
+  public StoreAccount account() {
+    return store.account();
   }
 
   /** As {@link Store#copies}. */

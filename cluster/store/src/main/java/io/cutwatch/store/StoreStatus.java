@@ -11,10 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingBytes how many confirmed bytes they lack
  * @param share what belongs here, and which of it is missing
  * @param problem why it takes no writes just now, such as a full disk
- * @param doubts why more may be missing than it can tell
- * @param badFiles how many it has found damaged or unreadable since its start
- * @param reconfirming it has {@code RecoveredBytes} that are not confirmed again, and so not
- *     offered
+ * @param blindSpots why more may be missing than it can tell
  * @param hosts the shippers that are connected
  */
 public record StoreStatus(
@@ -24,9 +21,7 @@ public record StoreStatus(
     long missingBytes,
     Share share,
     @Nullable String problem,
-    Doubts doubts,
-    int badFiles,
-    boolean reconfirming,
+    BlindSpots blindSpots,
     List<Host> hosts) {
   /**
    * The groups that belong on a store, and their histories of which it knows bytes to be missing.
@@ -39,9 +34,8 @@ public record StoreStatus(
    * A history of which bytes are missing.
    *
    * @param offered another store has some of them
-   * @param isHole this one has later bytes, which it offers only once the hole is filled
    */
-  public record Lack(String run, long history, boolean offered, boolean isHole) {}
+  public record Lack(String run, long history, boolean offered) {}
 
   /**
    * What a store has not been able to look at.
@@ -49,8 +43,8 @@ public record StoreStatus(
    * @param unheard the addresses of the stores that have not told it all that they have
    * @param unreadable its own files
    */
-  public record Doubts(List<String> unheard, List<String> unreadable) {
-    public static final Doubts NONE = new Doubts(List.of(), List.of());
+  public record BlindSpots(List<String> unheard, List<String> unreadable) {
+    public static final BlindSpots NONE = new BlindSpots(List.of(), List.of());
   }
 
   /** A shipper's latest account of its spools. */

@@ -42,6 +42,10 @@ final class Stream {
   long synced;
 
   long confirmed;
+
+  /** The latest epoch of those who have sent its pages. */
+  long epoch;
+
   long shippedAtMillis = Long.MIN_VALUE;
   long fetchedAtMillis;
   long fetchAgainAtMillis;
@@ -111,11 +115,6 @@ final class Stream {
     replayed = next();
   }
 
-  /** Whether pages from before the restart are not known to be confirmed. */
-  boolean isReconfirming() {
-    return confirmed < replayed;
-  }
-
   /** Call when the log has synced a stretch. Others may have confirmed some of it first. */
   void noteSynced(Stretch stretch) {
     long end = Math.min(stretch.end(), handed);
@@ -167,6 +166,9 @@ final class Stream {
       Page page = pages.get((int) (handed - first));
       unconfirmedBytes -= page.length();
       catalog.pageConfirmed(partition, page, handed < inLog());
+      if (handed + 1 == replayed) {
+        partition.recovered.remove(id);
+      }
       idleTicks = 0;
     }
     // Pages that are only for the mirror must not stop the shippers, who may be about to confirm

@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Finds the partitions that do not belong here, and gives each up once its three stores have had
- * all of it in segments for a while. Those stores must go by the same members as this one, so none
- * of them can be giving up its own copy on the strength of ours.
+ * Finds the partitions that do not belong here, and gives each up a while after its three stores
+ * have read all of it back from their segments. Those stores must go by the same members as this
+ * one, so none of them can be giving up its own copy on the strength of ours.
  */
 final class Surplus {
   private static final long SURVEY_MILLIS = 1_000;
@@ -53,7 +53,7 @@ final class Surplus {
     for (Partition partition : store.catalog.partitions()) {
       if (!partition.belongsHere && !partition.segments.all().isEmpty()) {
         groups.add(partition.group);
-        if (isFiledByAll(partition)) {
+        if (isVerifiedByAll(partition)) {
           needless.put(partition, needlessSinceMillis.getOrDefault(partition, now));
         }
       }
@@ -67,20 +67,21 @@ final class Surplus {
             .toList());
   }
 
-  private boolean isFiledByAll(Partition partition) {
+  private boolean isVerifiedByAll(Partition partition) {
     List<Address> owners = store.catalog.placement().storesOfGroup(partition.group);
     return store.repairer.peers().stream()
             .filter(peer -> owners.contains(peer.address))
             .filter(
                 peer ->
                     store.followers.stream().anyMatch(each -> each.agreesOnMembers(peer.address)))
-            .filter(peer -> partition.segments.endsBy(history -> filedBy(peer, partition, history)))
+            .filter(
+                peer -> partition.segments.endsBy(history -> verifiedBy(peer, partition, history)))
             .count()
         == Placement.COPIES;
   }
 
-  private static long filedBy(FollowedStore peer, Partition partition, long history) {
+  private static long verifiedBy(FollowedStore peer, Partition partition, long history) {
     Message.Holding holding = peer.offers.of(partition, history);
-    return holding == null ? 0 : holding.filed();
+    return holding == null ? 0 : holding.verified();
   }
 }

@@ -67,14 +67,20 @@ class ManyMirrorsTest {
 
     var disk = new CountingDisk(directory.resolve("peer"));
     try (var peer = new SteppedStore(disk, StoreLimits.DEFAULT)) {
-      // No group belongs on the follower there, so it hears only of what it mirrors.
-      var alone = List.of(SteppedStore.member("b"));
-      peer.store.viewChanged(new ClusterView("cluster", 2, alone, List.of()));
+      // The group does not belong on the follower, so it hears only of what it mirrors.
+      var members = List.of("a", "b", "c", "d").stream().map(SteppedStore::member).toList();
+      var placement = new Placement(members);
+      int group =
+          IntStream.range(1, Placement.GROUPS)
+              .filter(each -> !placement.belongsOn("a", each))
+              .findFirst()
+              .orElseThrow();
+      peer.store.viewChanged(new ClusterView("cluster", 2, members, List.of()));
       var link = new TestLink();
       Link.Handler session = peer.store.accept(link);
       node.linkTo("b").sent.forEach(session::received);
 
-      List.of(first, last, dropped, "new").forEach(run -> ship(peer, run));
+      List.of(first, last, dropped, "new").forEach(run -> ship(peer, run, group));
       peer.ticks(1);
 
       assertThat(link.sent(Message.Positions.class))
@@ -84,9 +90,10 @@ class ManyMirrorsTest {
     }
   }
 
-  private static void ship(SteppedStore to, String run) {
-    var stream = new StreamId(run, Placement.groupOf(1), 7);
-    var stretch = new Stretch(stream, 0, 0, List.of(SteppedStore.page(1, 0, 10, 0)));
+  private static void ship(SteppedStore to, String run, int group) {
+    var stream = new StreamId(run, group, 7);
+    var stretch =
+        new Stretch(stream, 0, 0, List.of(SteppedStore.page((long) group << 42, 0, 10, 0)));
     to.shipper(new TestLink()).received(new Message.Pages(List.of(stretch)));
   }
 

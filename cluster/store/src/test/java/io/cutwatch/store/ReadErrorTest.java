@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store with the only copy of a history, on a disk whose reads fail for a while. */
 class ReadErrorTest {
@@ -52,12 +51,26 @@ class ReadErrorTest {
   void anErrorThatPassesLosesNothing() throws IOException {
     node.disk.unreadable = (file, position) -> true;
     meetTheError();
-    assertThat(node.store.status().doubts().unreadable()).isNotEmpty();
-    assertThat(node.store.status().badFiles()).isPositive();
+    assertThat(node.store.status().blindSpots().unreadable()).isNotEmpty();
 
     node.disk.unreadable = (file, position) -> false;
 
     assertRecovers();
+  }
+
+  @Test
+  void aCheckerHearsOfBytesThatComeBackFromThisDisk() {
+    node.store.mirror(RUN, true);
+    node.disk.unreadable = (file, position) -> position == 0;
+    meetTheError();
+    var fetch = node.store.fetch(RUN, HISTORY, 0, length);
+    node.work();
+    assertThat(fetch).isCompletedExceptionally();
+    assertThat(node.lengths(RUN)).doesNotContainKey(HISTORY);
+
+    node.disk.unreadable = (file, position) -> false;
+    node.ticks(LONGER_THAN_ANY_PAUSE);
+    assertThat(node.lengths(RUN)).containsEntry(HISTORY, (long) length);
   }
 
   @Test
@@ -121,14 +134,41 @@ class ReadErrorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a file whose directory cannot be read keeps other stores from vouching",
-      withExceptions = AssertionError.class)
-  void aBlockThatCannotBeReadIsADoubt() throws IOException {
+  void aBlockThatCannotBeReadIsNeverVerified() {
+    node.disk.unreadable = (file, position) -> position == 0;
+    assertThat(node.verifies(HISTORY, length)).isFalse();
+
+    node.disk.unreadable = (file, position) -> false;
+    assertThat(node.verifies(HISTORY, length)).isTrue();
+  }
+
+  @Test
+  void damageThatIsFoundLaterTakesTheVerificationBack() {
+    assertThat(node.verifies(HISTORY, length)).isTrue();
     node.disk.unreadable = (file, position) -> position == 0;
     meetTheError();
+    assertThat(node.verifies(HISTORY, length)).isFalse();
+  }
 
-    assertThat(node.store.status().doubts().unreadable()).isNotEmpty();
+  @Test
+  void eachEpochReadsTheSegmentsAgain() {
+    assertThat(node.verifies(HISTORY, length)).isTrue();
+    node.disk.unreadable = (file, position) -> position == 0;
+    node.beginEpoch(1, SteppedStore.member("a"));
+    assertThat(node.verifies(HISTORY, length)).isFalse();
+  }
+
+  /** The file may have bytes that no length shows, and that nobody has recorded. */
+  @Test
+  void aLeaverWithAnUnreadableBlockDoesNotSayThatItHasToldAll() {
+    node.disk.unreadable = (file, position) -> position == 0;
+    meetTheError();
+    node.beginEpoch(1, SteppedStore.leaver("a"), SteppedStore.member("b"));
+    assertThat(node.mayRecord()).isFalse();
+
+    node.disk.unreadable = (file, position) -> false;
+    node.ticks(LONGER_THAN_ANY_PAUSE);
+    assertThat(node.mayRecord()).isTrue();
   }
 
   @Test
@@ -142,7 +182,7 @@ class ReadErrorTest {
     node.ticks(LONGER_THAN_ANY_PAUSE);
 
     assertThat(node.disk.list("")).noneMatch(name -> name.startsWith(RunStorage.DIRECTORY_PREFIX));
-    assertThat(node.store.status().doubts()).isEqualTo(StoreStatus.Doubts.NONE);
+    assertThat(node.store.status().blindSpots()).isEqualTo(StoreStatus.BlindSpots.NONE);
   }
 
   private void meetTheError() {
@@ -155,7 +195,7 @@ class ReadErrorTest {
     node.ticks(LONGER_THAN_ANY_PAUSE);
     node.assertServes(RUN, HISTORY, 0, length);
     assertThat(node.store.status().missingCopies()).isZero();
-    assertThat(node.store.status().doubts().unreadable()).isEmpty();
+    assertThat(node.store.status().blindSpots().unreadable()).isEmpty();
     assertThat(files()).allMatch(file -> file.startsWith("segment-"));
     restart();
     node.assertServes(RUN, HISTORY, 0, length);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Pieces;
 import io.cutwatch.store.bytes.GrowthListener;
-import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.disk.Worker;
 import io.cutwatch.wire.Address;
@@ -73,25 +72,19 @@ public final class SteppedStore implements Clock, Loop, Worker, GrowthListener, 
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
 
-  private SteppedStore(StoreLimits limits, CountingDisk disk, Disk seen) throws IOException {
+  private SteppedStore(StoreLimits limits, CountingDisk disk) throws IOException {
     this.disk = disk;
     Link.Dialer dialer =
         (address, handler) -> {
           peers.put(address.host(), handler);
           return peerLinks.computeIfAbsent(address.host(), host -> new TestLink());
         };
-    var world = new Store.Environment(this, seen, dialer, name -> this, this);
+    var world = new Store.Environment(this, disk, dialer, name -> this, this);
     store = new Store("a", world, limits, this, request -> new CompletableFuture<>());
   }
 
   public SteppedStore(CountingDisk disk, StoreLimits limits, String... others) throws IOException {
-    this(disk, disk, limits, others);
-  }
-
-  /** The store reaches the disk through {@code seen}. */
-  SteppedStore(CountingDisk disk, Disk seen, StoreLimits limits, String... others)
-      throws IOException {
-    this(limits, disk, seen);
+    this(limits, disk);
     List<ClusterView.Member> members = new ArrayList<>(List.of(member("a")));
     Arrays.stream(others).map(SteppedStore::member).forEach(members::add);
     var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
@@ -100,11 +93,33 @@ public final class SteppedStore implements Clock, Loop, Worker, GrowthListener, 
   }
 
   public static SteppedStore withNoView(CountingDisk disk, StoreLimits limits) throws IOException {
-    return new SteppedStore(limits, disk, disk);
+    return new SteppedStore(limits, disk);
   }
 
   static ClusterView.Member member(String id) {
     return new ClusterView.Member(id, new Address(id, 1));
+  }
+
+  static ClusterView.Member leaver(String id) {
+    return new ClusterView.Member(id, new Address(id, 1), true);
+  }
+
+  void beginEpoch(long epoch, ClusterView.Member... members) {
+    var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
+    store.viewChanged(
+        new ClusterView("cluster", 1 + epoch, epoch, List.of(members), List.of(run), List.of()));
+  }
+
+  boolean mayRecord() {
+    return Objects.requireNonNull(store.account().standing()).mayRecord();
+  }
+
+  /** Whether it reads a history back, if it is asked for longer than any pause after a failure. */
+  boolean verifies(long history, long length) {
+    for (int tick = 0; tick < 300 && store.account().verify(RUN, history, length) > 0; tick++) {
+      ticks(1);
+    }
+    return store.account().verify(RUN, history, length) == 0;
   }
 
   /** What every test's histories hold. */

@@ -121,17 +121,17 @@ class StoreTest {
     long placement = node.store.catalog.placement().fingerprint();
     node.fromPeer("b", new Message.AllTold(placement + 1));
     node.ticks(5);
-    assertThat(node.store.status().doubts().unheard()).as("other members").isEqualTo(peer);
+    assertThat(node.store.status().blindSpots().unheard()).as("other members").isEqualTo(peer);
 
     var holding = new Message.Holding(HISTORY, 0, 60, 0, 9);
     node.fromPeer("b", new Message.Holdings(RUN, STREAM.group(), List.of(holding)));
     node.fromPeer("b", new Message.AllTold(placement));
     for (int tick = 0; tick < 5; tick++) {
       StoreStatus status = node.store.status();
-      assertThat(status.missingCopies() + status.doubts().unheard().size()).isEqualTo(1);
+      assertThat(status.missingCopies() + status.blindSpots().unheard().size()).isEqualTo(1);
       node.ticks(1);
     }
-    assertThat(node.store.status().doubts().unheard()).isEmpty();
+    assertThat(node.store.status().blindSpots().unheard()).isEmpty();
   }
 
   @Test
@@ -213,7 +213,7 @@ class StoreTest {
   void aShipperHearsOnceHowFarItsClockIsOff() {
     for (int frame = 0; frame < 3 * LagMeter.FRAMES_PER_ESTIMATE; frame++) {
       long queuedMicros = frame % 5 * 3_000;
-      shipper.received(new Message.Pages(List.of(), node.wallMicros() + 7_000 - queuedMicros));
+      shipper.received(new Message.Pages(List.of(), node.wallMicros() + 7_000 - queuedMicros, 0));
     }
 
     assertThat(shipperLink.sent(Message.Lag.class)).containsExactly(new Message.Lag(-7_000));

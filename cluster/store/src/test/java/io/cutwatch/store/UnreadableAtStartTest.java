@@ -40,15 +40,14 @@ class UnreadableAtStartTest {
       node.ticks(20);
       node.fileAll();
       assertThat(node.lengths(RUN)).containsExactly(Map.entry(HISTORY, 10L));
-      assertThat(node.store.status().doubts().unreadable()).containsExactly("pages-0");
-      assertThat(node.store.status().badFiles()).isOne();
+      assertThat(node.store.status().blindSpots().unreadable()).containsExactly("pages-0");
     }
 
     try (var node = start((file, position) -> false)) {
       node.ticks(20);
       node.fileAll();
       node.assertServes(RUN, HISTORY, 0, 20);
-      assertThat(node.store.status().doubts().unreadable()).isEmpty();
+      assertThat(node.store.status().blindSpots().unreadable()).isEmpty();
       assertThat(node.disk.list("")).doesNotContain("pages-0");
     }
   }

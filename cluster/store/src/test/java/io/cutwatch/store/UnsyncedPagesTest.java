@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages that two other stores have confirmed before this one has synced them. */
 class UnsyncedPagesTest {
@@ -128,24 +127,41 @@ class UnsyncedPagesTest {
     assertCopyOutlivesAKill(10);
   }
 
+  @Test
+  void aReplayedPageIsNoCopyOnceItsSegmentIsDamaged() throws IOException {
+    ship(0, 0);
+    node.work();
+    kill();
+    start();
+    assertThat(copied()).isEqualTo(10);
+    node.fromPeer("b", new Message.Positions(List.of(new Message.Position(STREAM, 1, 1))));
+    node.fileAll();
+
+    node.disk.unreadable = (file, position) -> position == 0;
+    assertThat(node.verifies(HISTORY, 10)).isFalse();
+    assertThat(copied()).isZero();
+  }
+
   /** Linux keeps the bytes of a failed sync readable, and never writes them. */
   @Test
-  @ExpectedToFail(
-      value = "a start writes only the unconfirmed pages again, and the rest wait for a filing",
-      withExceptions = AssertionError.class)
-  void aConfirmedPageWhoseSyncFailedIsNoCopyAfterARestart() throws IOException {
+  void aConfirmedPageWhoseSyncFailedIsVerifiedOnlyOnceItIsInASegment() throws IOException {
     node.disk.syncsFail = true;
     shipConfirmed(0);
     node.work();
     kill();
-    start();
-    long counted = copied();
+    var disk = new CountingDisk(directory);
+    disk.full = () -> true;
+    start(disk);
+    assertThat(node.verifies(HISTORY, 10)).isFalse();
+    disk.full = () -> false;
+    assertThat(node.verifies(HISTORY, 10)).isTrue();
 
     kill();
-    Files.write(directory.resolve("pages-0"), new byte[0]); // The power fails.
+    for (String log : disk.list("").stream().filter(LogFile::isName).toList()) {
+      Files.write(directory.resolve(log), new byte[0]); // The power fails.
+    }
     start();
-
-    assertThat(copied()).isEqualTo(counted);
+    assertThat(copied()).isEqualTo(10);
   }
 
   private void shipConfirmed(long number) {

@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
       ClusterCommand.Up.class,
       ClusterCommand.Down.class,
       ClusterCommand.Leave.class,
+      RemoveCommand.class,
       ForceCommand.class
     })
 final class ClusterCommand {

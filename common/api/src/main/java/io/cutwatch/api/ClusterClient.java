@@ -189,6 +189,16 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public Shortage shortage(Address node) {
+    return get(Shortage.class, target("/api/shortage", "address", node));
+  }
+
+  @Override
+  public void acceptLoss(Address node, Shortage shown) {
+    change("POST", "/api/shortage", shown, "address", node);
+  }
+
+  @Override
   public void close() {
     subscriptions.forEach(Subscription::close);
     threads.shutdownNow();

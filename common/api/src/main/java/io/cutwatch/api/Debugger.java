@@ -133,6 +133,15 @@ public interface Debugger extends AutoCloseable {
    */
   void removeMember(Address node);
 
+  /** What would be lost if a node whose leave was refused were removed now. */
+  Shortage shortage(Address node);
+
+  /**
+   * Gives that up for good, as gaps, after which the leave can be repeated. It is refused if more
+   * would be lost by now than was shown.
+   */
+  void acceptLoss(Address node, Shortage shown);
+
   @Override
   void close();
 }

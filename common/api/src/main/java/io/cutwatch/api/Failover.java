@@ -42,7 +42,14 @@ final class Failover {
     long start = System.nanoTime();
     while (true) {
       try {
-        return attempt.on(readyNode());
+        HttpNode node = readyNode();
+        try {
+          return attempt.on(node);
+        } catch (UnderWayException e) {
+          // Another node would begin the same work, and might end it after this one has given up.
+          choice = new Choice(node, System.nanoTime());
+          throw e;
+        }
       } catch (IOException e) {
         choice = null;
         if (System.nanoTime() - start >= patience.toNanos()

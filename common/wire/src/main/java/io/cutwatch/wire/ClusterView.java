@@ -9,18 +9,25 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the same on every node of one cluster, and different between clusters
  * @param version of two views, the one with the higher version is the newer, unless the cluster was
  *     restored from a backup
+ * @param epoch rises whenever groups may come to belong on other members
  * @param runs deleted runs included; a run that is not listed has not started yet
  * @param hosts those that are registered
  */
 public record ClusterView(
-    String cluster, long version, List<Member> members, List<Run> runs, List<HostId> hosts) {
+    String cluster,
+    long version,
+    long epoch,
+    List<Member> members,
+    List<Run> runs,
+    List<HostId> hosts) {
   public ClusterView(String cluster, long version, List<Member> members, List<Run> runs) {
-    this(cluster, version, members, runs, List.of());
+    this(cluster, version, 0, members, runs, List.of());
   }
 
   /** Whether they differ in nothing but the version. */
   public boolean saysTheSameAs(@Nullable ClusterView other) {
     return other != null
+        && epoch == other.epoch
         && members.equals(other.members)
         && runs.equals(other.runs)
         && hosts.equals(other.hosts);
@@ -30,8 +37,13 @@ public record ClusterView(
    * A node, and where its store listens.
    *
    * @param leaving no group belongs on it any more, but the others still fetch from it
+   * @param zone its failure domain, or empty
    */
-  public record Member(String id, Address store, boolean leaving) {
+  public record Member(String id, Address store, boolean leaving, String zone) {
+    public Member(String id, Address store, boolean leaving) {
+      this(id, store, leaving, "");
+    }
+
     public Member(String id, Address store) {
       this(id, store, false);
     }
@@ -41,13 +53,23 @@ public record ClusterView(
    * A run, and the hosts that have yet to list their histories since it finished.
    *
    * @param startedMicros tells it from a namesake that a restore has undone
+   * @param deliveringHosts have listed some history, and have yet to ship its end
    */
-  public record Run(String name, RunState state, List<HostId> awaitedHosts, long startedMicros) {
+  public record Run(
+      String name,
+      RunState state,
+      List<HostId> awaitedHosts,
+      long startedMicros,
+      List<HostId> deliveringHosts) {
     /** The ledger keeps only the name of a deleted run. */
     public static final long UNKNOWN_START = 0;
 
     public Run(String name, RunState state, List<HostId> awaitedHosts) {
       this(name, state, awaitedHosts, UNKNOWN_START);
+    }
+
+    public Run(String name, RunState state, List<HostId> awaitedHosts, long startedMicros) {
+      this(name, state, awaitedHosts, startedMicros, List.of());
     }
 
     /** Whether a later view can have this in its place, with no restore in between. */

@@ -32,15 +32,33 @@ public sealed interface HostRequest {
    *
    * @param complete the host has now listed all that it had when the run finished. If false, the
    *     run may be unfinished: a host also lists before it retires
+   * @param undelivered those of the histories that have not ended, or are not confirmed to their
+   *     end
    */
-  record ListHistories(String run, HostId host, List<RunFacts.Listed> histories, boolean complete)
+  record ListHistories(
+      String run,
+      HostId host,
+      List<RunFacts.Listed> histories,
+      boolean complete,
+      List<Long> undelivered)
+      implements OfRun {}
+
+  /**
+   * How much of a run the host had confirmed, once all was that it had sent before an epoch in
+   * which a node leaves.
+   *
+   * @param complete this is the last part
+   */
+  record ReportLengths(
+      String run, HostId host, long epoch, List<HistoryLength> lengths, boolean complete)
       implements OfRun {}
 
   /** The rest of a history will never arrive. */
   record ReportLoss(String run, RunFacts.Loss loss) implements OfRun {}
 
   /**
-   * The host's list may lack histories. That is a gap if the run still waits for the list.
+   * The host's list may lack histories. That is a gap if the run still waits for the list, or for
+   * the rest of a listed history.
    *
    * @param run null for every run
    * @param unlessListed if not empty, the doubt is only whether the run has these histories listed,

@@ -91,10 +91,11 @@ public sealed interface Message {
    * New pages from a shipper, or the answer to {@link FetchPages}.
    *
    * @param sentMicros the shipper's wall time, which only times detections; 0 in an answer
+   * @param epoch that of the sender's view
    */
-  record Pages(List<Stretch> stretches, long sentMicros) implements Message {
+  record Pages(List<Stretch> stretches, long sentMicros, long epoch) implements Message {
     public Pages(List<Stretch> stretches) {
-      this(stretches, 0);
+      this(stretches, 0, 0);
     }
   }
 
@@ -147,11 +148,11 @@ public sealed interface Message {
    *
    * @param start the bytes before this are trimmed
    * @param length it can serve all from the start to here; this can fall
-   * @param filed and has all to here in its segments; 0 unless the group is among the surplus ones
-   *     of the follower
+   * @param verified and has read all to here back from its segments; 0 unless the group is among
+   *     the surplus ones of the follower
    * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
    */
-  record Holding(long history, long start, long length, long filed, long aliveMicros) {}
+  record Holding(long history, long start, long length, long verified, long aliveMicros) {}
 
   /** Some bytes of a history. */
   record Range(long history, long offset, int length) {}

@@ -62,11 +62,12 @@ public final class MessageReader {
               new ClusterView(
                   in.text(),
                   in.signed(),
+                  in.length(),
                   in.list(this::member),
                   in.list(this::run),
                   in.list(this::host)));
       case RUNS -> new Message.Runs(in.list(this::run), in.flag());
-      case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)), in.signed());
+      case PAGES -> new Message.Pages(in.list(() -> Stretch.read(in)), in.signed(), in.length());
       case POSITIONS -> new Message.Positions(in.list(this::position));
       case FETCH_PAGES -> new Message.FetchPages(in.list(this::position));
       case HOLDINGS ->
@@ -88,13 +89,20 @@ public final class MessageReader {
       case LIST_HISTORIES ->
           new Message.Request(
               in.number(),
-              new HostRequest.ListHistories(in.text(), host(), in.list(this::listed), in.flag()));
+              new HostRequest.ListHistories(
+                  in.text(), host(), in.list(this::listed), in.flag(), in.list(this::history)));
+      case REPORT_LENGTHS -> new Message.Request(in.number(), reportOfLengths());
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
       case REPLY -> new Message.Reply(in.number(), in.text());
       case SPOOL_USE ->
           new Message.SpoolUse(in.upTo(Integer.MAX_VALUE), in.length(), in.length(), in.text());
     };
+  }
+
+  private HostRequest reportOfLengths() {
+    return new HostRequest.ReportLengths(
+        in.text(), host(), in.length(), HistoryLength.unpack(in.bytes()), in.flag());
   }
 
   private Decoder versioned() {
@@ -119,12 +127,17 @@ public final class MessageReader {
   }
 
   private ClusterView.Member member() {
-    return new ClusterView.Member(in.text(), new Address(in.text(), in.upTo(MAX_PORT)), in.flag());
+    return new ClusterView.Member(
+        in.text(), new Address(in.text(), in.upTo(MAX_PORT)), in.flag(), in.text());
   }
 
   private ClusterView.Run run() {
     return new ClusterView.Run(
-        in.text(), RUN_STATES[in.upTo(RUN_STATES.length - 1)], in.list(this::host), in.signed());
+        in.text(),
+        RUN_STATES[in.upTo(RUN_STATES.length - 1)],
+        in.list(this::host),
+        in.signed(),
+        in.list(this::host));
   }
 
   private HostId host() {

@@ -26,7 +26,8 @@ enum MessageType {
   ALL_TOLD(26),
   DOUBT_LIST(27),
   CONFIRM_VIEW(28),
-  RUNS(29);
+  RUNS(29),
+  REPORT_LENGTHS(30);
 
   private static final MessageType[] ALL = values();
 

@@ -7,7 +7,7 @@ package io.cutwatch.wire;
 @SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   private final Encoder out;
 
@@ -25,7 +25,8 @@ public final class MessageWriter {
     if (message instanceof Message.Pages m) {
       type(MessageType.PAGES)
           .list(m.stretches(), stretch -> stretch.write(out))
-          .signed(m.sentMicros());
+          .signed(m.sentMicros())
+          .number(m.epoch());
     } else if (message instanceof Message.Positions m) {
       type(MessageType.POSITIONS).list(m.positions(), this::position);
     } else if (message instanceof Message.FetchPages m) {
@@ -73,21 +74,25 @@ public final class MessageWriter {
 
   private void holding(Message.Holding holding) {
     out.number(holding.history()).number(holding.start());
-    out.number(holding.length()).number(holding.filed());
+    out.number(holding.length()).number(holding.verified());
     micros(holding.aliveMicros());
   }
 
   private void view(ClusterView view) {
-    type(MessageType.VIEW).text(view.cluster()).signed(view.version());
-    out.list(
-        view.members(),
-        m -> out.text(m.id()).text(m.store().host()).number(m.store().port()).flag(m.leaving()));
+    type(MessageType.VIEW).text(view.cluster()).signed(view.version()).number(view.epoch());
+    out.list(view.members(), this::member);
     out.list(view.runs(), this::run).list(view.hosts(), this::host);
+  }
+
+  private void member(ClusterView.Member member) {
+    out.text(member.id()).text(member.store().host()).number(member.store().port());
+    out.flag(member.leaving()).text(member.zone());
   }
 
   private void run(ClusterView.Run run) {
     out.text(run.name()).number(run.state().ordinal());
     out.list(run.awaitedHosts(), this::host).signed(run.startedMicros());
+    out.list(run.deliveringHosts(), this::host);
   }
 
   private Encoder host(HostId host) {
@@ -117,7 +122,10 @@ public final class MessageWriter {
           r.histories(),
           h ->
               out.number(h.history()).text(h.process()).number(h.length()).signed(h.aliveMicros()));
-      out.flag(r.complete());
+      out.flag(r.complete()).list(r.undelivered(), out::number);
+    } else if (request instanceof HostRequest.ReportLengths r) {
+      type(MessageType.REPORT_LENGTHS).number(id).text(r.run());
+      host(r.host()).number(r.epoch()).bytes(HistoryLength.pack(r.lengths())).flag(r.complete());
     } else {
       HostRequest.ReportLoss r = (HostRequest.ReportLoss) request;
       Long history = r.loss().history();

@@ -62,9 +62,18 @@ public final class Placement {
     return stores;
   }
 
+  /** Those of the members that are not leaving. */
+  public List<Address> staying() {
+    return staying;
+  }
+
   /** How many stores must have synced a byte for it to be confirmed. */
   public int quorum() {
-    return staying.size() == 1 ? 1 : 2;
+    return quorumOf(staying.size());
+  }
+
+  public static int quorumOf(int stayingMembers) {
+    return stayingMembers == 1 ? 1 : 2;
   }
 
   /** The same on all nodes that see the same members, and different otherwise. */
@@ -76,6 +85,12 @@ public final class Placement {
 
   public boolean isAt(String member, Address store) {
     return store.equals(storeOf(member));
+  }
+
+  /** Whether it is a member, and is not leaving. */
+  public boolean stays(String member) {
+    Address store = storeOf(member);
+    return store != null && staying.contains(store);
   }
 
   public boolean belongsOn(String member, int group) {

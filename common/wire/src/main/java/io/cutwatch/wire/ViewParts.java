@@ -63,6 +63,7 @@ public final class ViewParts {
   }
 
   private static ClusterView withRuns(ClusterView view, List<Run> runs) {
-    return new ClusterView(view.cluster(), view.version(), view.members(), runs, view.hosts());
+    return new ClusterView(
+        view.cluster(), view.version(), view.epoch(), view.members(), runs, view.hosts());
   }
 }

@@ -34,10 +34,13 @@ class MessageCodecTest {
               new ClusterView(
                   "cluster",
                   9,
-                  List.of(new ClusterView.Member("n1", new Address("[::1]", 7001), true)),
-                  List.of(new ClusterView.Run("a", RunState.FINISHED, List.of(HOST), 17)),
+                  4,
+                  List.of(new ClusterView.Member("n1", new Address("[::1]", 7001), true, "east")),
+                  List.of(
+                      new ClusterView.Run(
+                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST))),
                   List.of(HOST))),
-          new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE)))),
+          new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))), NOW, 4),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
           new Message.FetchPages(List.of(new Message.Position(STREAM, 10, 0))),
           new Message.Holdings(
@@ -58,7 +61,15 @@ class MessageCodecTest {
           new Message.Request(
               3,
               new HostRequest.ListHistories(
-                  "a", HOST, List.of(new RunFacts.Listed(4, "p", 50, NOW)), true)),
+                  "a", HOST, List.of(new RunFacts.Listed(4, "p", 50, NOW)), true, List.of(4L))),
+          new Message.Request(
+              8,
+              new HostRequest.ReportLengths(
+                  "a",
+                  HOST,
+                  4,
+                  List.of(new HistoryLength((1L << 48) - 1, 0, 9), new HistoryLength(2, 5, 7)),
+                  true)),
           new Message.Request(
               4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
           new Message.Request(
@@ -110,7 +121,7 @@ class MessageCodecTest {
     byte[] frame = encode(new Message.Ship("host"));
     frame[1] = 1;
 
-    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 5");
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 6");
   }
 
   @Test

@@ -210,14 +210,12 @@ public final class Checker {
     run.setFacts(facts);
   }
 
-  /** Unless the checker is told of bytes as they are confirmed, call this along with any loss. */
-  public void storesHold(StoredLengths lengths) {
+  /**
+   * How much of each lost history is stored, and so must be read before its loss counts. Unless the
+   * checker is told of bytes as they are confirmed, call this along with any loss.
+   */
+  public void storesHold(Map<Long, Long> lengths) {
     run.setStored(lengths);
-  }
-
-  /** Whether a loss does not count yet, because the stores may hold more of that history. */
-  public boolean lacksLostHistory() {
-    return run.lacksLostHistory();
   }
 
   public void addWatch(WatchSpec spec) {
@@ -281,9 +279,7 @@ public final class Checker {
 
   private void concludeWhatIsSettled() {
     List<SharedWatch> due = watches.all().filter(w -> w.isDue(run.version())).toList();
-    if (!due.isEmpty()
-        && run.all().stream().noneMatch(Timeline::isAwaited)
-        && !run.lacksLostHistory()) {
+    if (!due.isEmpty() && run.all().stream().noneMatch(Timeline::isAwaited)) {
       due.forEach(watch -> watch.conclude(run.version(), gaps(), findings));
     }
   }

@@ -150,13 +150,10 @@ class CheckerTest {
             : new RunFacts.Loss(null, Gap.WHOLE_RUN, "host abandoned");
     run.finish(List.of(loss), a, b);
     run.ship(a, b);
-    var stored = new StoredLengths(Map.of(relay.id(), (long) relay.bytes().length), true);
-    for (StoredLengths lengths : List.of(StoredLengths.UNKNOWN, stored)) {
-      run.checker.storesHold(lengths);
-      run.settle();
-      assertThat(run.detections).isEmpty();
-      assertThat(run.conclusions).isEmpty();
-    }
+    run.checker.storesHold(Map.of(relay.id(), (long) relay.bytes().length));
+    run.settle();
+    assertThat(run.detections).isEmpty();
+    assertThat(run.conclusions).isEmpty();
 
     run.ship(relay);
     run.settle();

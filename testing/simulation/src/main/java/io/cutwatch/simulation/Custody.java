@@ -117,7 +117,7 @@ final class Custody {
     checkedUpTo.put(spool, spool.everReleased());
     return LongStream.range(
             Math.max(from, world.promises.start(spool)),
-            Math.min(spool.everReleased(), world.handover.namedLostFrom(spool)))
+            Math.min(spool.everReleased(), world.promises.namedLostFrom(spool)))
         .toArray();
   }
 
@@ -133,11 +133,10 @@ final class Custody {
         .toList();
   }
 
-  /** The first untrimmed byte that no member's disk has. */
-  long firstMissing(FakeSpool spool) {
+  /** The first untrimmed byte that none of these disks has. */
+  long firstMissing(List<SimulatedNode> nodes, FakeSpool spool) {
     BitSet any = new BitSet();
-    readBack(world.ledger.memberNodes())
-        .forEach((copy, bytes) -> any.or(copy.spool() == spool ? bytes : new BitSet()));
+    readBack(nodes).forEach((copy, bytes) -> any.or(copy.spool() == spool ? bytes : new BitSet()));
     return any.nextClearBit((int) world.promises.start(spool));
   }
 

@@ -1,8 +1,9 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.ledger.Command;
 import io.cutwatch.properties.Recording;
-import io.cutwatch.wire.ClusterView;
 import java.util.Collections;
+import java.util.List;
 
 /**
  * A second run on the same cluster, whose histories have the same ids but other bytes. It shares
@@ -15,7 +16,6 @@ final class Neighbour {
 
   private final World world;
   private final SimulatedHost host;
-  private ClusterView.RunState state = ClusterView.RunState.RUNNING;
 
   Neighbour(World world) {
     this.world = world;
@@ -36,16 +36,10 @@ final class Neighbour {
             () -> spool.publish(spool.length() + HISTORY_BYTES / WRITES));
       }
     }
+    world.ledger.apply(
+        new Command.StartRun(RUN, null, List.of(host.name), List.of(), 0, true, null));
     host.startShipper();
     world.time.after(
-        world.random.nextLong(millis),
-        () -> {
-          state = ClusterView.RunState.DELETED;
-          world.ledger.viewChanged();
-        });
-  }
-
-  ClusterView.Run inView() {
-    return new ClusterView.Run(RUN, state, Collections.emptyList());
+        world.random.nextLong(millis), () -> world.ledger.apply(new Command.DeleteRun(RUN)));
   }
 }

@@ -1,18 +1,25 @@
 package io.cutwatch.simulation;
 
 import io.cutwatch.ledger.Command;
-import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Whoever looks after the cluster. They give any order at any time, but keep its majority. */
 final class Operator {
   private static final int MAX_HESITATION_MILLIS = 3_000;
 
   private final World world;
+  private final List<SimulatedLeave> leaves = new ArrayList<>();
 
-  Operator(World world) {
+  /** Accepts a loss even while nodes and hosts that would return are away. */
+  private final boolean impatient;
+
+  private List<FakeSpool> cutShortBefore = List.of();
+
+  Operator(World world, boolean impatient) {
     this.world = world;
+    this.impatient = impatient;
   }
 
   /**
@@ -30,16 +37,52 @@ final class Operator {
   }
 
   void leave(SimulatedNode leaver) {
-    SimulatedNode asked = world.pick(world.ledger.memberNodes());
-    if (world.ledger.memberNodes().contains(leaver)
-        && keepsMajorityWithout(leaver, 0)
-        && asked.life.isRunning()
+    Optional<SimulatedNode> asked = servingNode();
+    if (asked.isPresent()) {
+      var leave =
+          new SimulatedLeave(world, asked.get(), leaver, () -> stalled(asked.get(), leaver));
+      leaves.add(leave);
+      leave.begin(
+          () -> world.ledger.memberNodes().contains(leaver) && keepsMajorityWithout(leaver, 0));
+    }
+  }
+
+  private void stalled(SimulatedNode asked, SimulatedNode leaver) {
+    if ((impatient || !world.faulty)
+        && world.ledger.isLeaving(leaver)
         && world.ledger.isReachableFrom(asked)) {
-      world.handover.leave(asked, leaver);
-      if (!world.ledger.memberNodes().contains(leaver)) {
-        leaver.checks = false;
-        leaver.kill();
-      }
+      new WriteOffs(world, asked).acceptLoss(leaver);
+      leaveSoon(leaver);
+    }
+  }
+
+  private Optional<SimulatedNode> servingNode() {
+    return Optional.of(world.pick(world.ledger.memberNodes()))
+        .filter(
+            node ->
+                node.replica != null
+                    && node.life.isRunning()
+                    && world.ledger.isReachableFrom(node));
+  }
+
+  /** Repeats each leave that is not under way, and abandons what is gone. Call it now and then. */
+  void tidyUp() {
+    List<SimulatedNode> unwanted =
+        world.ledger.memberNodes().stream()
+            .filter(node -> node.gone || world.ledger.isLeaving(node))
+            .toList();
+    unwanted.stream()
+        .filter(node -> leaves.stream().noneMatch(leave -> leave.isUnderWay(node)))
+        .forEach(this::leave);
+    if (world.ledger.stayingNodes().stream().noneMatch(node -> node.checks && !node.gone)) {
+      world.pick(world.ledger.stayingNodes()).checks = true;
+    }
+    world.hosts.stream().filter(host -> host.gone).forEach(this::abandon);
+    Optional<WriteOffs> orders = servingNode().map(node -> new WriteOffs(world, node));
+    if (unwanted.isEmpty() && orders.isPresent()) {
+      List<FakeSpool> cutShort = orders.get().cutShort();
+      cutShort.stream().filter(cutShortBefore::contains).forEach(orders.get()::abandon);
+      cutShortBefore = cutShort;
     }
   }
 
@@ -61,12 +104,13 @@ final class Operator {
 
   /** Gives up a host that is gone, and each of its histories that is not all stored. */
   void abandon(SimulatedHost host) {
-    for (FakeSpool spool : host.spools.values()) {
-      if (!spool.deleted) {
-        var loss = new RunFacts.Loss(spool.history.id(), spool.process(), "abandoned");
-        world.ledger.apply(new Command.Lose(World.RUN, loss));
-      }
+    Optional<SimulatedNode> asked = servingNode();
+    if (asked.isEmpty()) {
+      return;
     }
+    host.spools.values().stream()
+        .filter(spool -> !spool.deleted && !world.promises.isListedAsLost(spool))
+        .forEach(new WriteOffs(world, asked.get())::abandon);
     if (world.ledger.state().awaitedHosts(World.RUN).stream().anyMatch(host::has)) {
       world.ledger.apply(new Command.AbandonHost(World.RUN, host.name, List.of()));
     }

@@ -8,6 +8,7 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.properties.Judge;
 import io.cutwatch.store.Store;
+import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Placement;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ final class Promises {
   private final Judge judge;
   private final Map<Long, Long> confirmed = new HashMap<>();
   private final Set<SimulatedNode> damagedNodes = new HashSet<>();
-  private boolean hostRebooted;
+  private boolean historyLost;
 
   Promises(World world) {
     this.world = world;
@@ -52,8 +53,8 @@ final class Promises {
     return damagedNodes.contains(node);
   }
 
-  void hostRebooted() {
-    hostRebooted = true;
+  void historyLost() {
+    historyLost = true;
   }
 
   /** How many undamaged disks must have each confirmed byte. */
@@ -120,7 +121,7 @@ final class Promises {
 
   /** There are no false alarms, and a cut is the earliest unless it says what may hide one. */
   void checkDetection(Detection detection) {
-    if (hostRebooted && !detection.afterGaps().isEmpty()) {
+    if (historyLost && !detection.afterGaps().isEmpty()) {
       judge.answer(detection.watch()).matchOf(detection.bindings());
     } else {
       judge.detected(detection);
@@ -151,7 +152,7 @@ final class Promises {
     if (facts.finished() && facts.unconfirmedHosts().isEmpty()) {
       for (FakeSpool spool : world.spools.values()) {
         require(
-            isListedAsLost(spool)
+            isNamedLost(spool)
                 || facts.listed().stream().anyMatch(each -> each.history() == spool.history.id()),
             "every host is confirmed, but none has listed " + spool.process());
       }
@@ -160,6 +161,10 @@ final class Promises {
 
   /** What still stands between the healed system and its final state, or "" if nothing does. */
   String outstanding() {
+    if (world.ledger.memberNodes().stream()
+        .anyMatch(node -> node.gone || world.ledger.isLeaving(node))) {
+      return "a leave has not ended: " + world.ledger.state().handover();
+    }
     if (!world.ledger.run().facts().unconfirmedHosts().isEmpty()) {
       return "a host has not listed its histories";
     }
@@ -167,25 +172,33 @@ final class Promises {
       if (watch.conclusion() == null) {
         return watch.name() + " has no conclusion";
       }
-      if (!hostRebooted && !(missed(watch).isEmpty() && hasTheOraclesVerdict(watch))) {
+      if (!historyLost && !(missed(watch).isEmpty() && hasTheOraclesVerdict(watch))) {
         return watch.name() + " missed " + missed(watch) + ", and ended as " + watch;
       }
     }
     for (FakeSpool spool : world.spools.values()) {
+      if (isNamedLost(spool) && !isShipped(spool)) {
+        continue;
+      }
       if (spool.history.whole() && !spool.deleted) {
         return "the spool of " + spool.process() + " is still there";
       }
-      if (spool.deleted && !spool.isLost() && !hostRebooted && !isListed(spool)) {
+      if (spool.deleted && !spool.isLost() && !historyLost && !isListed(spool)) {
         return "the spool of " + spool.process() + " is gone, but the ledger lacks its length";
       }
       if (spool.isLost() && !isListedAsLost(spool)) {
         return "the loss of " + spool.process() + " is not in the ledger";
       }
-      if (!hostRebooted && confirmed(spool) < spool.history.bytes().length) {
+      if (!historyLost && confirmed(spool) < spool.history.bytes().length) {
         return "not all of " + spool.process() + " is confirmed";
       }
     }
     return missingCopy();
+  }
+
+  private boolean isShipped(FakeSpool spool) {
+    return world.hosts.stream()
+        .noneMatch(host -> (host.gone || host.abandoned) && host.spools.containsValue(spool));
   }
 
   private boolean isListed(FakeSpool spool) {
@@ -194,7 +207,21 @@ final class Promises {
             listed -> listed.history() == spool.history.id() && listed.length() == spool.length());
   }
 
-  private boolean isListedAsLost(FakeSpool spool) {
+  /** Where the ledger says that the history's loss begins, if it names one. */
+  long namedLostFrom(FakeSpool spool) {
+    return isNamedLost(spool)
+        ? world.ledger.state().confirmedLengths(World.RUN).getOrDefault(spool.history.id(), 0L)
+        : Long.MAX_VALUE;
+  }
+
+  private boolean isNamedLost(FakeSpool spool) {
+    return world.ledger.hasRun()
+        && (world.ledger.state().isLost(World.RUN, spool.history.id())
+            || world.hosts.stream()
+                .anyMatch(host -> host.abandoned && host.spools.containsValue(spool)));
+  }
+
+  boolean isListedAsLost(FakeSpool spool) {
     return world.ledger.run().facts().losses().stream()
         .anyMatch(loss -> Long.valueOf(spool.history.id()).equals(loss.history()));
   }
@@ -214,21 +241,40 @@ final class Promises {
       for (FakeSpool spool : world.spools.values()) {
         int group = Placement.groupOf(spool.history.id());
         if (placement.belongsOn(node.id, group)
-            && (store == null || !serves(store, spool, start(spool), confirmed(spool)))) {
+            && (store == null
+                || !serves(
+                    store,
+                    spool,
+                    start(spool),
+                    Math.min(confirmed(spool), namedLostFrom(spool))))) {
           return node.name + " lacks its copy of " + spool.process();
         }
-        if (!placement.belongsOn(node.id, group) && hasSegment(node, group)) {
+        if (!placement.belongsOn(node.id, group) && hasSegment(node, group) && !hasLoss(group)) {
           return node.name + " keeps a surplus copy of " + spool.process();
         }
       }
       if (node.disk.list("").stream().filter(name -> name.startsWith("run-")).count() > 1) {
         return node.name + " still has the files of a deleted run";
       }
-      if (store != null && store.status().missingCopies() > 0) {
+      if (store != null && reportsMissingCopies(store.status())) {
         return node.name + " reports " + store.status();
       }
     }
     return "";
+  }
+
+  /** A store keeps what lies behind a lost history's hole, and so knows of that hole. */
+  private boolean reportsMissingCopies(StoreStatus status) {
+    return status.missingCopies()
+        > status.share().lacks().stream()
+            .filter(lack -> !lack.offered() && isNamedLost(world.spool(lack.history())))
+            .count();
+  }
+
+  /** Bytes behind a hole are never handed over, so their store keeps its copy of the group. */
+  private boolean hasLoss(int group) {
+    return world.spools.values().stream()
+        .anyMatch(spool -> Placement.groupOf(spool.history.id()) == group && isNamedLost(spool));
   }
 
   private static boolean hasSegment(SimulatedNode node, int group) {
@@ -261,7 +307,7 @@ final class Promises {
    * ones.
    */
   private long copies(List<Store> stores, FakeSpool spool) {
-    long end = confirmed(spool);
+    long end = Math.min(confirmed(spool), namedLostFrom(spool));
     List<Store> partial =
         stores.stream().filter(store -> !serves(store, spool, start(spool), end)).toList();
     int whole = stores.size() - partial.size();

@@ -1,6 +1,5 @@
 package io.cutwatch.simulation;
 
-import io.cutwatch.ledger.Command;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,11 +24,11 @@ final class Saboteur {
   private final List<String> machines = new ArrayList<>();
   private final int maxDurationMillis;
 
-  Saboteur(World world, Story story) {
+  Saboteur(World world, Story story, Operator operator) {
     this.world = world;
     random = world.random;
     victim = world.pick(world.ledger.memberNodes());
-    operator = new Operator(world);
+    this.operator = operator;
     anyDiskMayFail = random.nextInt(story == Story.ANY_FAULT ? 10 : 2) == 0;
     maxDurationMillis = 200 << random.nextInt(5);
     world.nodes.forEach(node -> machines.add(node.name));
@@ -65,7 +64,7 @@ final class Saboteur {
               operator::join,
               () -> operator.leave(member()),
               this::silenceAndDismiss,
-              this::loseMachine));
+              () -> loseMachine(anyDiskMayFail ? member() : victim)));
       if (random.nextInt(4) == 0) {
         faults.add(this::loseHost);
       }
@@ -91,9 +90,6 @@ final class Saboteur {
       node.life.setPaused(false);
     }
     world.ledger.memberNodes().forEach(SimulatedNode::start);
-    if (world.ledger.memberNodes().stream().noneMatch(node -> node.checks)) {
-      member().checks = true;
-    }
     for (SimulatedHost host : world.hosts) {
       host.life.setPaused(false);
       host.startShipper();
@@ -208,7 +204,7 @@ final class Saboteur {
   private void rebootHost() {
     SimulatedHost host = world.pick(world.hosts);
     if (host.spools.values().stream().allMatch(FakeSpool::hasStarted)) {
-      world.promises.hostRebooted();
+      world.promises.historyLost();
       host.losePower();
       later(host::startShipper);
     }
@@ -246,9 +242,9 @@ final class Saboteur {
     world.time.after(random.nextInt(LONG_ABSENCE_MILLIS), node::start);
   }
 
-  private void loseMachine() {
-    SimulatedNode node = loser();
+  private void loseMachine(SimulatedNode node) {
     if (operator.canLose(node)) {
+      world.promises.diskDamaged(node);
       world.note(node.name + " is gone for good");
       node.gone = true;
       node.losePower();
@@ -263,7 +259,7 @@ final class Saboteur {
         && world.ledger.hasRun()
         && host.isRegistered()
         && host.spools.values().stream().allMatch(FakeSpool::hasStarted)) {
-      world.promises.hostRebooted();
+      world.promises.historyLost();
       host.gone = true;
       host.losePower();
       later(() -> operator.abandon(host));
@@ -297,13 +293,12 @@ final class Saboteur {
     for (int count = random.nextInt(4); count >= 0; count--) {
       world.note(node.name + " " + node.disk.corruptSomething());
     }
-    world.handover.forget(node);
     if (random.nextBoolean()) {
       stopForAWhile(node, false);
     }
   }
 
-  /** Adds the spare node, and the next time removes the victim for good. */
+  /** Adds the spare node, and the next time has the victim leave, dead or alive. */
   private void changeMembers() {
     List<SimulatedNode> members = world.ledger.memberNodes();
     SimulatedNode spare = world.nodes.get(world.nodes.size() - 1);
@@ -311,10 +306,11 @@ final class Saboteur {
       world.ledger.enrol(List.of(spare));
       spare.start();
     } else if (members.contains(victim)) {
-      world.promises.diskDamaged(victim);
-      world.ledger.apply(new Command.RemoveMember(victim.id));
-      victim.checks = false;
-      victim.kill();
+      if (random.nextBoolean()) {
+        operator.leave(victim);
+      } else {
+        loseMachine(victim);
+      }
     }
   }
 }

@@ -28,13 +28,15 @@ final class SimulatedChecking {
             ledger,
             histories,
             new Keeper(world, node, histories),
-            new MemoryAccount(4L << 20),
-            run -> world.handover.census(node, run));
+            new MemoryAccount(4L << 20));
     var host =
         new CheckerHost(
             checkers,
             context,
-            run -> node.checks ? Set.of(Job.whole(run.name())) : Set.of(),
+            run ->
+                node.checks && run.name().equals(World.RUN)
+                    ? Set.of(Job.whole(run.name()))
+                    : Set.of(),
             job -> world.random.nextBoolean());
     host.start();
     return host;

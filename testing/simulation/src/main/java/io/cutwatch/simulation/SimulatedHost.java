@@ -20,6 +20,9 @@ final class SimulatedHost extends OneRunSpools {
   /** Its machine will never run again. */
   boolean gone;
 
+  /** The ledger has given up whatever more it has of the run. */
+  boolean abandoned;
+
   private final World world;
   private final List<Long> ids = new ArrayList<>();
 

@@ -8,10 +8,12 @@ import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Detection;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -79,7 +81,7 @@ final class SimulatedLedger {
   }
 
   void enrol(List<SimulatedNode> nodes) {
-    apply(new Command.PutMembers(nodes.stream().map(n -> new Member(n.id, Map.of())).toList()));
+    apply(new Command.PutMembers(nodes.stream().map(n -> new Member(n.id)).toList()));
   }
 
   private void readMembers() {
@@ -91,14 +93,9 @@ final class SimulatedLedger {
             .toList();
   }
 
-  void viewChanged() {
-    version++;
-  }
-
   ClusterView view() {
-    List<ClusterView.Run> runs = new ArrayList<>(List.of(world.neighbour.inView()));
-    runs.addAll(DataPath.runsOf(ledger.view()));
-    return new ClusterView("simulated", version, members, runs, hosts());
+    return new ClusterView(
+        "simulated", version, state().epoch(), members, DataPath.runsOf(state()), hosts());
   }
 
   boolean isReachableFrom(SimulatedNode node) {
@@ -110,14 +107,48 @@ final class SimulatedLedger {
   }
 
   void apply(Command command) {
+    if (!tryToApply(command)) {
+      throw new AssertionError("the ledger refused " + command);
+    }
+  }
+
+  /** Returns false if the state machine refuses it. */
+  boolean tryToApply(Command command) {
     var entry = new Entry(new UUID(1, ++version), command);
-    ledger.submit(entry.request(), command).join();
+    if (ledger.submit(entry.request(), command).isCompletedExceptionally()) {
+      return false;
+    }
     log.add(entry);
     readMembers();
+    if (command instanceof Command.AbandonHost order && order.run().equals(World.RUN)) {
+      world.hosts.stream()
+          .filter(
+              host ->
+                  host.name.equals(order.host())
+                      && order.connected().stream()
+                          .noneMatch(id -> host.has(new HostId(host.name, id))))
+          .forEach(host -> host.abandoned = true);
+    }
     if (!(command instanceof Command.RecordDetections || command instanceof Command.Conclude)) {
-      world.note("the ledger commits " + command);
+      world.note("the ledger commits " + describe(command));
     }
     world.promises.checkVerdicts();
+    return true;
+  }
+
+  private static String describe(Command command) {
+    if (command instanceof Command.RecordLengths record) {
+      Map<String, List<HistoryLength>> runs = new TreeMap<>();
+      record.runs().forEach((run, packed) -> runs.put(run, HistoryLength.unpack(packed)));
+      return "the lengths of %s in epoch %s: %s".formatted(record.node(), record.epoch(), runs);
+    } else if (command instanceof Command.ReportLengths report) {
+      return "the lengths of %s in epoch %s: %s=%s"
+          .formatted(
+              report.host(), report.epoch(), report.run(), HistoryLength.unpack(report.lengths()));
+    }
+    return command instanceof Command.WriteOff gone
+        ? "a write-off: " + HistoryLength.unpack(gone.lengths())
+        : command.toString();
   }
 
   List<Entry> log() {

@@ -4,6 +4,8 @@ import io.cutwatch.ledger.DataPath;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.handover.CopyVerifier;
+import io.cutwatch.node.handover.LengthRecorder;
 import io.cutwatch.store.Store;
 import io.cutwatch.store.bytes.GrowthListener;
 import io.cutwatch.wire.Address;
@@ -37,6 +39,9 @@ final class SimulatedNode {
   /** Its machine will never run again. */
   boolean gone;
 
+  /** Null until it follows the ledger. */
+  @Nullable SimulatedReplica replica;
+
   private final World world;
   private @Nullable Store store;
   private Checkers checkers = new Checkers();
@@ -67,6 +72,7 @@ final class SimulatedNode {
     store = null;
     checkers = new Checkers();
     host = null;
+    replica = null;
     base = 0;
     trimmed = 0;
     seenVersion = -1;
@@ -93,9 +99,8 @@ final class SimulatedNode {
       store = opened;
       world.network.listen(address.store(), current, opened::accept);
       current.every(Store.TICK_MILLIS, opened::tick);
-      world.handover.started(this, opened);
-      var replica = new SimulatedReplica(world, this);
-      current.every(FOLLOW_MILLIS, () -> followLedger(opened, replica));
+      var copy = new SimulatedReplica(world, this);
+      current.every(FOLLOW_MILLIS, () -> followLedger(opened, copy));
     } catch (IOException diskIsFull) {
       throw new Life.Death();
     }
@@ -104,7 +109,8 @@ final class SimulatedNode {
   private void serve(HostRequest request) {
     if (request instanceof HostRequest.ConfirmView) {
       Objects.requireNonNull(store).viewChanged(world.ledger.view());
-    } else {
+    } else if (!(request instanceof HostRequest.OfRun moot
+        && world.ledger.state().deletedRuns().contains(moot.run()))) {
       world.ledger.apply(DataPath.commandFor(request));
     }
   }
@@ -132,20 +138,24 @@ final class SimulatedNode {
     }
   }
 
-  private void followLedger(Store opened, SimulatedReplica replica) {
+  private void followLedger(Store opened, SimulatedReplica copy) {
     if ((seenVersion != world.ledger.version() || trimmed < world.trimming.bases.size() - 1)
         && world.random.nextBoolean()
         && world.ledger.isReachableFrom(this)) {
       seenVersion = world.ledger.version();
       opened.viewChanged(world.ledger.view());
-      replica.catchUp();
+      copy.catchUp();
       base = world.trimming.bases.size() - 1;
       if (trimmed < base && (host == null || world.random.nextInt(20) == 0)) {
         trimmed = base;
         opened.trim(World.RUN, world.trimming.base.offsets());
       }
       if (host == null) {
-        host = SimulatedChecking.start(world, this, opened, replica, checkers);
+        host = SimulatedChecking.start(world, this, opened, copy, checkers);
+        replica = copy;
+        var scheduler = new SimulatedScheduler(world, life);
+        scheduler.wakerOf("lengths", new LengthRecorder(id, copy, opened.account())).run();
+        scheduler.wakerOf("verifier", new CopyVerifier(id, copy, opened.account())).run();
       }
     }
   }
@@ -157,6 +167,16 @@ final class SimulatedNode {
         && world.network.connects(name, other.name);
   }
 
+  String describe() {
+    Store running = store();
+    return "%s has %s in %s, and checks %s"
+        .formatted(
+            name,
+            running == null ? "?" : running.copies(World.RUN),
+            disk.files(),
+            checkers.health());
+  }
+
   void kill() {
     world.note(name + " is killed");
     life.end();
@@ -166,14 +186,12 @@ final class SimulatedNode {
   void losePower() {
     world.note(name + " loses power");
     life.end();
-    world.handover.forget(this);
     disk = disk.afterPowerLoss();
     workspace.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
   }
 
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */
   void replaceDisk(FakeDisk replacement) {
-    world.handover.forget(this);
     disk = replacement;
     workspace = new SimulatedResumption.Workspace();
   }

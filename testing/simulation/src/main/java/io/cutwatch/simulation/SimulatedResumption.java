@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's real snapshot writer on a fake disk, and the bases of {@link SimulatedTrimming}. */
 final class SimulatedResumption implements Resumption {
+  private static final int SUSPECT_UNREADABLE_TRIES = 50;
+
   /** What a checker leaves on its node's disk. */
   static final class Workspace implements PageFile {
     final Map<Integer, FakeFile> parts = new TreeMap<>();
@@ -77,6 +79,7 @@ final class SimulatedResumption implements Resumption {
   private @Nullable Draft draft;
   private KeptBases surveyed = KeptBases.of(Base.START);
   private boolean lastBegun;
+  private int unreadableTries;
 
   SimulatedResumption(World world, SimulatedNode node, Histories histories, Runnable wake) {
     this.world = world;
@@ -141,6 +144,7 @@ final class SimulatedResumption implements Resumption {
       current.checker().resize(memoryBytes);
       current.supplies().outbox().fitInto(memoryBytes);
     }
+    unreadableTries = busy ? unreadableTries : 0;
     makeBase(current, run, busy);
     if (current.writer().isIdle() && world.random.nextInt(world.ticksPerCheckpoint) == 0) {
       beginSnapshot(current);
@@ -220,7 +224,10 @@ final class SimulatedResumption implements Resumption {
   /** Only a store or a ledger that lacks something may make a checker fail. */
   @Override
   public void failed(Throwable cause) {
-    if (cause instanceof TrimmedUnreadException) {
+    // As on a node, though sooner: a snapshot may have read bytes that are gone since.
+    boolean suspect =
+        cause instanceof UncheckedIOException && ++unreadableTries % SUSPECT_UNREADABLE_TRIES == 0;
+    if (cause instanceof TrimmedUnreadException || suspect) {
       workspace.manifest = null;
       workspace.parts.clear();
     } else if (!(cause instanceof UncheckedIOException || cause instanceof UnknownBaseException)) {

@@ -23,7 +23,7 @@ final class SimulatedScheduler implements Scheduler {
 
   @Override
   public long nanoTime() {
-    return world.time.millis() * NANOS_PER_MILLI;
+    return world.time.nanos();
   }
 
   @Override

@@ -2,12 +2,13 @@ package io.cutwatch.simulation;
 
 /**
  * One seed's story. A program runs while faults strike, and every promise is checked all along.
- * Then the faults end, and the system must reach the oracle's verdicts and three copies by itself.
+ * Then the faults end, and the system must reach the oracle's verdicts and three copies. The
+ * operator only repeats leaves, and gives up what is gone from every disk.
  */
 final class Simulation {
   private static final int DURABILITY_CHECKS = 6;
   private static final long MAX_HEALING_MILLIS = 120_000;
-  private static final long WATCH_AFTER_DISASTER_MILLIS = 10_000;
+  private static final long TIDYING_MILLIS = 5_000;
 
   private Simulation() {}
 
@@ -15,15 +16,13 @@ final class Simulation {
   static long run(long seed, Story story, PlantedBug bug) {
     World world = new World(seed, bug);
     try {
-      Saboteur saboteur = new Saboteur(world, story);
-      if (story == Story.CHANGING_MEMBERS) {
-        world.time.afterEachEvent(world.custody::check);
-      }
+      var operator =
+          new Operator(world, story == Story.CHANGING_MEMBERS && world.random.nextBoolean());
+      Saboteur saboteur = new Saboteur(world, story, operator);
+      world.time.afterEachEvent(world.custody::check);
       runUnderFaults(world, story, saboteur);
       saboteur.heal();
-      if (story == Story.ANY_FAULT) {
-        demandAnEnd(world);
-      }
+      demandAnEnd(world, operator);
       return world.time.eventCount();
     } catch (AssertionError | RuntimeException e) {
       var failure =
@@ -37,7 +36,7 @@ final class Simulation {
   private static void runUnderFaults(World world, Story story, Saboteur saboteur) {
     long applicationMillis = 500L + world.random.nextInt(4_000);
     long faultMillis =
-        applicationMillis + world.random.nextInt(story == Story.ANY_FAULT ? 2_000 : 12_000);
+        applicationMillis + world.random.nextInt(story == Story.ANY_FAULT ? 2_000 : 20_000);
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
     new Application(world).schedule(applicationMillis);
@@ -51,14 +50,13 @@ final class Simulation {
     world.time.runFor(faultMillis);
   }
 
-  private static void demandAnEnd(World world) {
+  private static void demandAnEnd(World world, Operator operator) {
     Promises promises = world.promises;
-    if (promises.copiesOwed() < 1) {
-      // Every copy of something may be gone. That must end as a gap, which checkVerdicts sees to.
-      world.time.runUntil(() -> promises.outstanding().isEmpty(), WATCH_AFTER_DISASTER_MILLIS);
-    } else if (!world.time.runUntil(() -> promises.outstanding().isEmpty(), MAX_HEALING_MILLIS)) {
-      throw new AssertionError("after healing, " + promises.outstanding());
-    }
+    long end = world.time.millis() + MAX_HEALING_MILLIS;
+    do {
+      Promises.require(world.time.millis() < end, "after healing, " + promises.outstanding());
+      operator.tidyUp();
+    } while (!world.time.runUntil(() -> promises.outstanding().isEmpty(), TIDYING_MILLIS));
     promises.checkDurability();
   }
 }

@@ -2,6 +2,7 @@ package io.cutwatch.simulation;
 
 import io.cutwatch.wire.Clock;
 import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Simulated time, and the one queue of everything that will happen. */
@@ -32,6 +33,10 @@ final class Timeline implements Clock {
     return EPOCH_MICROS + nowMillis * 1_000;
   }
 
+  long nanos() {
+    return TimeUnit.MILLISECONDS.toNanos(nowMillis);
+  }
+
   void after(long delayMillis, Runnable task) {
     events.add(new Event(nowMillis + delayMillis, scheduled++, task));
   }
@@ -48,7 +53,7 @@ final class Timeline implements Clock {
       event.task().run();
       afterEachEvent.run();
     }
-    nowMillis = Math.max(nowMillis, end);
+    nowMillis = end;
   }
 
   /** Returns false if the condition did not come true in time. */

@@ -6,6 +6,7 @@ import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Recording;
 import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.wire.Placement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Everything in one simulation. The seed picks its shape as well as its schedule. */
 final class World {
@@ -33,7 +36,6 @@ final class World {
   final SimulatedLedger ledger;
   final Promises promises;
   final Custody custody;
-  final SimulatedHandover handover = new SimulatedHandover(this);
   final Neighbour neighbour;
   final SimulatedTrimming trimming;
 
@@ -96,7 +98,24 @@ final class World {
   }
 
   String diary() {
-    return String.join("\n", diary);
+    Stream<String> end =
+        Stream.concat(
+            ledger.memberNodes().stream().map(SimulatedNode::describe),
+            spools.values().stream().map(this::describe));
+    return Stream.concat(diary.stream(), end).collect(Collectors.joining("\n"));
+  }
+
+  private String describe(FakeSpool spool) {
+    long id = spool.history.id();
+    return "%s (history=%d, group %d) is %s, has written %d and freed %d, and the ledger records %s"
+        .formatted(
+            spool.process(),
+            id,
+            Placement.groupOf(id),
+            spool.state(),
+            spool.length(),
+            spool.everReleased(),
+            ledger.state().confirmedLengths(RUN).get(id));
   }
 
   <T> T pick(List<T> choices) {

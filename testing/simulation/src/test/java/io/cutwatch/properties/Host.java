@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.scratch.Snapshot;
@@ -54,7 +53,7 @@ final class Host implements Findings {
   private CrashingPageFile scratch = new CrashingPageFile();
   private Checker checker;
   private RunFacts facts = RunFacts.NONE;
-  private StoredLengths stored = StoredLengths.NO_MORE;
+  private Map<Long, Long> stored = Map.of();
   private byte[] storedCheckpoint;
   private Snapshot snapshot;
   private byte[] pendingCheckpoint;
@@ -150,7 +149,7 @@ final class Host implements Findings {
     recording.histories().stream()
         .filter(history -> history.bytes().length > 0)
         .forEach(history -> lengths.put(history.id(), (long) history.bytes().length));
-    stored = new StoredLengths(lengths, true);
+    stored = lengths;
     checker.storesHold(stored);
   }
 

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code -Dsimulation.first=S -Dsimulation.seeds=N} runs other seeds, or replays one. */
 class SimulationTest {
@@ -19,9 +18,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a leave infers what was confirmed, and reads nothing back",
-      withExceptions = AssertionError.class)
   void noChangeOfMembersLosesConfirmedHistory() {
     runSeeds(Story.CHANGING_MEMBERS);
   }

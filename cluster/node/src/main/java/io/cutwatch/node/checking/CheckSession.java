@@ -32,7 +32,7 @@ final class CheckSession {
   private final Resumption resumption;
   private final Checker checker;
   private final Outbox outbox;
-  private final LossSurvey losses;
+
   private final Stopwatch stopwatch;
   private final WatchAdmission admission;
   private final ArmingTurns turns;
@@ -56,7 +56,6 @@ final class CheckSession {
     this.checker = checker;
     this.outbox = outbox;
     turns = new ArmingTurns(checker, outbox);
-    losses = new LossSurvey(checker, () -> context.census().apply(job.run()));
   }
 
   Checker checker() {
@@ -85,7 +84,7 @@ final class CheckSession {
       questions.rewind();
       rebased = false;
     }
-    losses.step(nowNanos);
+
     if (!searching) {
       stopwatch.searchBegins();
     }
@@ -125,7 +124,7 @@ final class CheckSession {
     turns.follow(admission.endedArmings(), admission.roomForEndedArmings());
     if (run == null || state.facts().version() != run.facts().version()) {
       checker.factsChanged(state.facts());
-      losses.factsChanged(state.facts());
+      checker.storesHold(context.ledger().view().lengthsOfLost(job.run()));
     }
     run = state;
     followBases();
@@ -197,11 +196,7 @@ final class CheckSession {
 
   /** Whether the session would do nothing more unless input came. */
   boolean isIdle() {
-    return admission.problem() == null
-        && turns.isIdle()
-        && outbox.isEmpty()
-        && !losses.isOpen()
-        && resumption.isIdle();
+    return admission.problem() == null && turns.isIdle() && outbox.isEmpty() && resumption.isIdle();
   }
 
   boolean isFinished() {

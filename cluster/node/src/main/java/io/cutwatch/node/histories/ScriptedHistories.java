@@ -85,9 +85,7 @@ public final class ScriptedHistories implements Histories {
         0,
         StoreStatus.Share.NONE,
         null,
-        StoreStatus.Doubts.NONE,
-        0,
-        false,
+        StoreStatus.BlindSpots.NONE,
         List.of());
   }
 

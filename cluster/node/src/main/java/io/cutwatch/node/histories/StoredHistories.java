@@ -6,6 +6,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerListener;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.store.StoreAccount;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
 import io.cutwatch.store.StoreStatus;
@@ -53,6 +54,10 @@ public final class StoredHistories implements Histories, LedgerListener {
 
   public Address address() {
     return store.address();
+  }
+
+  public StoreAccount account() {
+    return store.account();
   }
 
   /** Throws if the store has stopped, after which it confirms nothing. */
@@ -125,7 +130,12 @@ public final class StoredHistories implements Histories, LedgerListener {
     long version = source.version();
     List<ClusterView.Run> runs = DataPath.runsOf(source);
     return new ClusterView(
-        Long.toHexString(source.clusterId()), version, members.get(), runs, source.hosts());
+        Long.toHexString(source.clusterId()),
+        version,
+        source.epoch(),
+        members.get(),
+        runs,
+        source.hosts());
   }
 
   /** The shipper repeats its request, so one that cannot commit must not stay open for ever. */

@@ -21,13 +21,8 @@ public record NodeHealth(
    */
   public record Quorum(boolean inTouch, boolean leader, String waitingFor) {}
 
-  /**
-   * As in {@link StoreStatus}.
-   *
-   * @param refilling it may have lost bytes, and has yet to get all that every other store has
-   */
-  public record Store(
-      long diskBytes, int missingCopies, @Nullable String problem, boolean refilling) {}
+  /** As in {@link StoreStatus}. */
+  public record Store(long diskBytes, int missingCopies, @Nullable String problem) {}
 
   /**
    * One of its checkers.

@@ -21,15 +21,15 @@ public interface Peer {
    * What only a status needs, and costs too much for {@link #health}.
    *
    * @param hosts the shippers that are connected to it
-   * @param doubts what its store has not been able to look at
-   * @param missingCopies as in its health, and those that only the ledger's lists show
+   * @param blindSpots what its store has not been able to look at
+   * @param missingCopies as in its health, and those that only the ledger's lengths show
    * @param unfillable some of them, with a hole that no other store has offered to fill
    * @param checkerDiskBytes its checkers' scratch files and snapshots
    * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
    */
   record Inventory(
       List<StoreStatus.Host> hosts,
-      StoreStatus.Doubts doubts,
+      StoreStatus.BlindSpots blindSpots,
       int missingCopies,
       List<StoreStatus.Lack> unfillable,
       long checkerDiskBytes,
@@ -54,8 +54,6 @@ public interface Peer {
   NodeHealth health();
 
   Inventory inventory();
-
-  Stock stock();
 
   Index index(Job job);
 

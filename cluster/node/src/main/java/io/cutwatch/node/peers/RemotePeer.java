@@ -36,11 +36,6 @@ public final class RemotePeer implements Peer {
   }
 
   @Override
-  public Stock stock() {
-    return get(Stock.class, "/peer/stock");
-  }
-
-  @Override
   public Index index(Job job) {
     return get(Index.class, job.target("/peer/index"));
   }

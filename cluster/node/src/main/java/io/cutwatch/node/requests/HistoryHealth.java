@@ -49,6 +49,11 @@ final class HistoryHealth {
     return stored;
   }
 
+  /** Those that have confirmed bytes, whether or not a store still has them. */
+  Set<Long> confirmed() {
+    return ledger.confirmedLengths(run).keySet();
+  }
+
   /** Those of which a shipper brings news. It takes a moment to tell. */
   Set<Long> arriving() {
     try {

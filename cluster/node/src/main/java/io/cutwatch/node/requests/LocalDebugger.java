@@ -11,6 +11,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Shortage;
 import io.cutwatch.api.Slices;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
@@ -72,6 +73,7 @@ public class LocalDebugger implements Debugger {
   private final Ledger ledger;
   private final Peers peers;
   private final Reports reports;
+  private final Leaves leaves;
   private final WatchRequests watchRequests;
   private final Supplier<UUID> requestIds;
 
@@ -84,6 +86,7 @@ public class LocalDebugger implements Debugger {
     this.requestIds = requestIds;
     ledger = parts.ledger();
     peers = parts.peers();
+    leaves = new Leaves(ledger.view(), peers);
     reports = new Reports(ledger.view(), peers);
     watchRequests =
         shared != null ? shared : new WatchRequests(ledger.view(), this::caughtUp, this::commit);
@@ -165,22 +168,24 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void abandon(String run, Abandon what) {
-    commitOnce(
-        () -> {
-          if (what.kind() == Abandon.Kind.HOST) {
-            return new Command.AbandonHost(run, what.name(), connectedSpools(what.name()));
-          }
-          var known =
-              new Losses(
-                  ledger.view().run(run),
-                  new HistoryHealth(ledger.view(), peers, run),
-                  reports.report(run));
-          return new Command.LoseAll(
-              run,
-              what.kind() == Abandon.Kind.HISTORY
-                  ? known.ofHistory(what.name())
-                  : known.ofProcess(what.name()));
-        });
+    caughtUp().run(run);
+    leaves.abandon(run, () -> commitOnce(() -> lossOf(run, what)), this::commitHarmless);
+  }
+
+  private Command lossOf(String run, Abandon what) {
+    if (what.kind() == Abandon.Kind.HOST) {
+      return new Command.AbandonHost(run, what.name(), connectedSpools(what.name()));
+    }
+    var known =
+        new Losses(
+            ledger.view().run(run),
+            new HistoryHealth(ledger.view(), peers, run),
+            reports.report(run));
+    return new Command.LoseAll(
+        run,
+        what.kind() == Abandon.Kind.HISTORY
+            ? known.ofHistory(what.name())
+            : known.ofProcess(what.name()));
   }
 
   private List<Long> connectedSpools(String host) {
@@ -380,6 +385,18 @@ public class LocalDebugger implements Debugger {
   }
 
   @Override
+  public Shortage shortage(Address node) {
+    caughtUp();
+    return leaves.shortage(node);
+  }
+
+  @Override
+  public void acceptLoss(Address node, Shortage shown) {
+    caughtUp();
+    leaves.acceptLoss(node, shown, this::commitHarmless);
+  }
+
+  @Override
   public void close() {
     parts.changes().close();
     peers.close();
@@ -407,6 +424,11 @@ public class LocalDebugger implements Debugger {
 
   public void commit(Command command) {
     commit(requestIds.get(), command);
+  }
+
+  /** For one of a request's several commands, all of which may be repeated. */
+  private void commitHarmless(Command command) {
+    commit(UUID.randomUUID(), command);
   }
 
   private void commit(UUID request, Command command) {

@@ -8,6 +8,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.node.handover.LossAcceptance;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.watch.Names;
 import java.util.HashMap;
@@ -54,7 +55,9 @@ final class Losses {
 
   List<RunFacts.Loss> ofHistory(String id) {
     long history = HistoryIds.parse(id);
-    String process = processByHistory.get(history);
+    String process =
+        processByHistory.getOrDefault(
+            history, health.confirmed().contains(history) ? LossAcceptance.UNKNOWN_PROCESS : null);
     if (process == null) {
       throw unknown("history", id);
     }

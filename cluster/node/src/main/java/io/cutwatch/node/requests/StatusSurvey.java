@@ -85,7 +85,7 @@ final class StatusSurvey {
       problems.add("it is leaving; keep its disk until `cutwatch cluster leave` has ended well");
     }
     Peer.Inventory inventory = inventories.get(address);
-    problems.addAll(doubts(inventory));
+    problems.addAll(blindSpots(inventory));
     if (inventory != null) {
       holeInEveryCopy(inventory).ifPresent(problems::add);
     }
@@ -104,23 +104,26 @@ final class StatusSurvey {
   }
 
   /** Why a node may miss more copies than it counts. A silent node has a problem of its own. */
-  private List<String> doubts(Peer.@Nullable Inventory inventory) {
+  private List<String> blindSpots(Peer.@Nullable Inventory inventory) {
     if (inventory == null) {
       return List.of("it did not say in time whether it can count its missing copies");
     }
-    List<String> doubts = new ArrayList<>();
+    List<String> blindSpots = new ArrayList<>();
     List<String> unheard =
         health.keySet().stream()
             .map(node -> node.store().toString())
-            .filter(inventory.doubts().unheard()::contains)
+            .filter(inventory.blindSpots().unheard()::contains)
             .toList();
     if (!unheard.isEmpty()) {
-      doubts.add(
+      blindSpots.add(
           "copies may be missing: it has not heard from the stores at "
               + String.join(", ", unheard));
     }
-    inventory.doubts().unreadable().forEach(file -> doubts.add("its store cannot read " + file));
-    return doubts;
+    inventory
+        .blindSpots()
+        .unreadable()
+        .forEach(file -> blindSpots.add("its store cannot read " + file));
+    return blindSpots;
   }
 
   /** A hole in only some copies is about to be filled, and abandoning its history is final. */
@@ -129,7 +132,7 @@ final class StatusSurvey {
     boolean allHeard =
         inventories.size() == nodes
             && inventories.values().stream()
-                .allMatch(each -> each.doubts().equals(StoreStatus.Doubts.NONE));
+                .allMatch(each -> each.blindSpots().equals(StoreStatus.BlindSpots.NONE));
     return inventory.unfillable().stream()
         .filter(
             hole -> allHeard && holes.getOrDefault(hole, 0L) >= Math.min(nodes, Placement.COPIES))

@@ -196,7 +196,7 @@ class ArmingTurnsTest {
         new JobSnapshots(
             new JobSnapshots.Config(
                 ledger, histories, root, Donors.NONE, time, Runnable::run, true));
-    var context = new NodeContext(time, ledger, histories, saved, memory, NodeContext::noCensus);
+    var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole("r"), context);
     checker.runIsNow(ledger.view().run("r"), true);
     return checker;

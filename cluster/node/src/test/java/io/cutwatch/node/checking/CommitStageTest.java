@@ -121,7 +121,7 @@ class CommitStageTest implements DetectionBatches.Timer {
             new JobSnapshots.Config(
                 ledger, histories, root, Donors.NONE, time, Runnable::run, true));
     var memory = new MemoryAccount(64 << 20);
-    var context = new NodeContext(time, ledger, histories, saved, memory, NodeContext::noCensus);
+    var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole("r"), context);
     checker.runIsNow(ledger.view().run("r"), true);
     return checker;

@@ -36,7 +36,7 @@ class HealthRoundTest {
         1,
         0,
         0,
-        new NodeHealth.Store(0, missingCopies, null, false),
+        new NodeHealth.Store(0, missingCopies, null),
         List.of(new NodeHealth.Checking(JOB, behind, null, 0)));
   }
 }

@@ -276,7 +276,7 @@ class JobPlacementTest {
         1,
         0,
         0,
-        new NodeHealth.Store(0, 0, null, false),
+        new NodeHealth.Store(0, 0, null),
         jobs(node).stream()
             .map(
                 job ->

@@ -428,7 +428,7 @@ class ResumptionTest {
               new JobSnapshots.Config(
                   ledger, store, directory, donors, time, this::inBackground, true));
       var memory = new MemoryAccount(32 << 20);
-      var context = new NodeContext(time, ledger, store, snapshots, memory, NodeContext::noCensus);
+      var context = new NodeContext(time, ledger, store, snapshots, memory);
       new CheckerHost(checkers, context, run -> checks ? Set.of(JOB) : Set.of(), job -> true)
           .start();
       nodes.add(this);

@@ -339,7 +339,7 @@ class RunCheckerTest {
     var saved =
         new JobSnapshots(
             new JobSnapshots.Config(ledger, histories, root, donors, time, Runnable::run, true));
-    var context = new NodeContext(time, ledger, histories, saved, memory, NodeContext::noCensus);
+    var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole(run), context);
     checker.runIsNow(ledger.view().run(run), first);
     return checker;

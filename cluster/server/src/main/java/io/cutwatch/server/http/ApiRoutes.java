@@ -15,6 +15,7 @@ import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Settled;
+import io.cutwatch.api.Shortage;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
@@ -110,6 +111,7 @@ public final class ApiRoutes implements Routes {
         "/api/search",
         granted(r -> pageBytes(r, DetectionSearch.MAX_BATCH), r -> answer(r, search(r))));
     routes.get("/api/settled", onceServing(this::awaitSettled));
+    routes.get("/api/shortage", query(r -> debugger.shortage(address(r))));
     routes.get("/api/timings", query(r -> debugger.timings(run(r))));
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
@@ -135,8 +137,13 @@ public final class ApiRoutes implements Routes {
             (d, r) ->
                 d.rearmWatch(run(r), text(r, "watch"), Routes.optionalNumber(r, "since_micros"))));
     routes.delete("/api/hosts", change((d, r) -> d.forgetHost(text(r, "host"))));
-    routes.delete(
-        "/api/members", change((d, r) -> d.removeMember(Address.parse(text(r, "address")))));
+    routes.delete("/api/members", change((d, r) -> d.removeMember(address(r))));
+    routes.post(
+        "/api/shortage", change((d, r) -> d.acceptLoss(address(r), body(r, Shortage.class))));
+  }
+
+  private static Address address(Context request) {
+    return Address.parse(text(request, "address"));
   }
 
   private void detections(Context request) throws IOException {

@@ -22,7 +22,6 @@ public final class PeerRoutes implements Routes {
   public void addTo(RoutesConfig routes) {
     routes.get("/peer/health", request -> answer(request, local.health()));
     routes.get("/peer/inventory", request -> answer(request, local.inventory()));
-    routes.get("/peer/stock", request -> answer(request, local.stock()));
     routes.get("/peer/index", request -> answer(request, local.index(job(request))));
     routes.get(
         "/peer/explain",

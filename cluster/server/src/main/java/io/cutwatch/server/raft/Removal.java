@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.Refusals;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
@@ -47,15 +48,28 @@ final class Removal {
     }
     askLeader(new Request.Dismiss(node, true));
     Threads.await(ledger.submit(request, new Command.BeginLeave(node.toString())), PATIENCE);
-    handOverCopies.run();
+    int attempt = 0;
+    do {
+      handOverCopies.run();
+    } while (!finish(UUID.nameUUIDFromBytes((request + " end " + attempt++).getBytes(UTF_8))));
+  }
+
+  /** Returns false if the members have changed since the hand-over, which must then be redone. */
+  private boolean finish(UUID request) {
     // Otherwise the request is a repeat, or the node has joined again. The ledger knows which.
-    boolean leaving = ledger.view().leaving().contains(node.toString());
-    if (leaving) {
+    if (ledger.view().leaving().contains(node.toString())) {
       askLeader(new Request.Dismiss(node, false));
       awaitSuccessor();
     }
-    UUID end = UUID.nameUUIDFromBytes(("end of " + request).getBytes(UTF_8));
-    Threads.await(ledger.submit(end, new Command.EndLeave(node.toString())), PATIENCE);
+    try {
+      Threads.await(ledger.submit(request, new Command.FinishLeave(node.toString())), PATIENCE);
+      return true;
+    } catch (BadInputException e) {
+      if (Refusals.UNVERIFIED.equals(e.getMessage())) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private boolean isMember() {

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -110,7 +111,13 @@ class RaftLedgerTest extends ClusterFixture {
     cluster.until(() -> cluster.node(5).status().voters().size() == 5);
     int leader = cluster.leader(5);
     int stays = (leader + 1) % 6;
-    cluster.node(stays).removeNode(UUID.randomUUID(), cluster.address(leader), () -> {});
+    RaftLedger asked = cluster.node(stays);
+    String leaver = cluster.address(leader).toString();
+    Runnable handOver =
+        () ->
+            cluster.done(
+                asked.submit(new Command.RecordLengths(leaver, Map.of(), asked.view().epoch())));
+    asked.removeNode(UUID.randomUUID(), cluster.address(leader), handOver);
     cluster.stop(leader);
     cluster.record(stays, 10);
     for (int node = 0; node < 6; node++) {

@@ -99,7 +99,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void enrol(int via, Address member) {
-    done(node(via).submit(new Command.PutMember(new Member(member.toString(), Map.of()))));
+    done(node(via).submit(new Command.PutMember(new Member(member.toString()))));
   }
 
   RaftLedger start(int node, boolean initialise) {

@@ -153,8 +153,7 @@ class VoterTest extends VoterFixture {
     start(self, List.of(self));
     cluster.until(voter::leads);
     try (var members = LocalLedger.inMemory()) {
-      cluster.done(
-          members.submit(new Command.PutMember(new Member(absent.address().toString(), Map.of()))));
+      cluster.done(members.submit(new Command.PutMember(new Member(absent.address().toString()))));
       var leadership = new Leadership(voter, members.view());
       CompletableFuture<Boolean> change =
           leadership.apply(new Request.Apply(group, absent.address(), absent.id()));

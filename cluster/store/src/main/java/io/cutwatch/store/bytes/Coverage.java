@@ -101,6 +101,17 @@ public final class Coverage {
     return later == null ? offset : later.firstMissing(offset);
   }
 
+  /** How many of the bytes between two offsets cannot be had. */
+  public synchronized long countMissing(long history, long from, long to) {
+    long missing = 0;
+    for (long at = firstMissing(history, from); at < to; ) {
+      long until = Math.min(to, nextStart(history, at));
+      missing += until - at;
+      at = firstMissing(history, until);
+    }
+    return missing;
+  }
+
   /** Where the hole with this offset ends, or {@link Long#MAX_VALUE}. */
   public synchronized long nextStart(long history, long missing) {
     Ranges later = afterHoles.get(history);

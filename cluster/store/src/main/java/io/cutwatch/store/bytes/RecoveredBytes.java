@@ -1,31 +1,42 @@
 package io.cutwatch.store.bytes;
 
+import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageCursor;
+import io.cutwatch.wire.StreamId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
- * The bytes of a partition that were in the log at the start, with no sign of being confirmed. They
- * may have been all the same, and this may be their last copy. Any thread may read it after the
- * start.
+ * The bytes of a partition that were in the log at the start, and are not known to be confirmed
+ * yet. They may have been all the same, and this may be their last copy. Thread-safe.
  */
 public final class RecoveredBytes {
-  private final Map<Long, Ranges> byHistory = new HashMap<>();
+  private final Map<StreamId, List<Message.Range>> byStream = new HashMap<>();
 
-  public void add(Page page) {
+  public synchronized void add(StreamId stream, Page page) {
+    List<Message.Range> ranges = byStream.computeIfAbsent(stream, id -> new ArrayList<>());
     for (PageCursor piece = new PageCursor(page); piece.next(); ) {
-      byHistory
-          .computeIfAbsent(piece.history(), history -> new Ranges())
-          .add(piece.offset(), piece.offset() + piece.length());
+      ranges.add(new Message.Range(piece.history(), piece.offset(), piece.length()));
     }
   }
 
-  /** The confirmed copies, with these bytes as further parts. */
-  public List<Copy> addedTo(List<Copy> confirmed) {
+  /** Call once the partition has them. It alone can then say whether it still does. */
+  public synchronized void remove(StreamId stream) {
+    byStream.remove(stream);
+  }
+
+  /**
+   * The confirmed copies, with these bytes as further parts. It asks for those last, so that it
+   * misses no bytes that move there meanwhile.
+   */
+  public List<Copy> addedTo(Supplier<List<Copy>> confirmed) {
+    Map<Long, Ranges> byHistory = byHistory();
     Map<Long, Copy> copies = new HashMap<>();
-    confirmed.forEach(copy -> copies.put(copy.history(), copy));
+    confirmed.get().forEach(copy -> copies.put(copy.history(), copy));
     byHistory.forEach(
         (history, recovered) -> {
           Copy copy = copies.getOrDefault(history, new Copy(history, 0, List.of()));
@@ -37,5 +48,17 @@ public final class RecoveredBytes {
           copies.put(history, new Copy(history, copy.length(), rest.after(-1)));
         });
     return List.copyOf(copies.values());
+  }
+
+  private synchronized Map<Long, Ranges> byHistory() {
+    Map<Long, Ranges> byHistory = new HashMap<>();
+    byStream.values().stream()
+        .flatMap(List::stream)
+        .forEach(
+            range ->
+                byHistory
+                    .computeIfAbsent(range.history(), history -> new Ranges())
+                    .add(range.offset(), range.offset() + range.length()));
+    return byHistory;
   }
 }

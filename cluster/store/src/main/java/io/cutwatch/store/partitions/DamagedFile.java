@@ -36,7 +36,7 @@ public final class DamagedFile {
     return nowMillis >= tryAtMillis;
   }
 
-  boolean isGone() {
+  public boolean isGone() {
     return gone;
   }
 

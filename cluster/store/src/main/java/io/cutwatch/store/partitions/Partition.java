@@ -1,6 +1,7 @@
 package io.cutwatch.store.partitions;
 
 import io.cutwatch.store.bytes.BlockPool;
+import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.store.bytes.Coverage;
 import io.cutwatch.store.bytes.Read;
 import io.cutwatch.store.bytes.RecentBytes;
@@ -10,6 +11,7 @@ import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -21,6 +23,7 @@ public final class Partition {
   public final int group;
   public final Coverage coverage = new Coverage();
   public final RecoveredBytes recovered = new RecoveredBytes();
+  public final ReadBack readBack = new ReadBack();
   public final RecentBytes recent;
   public final Segments segments;
   public final SegmentFiles files;
@@ -62,8 +65,15 @@ public final class Partition {
     }
   }
 
+  /** How far each of its histories goes. */
+  public List<Copy> copies() {
+    recent.transpose();
+    return coverage.copies();
+  }
+
   /** Works out its coverage afresh. Call after loading its segments, or losing some. */
   public void recount() {
+    readBack.startOver();
     synchronized (recent) {
       synchronized (segments) {
         synchronized (coverage) {
@@ -88,10 +98,15 @@ public final class Partition {
     return segments.firstMissing(range.history(), from) >= range.offset() + range.length();
   }
 
-  public Message.Holding holding(Coverage.Length of, boolean filedToo) {
+  /** Whether its segments have all of a history up to a length that is not trimmed. */
+  public boolean hasFiled(long history, long length) {
+    return segments.firstMissing(history, run.start(history)) >= length;
+  }
+
+  public Message.Holding holding(Coverage.Length of, boolean verifiedToo) {
     long start = run.start(of.history());
-    long filed = !filedToo ? 0 : segments.firstMissing(of.history(), start);
-    return new Message.Holding(of.history(), start, of.length(), filed, of.aliveMicros());
+    long verified = !verifiedToo ? 0 : readBack.bytes().firstMissing(of.history(), start);
+    return new Message.Holding(of.history(), start, of.length(), verified, of.aliveMicros());
   }
 
   public long diskBytes() {

@@ -39,10 +39,6 @@ public record Segment(String directory, int group, long first, long last, long n
         disk.size(directory + "/" + name));
   }
 
-  public static boolean isFile(String path) {
-    return NAME.matcher(path.substring(path.indexOf('/') + 1)).matches();
-  }
-
   String file() {
     return directory + "/segment-" + group + "-" + first + "-" + last + "-" + number;
   }

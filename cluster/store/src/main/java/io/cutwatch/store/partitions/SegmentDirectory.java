@@ -1,5 +1,6 @@
 package io.cutwatch.store.partitions;
 
+import io.cutwatch.store.bytes.Coverage;
 import io.cutwatch.store.disk.DamageException;
 import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.Records;
@@ -52,6 +53,12 @@ public final class SegmentDirectory {
       throw new DamageException(file);
     }
     return new SegmentDirectory(Records.versioned(record, file, Records.VERSION));
+  }
+
+  void cover(Coverage coverage) {
+    for (int i = 0; i < size(); i++) {
+      coverage.add(histories[i], offsets[i], end(i), 0);
+    }
   }
 
   int size() {

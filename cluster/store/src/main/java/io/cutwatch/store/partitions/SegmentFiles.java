@@ -106,9 +106,7 @@ public final class SegmentFiles {
         throw e;
       }
       segments.add(made, directory);
-      for (int i = 0; i < directory.size(); i++) {
-        partition.coverage.add(directory.histories[i], directory.offsets[i], directory.end(i), 0);
-      }
+      directory.cover(partition.coverage);
     }
   }
 
@@ -209,6 +207,18 @@ public final class SegmentFiles {
       install(segments.all().stream().filter(each -> !each.equals(segment)).toList());
     }
     segments.suspects.remove(segment);
+  }
+
+  /** As {@link #check}, and adds a sound segment to the partition's {@link ReadBack}. */
+  public void readBack(Segment segment) throws IOException {
+    long starts = partition.readBack.starts();
+    check(segment);
+    if (segments.all().contains(segment)) {
+      SegmentDirectory directory = directories.of(segment);
+      partition.readBack.add(segment, directory, starts);
+      directory.cover(
+          partition.coverage); // Followers are told of the histories that it marks as changed.
+    }
   }
 
   private boolean setAsideIfDamaged(Segment segment) throws IOException {

@@ -5,7 +5,6 @@ import io.cutwatch.store.disk.Disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +20,6 @@ public final class SetAside {
 
   private final Disk disk;
   private final List<DamagedFile> files = new CopyOnWriteArrayList<>();
-  private final AtomicInteger everFound = new AtomicInteger();
 
   public SetAside(Disk disk) {
     this.disk = disk;
@@ -30,7 +28,6 @@ public final class SetAside {
   /** Takes up a file that was found at the start, if it had been set aside. */
   public void recover(String directory, String name) {
     if (NAME.matcher(name).matches()) {
-      everFound.incrementAndGet();
       files.add(new DamagedFile(disk, directory + "/" + name));
     }
   }
@@ -38,7 +35,6 @@ public final class SetAside {
   /** Returns once the new name is durable, or a later merge could pass for the file's successor. */
   public void add(Segment segment, DamageException cause) throws IOException {
     LOG.warn("{}. The store will read what it can, and fetch the rest", cause.getMessage());
-    everFound.incrementAndGet();
     if (disk.size(segment.file()) == 0) {
       disk.delete(segment.file());
       return;
@@ -60,10 +56,6 @@ public final class SetAside {
   public @Nullable DamagedFile due(long nowMillis) {
     files.removeIf(DamagedFile::isGone);
     return files.stream().filter(file -> file.isDue(nowMillis)).findFirst().orElse(null);
-  }
-
-  public int everFound() {
-    return everFound.get();
   }
 
   public List<DamagedFile> files() {

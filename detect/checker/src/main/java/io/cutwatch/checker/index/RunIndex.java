@@ -1,7 +1,6 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.HistorySource;
-import io.cutwatch.checker.StoredLengths;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
@@ -88,7 +87,7 @@ public final class RunIndex {
   private @Nullable Set<String> roster;
   private GlobIndex rosterIndex = new GlobIndex(List.of());
   private boolean lostAHost;
-  private StoredLengths stored = StoredLengths.NO_MORE;
+  private Map<Long, Long> stored = Map.of();
   private int endedCount;
 
   /**
@@ -375,23 +374,15 @@ public final class RunIndex {
     changed();
   }
 
-  public void setStored(StoredLengths lengths) {
+  public void setStored(Map<Long, Long> lengths) {
     stored = lengths;
-    lengths.byHistory().keySet().forEach(this::timeline);
+    lengths.keySet().forEach(this::timeline);
     changed();
   }
 
-  /** The most that the stores may hold of a history. */
+  /** How much the stores hold of a lost history. */
   long storedLength(long history) {
-    return stored.isCertain()
-        ? timeline(history).readProgress().length(stored.byHistory().getOrDefault(history, 0L))
-        : Long.MAX_VALUE;
-  }
-
-  /** Whether the stores may hold some of a lost history that has not come here. */
-  public boolean lacksLostHistory() {
-    return !stored.isCertain()
-        || timelines.stream().anyMatch(each -> each.lossCause() != null && each.isAwaited());
+    return timeline(history).readProgress().length(stored.getOrDefault(history, 0L));
   }
 
   public boolean hasEveryList() {

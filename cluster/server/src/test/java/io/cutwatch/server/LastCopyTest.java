@@ -11,6 +11,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.launch.FreePorts;
+import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.RemotePeer;
@@ -46,10 +47,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** A replaced store has heard every other, while what it lost still has one copy. */
 @Timeout(240)
 @Tag("slow")
-class EarlyVouchingTest {
+class LastCopyTest {
   private static final String RUN = "run";
   private static final String CONTENT = "the history's bytes";
-  private static final Duration SEVERAL_REVIEWS = Duration.ofSeconds(3);
 
   @TempDir Path root;
 
@@ -104,6 +104,8 @@ class EarlyVouchingTest {
     client.startRun(RUN, RunStart.watching(List.of()));
     stop(absent);
     confirm();
+    LedgerView ledger = Objects.requireNonNull(running.get(holder)).ledger().view();
+    eventually("it is recorded", () -> !ledger.confirmedLengths(RUN).isEmpty());
     stop(replaced);
     Directories.deleteTree(directory(replaced).resolve("store"));
     return toItsStore;
@@ -112,8 +114,9 @@ class EarlyVouchingTest {
   private void assertLeavesOnlyOnceCopied(Relay toItsStore, List<Address> nodes) {
     start(replaced, Start.RESTART);
     awaitServing(nodes);
-    eventually("it has heard all", () -> peer(replaced).inventory().doubts().unheard().isEmpty());
-    Threads.sleep(SEVERAL_REVIEWS);
+    eventually(
+        "it has heard all", () -> peer(replaced).inventory().blindSpots().unheard().isEmpty());
+
     stop(holder);
 
     assertThatThrownBy(() -> client.removeMember(holder)).hasMessageContaining("only copies");
@@ -121,9 +124,7 @@ class EarlyVouchingTest {
     toItsStore.silenceAt();
     start(holder, Start.JOIN);
     awaitServing(nodes);
-    for (Address node : nodes) {
-      eventually("it vouches", () -> !peer(node).health().store().refilling());
-    }
+    eventually("it is copied", () -> whole.equals(peer(absent).copies(RUN)));
     stop(holder);
     client.removeMember(holder);
     assertThat(peer(absent).copies(RUN)).isEqualTo(whole);

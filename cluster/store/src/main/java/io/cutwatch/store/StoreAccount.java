@@ -1,0 +1,91 @@
+package io.cutwatch.store;
+
+import io.cutwatch.store.bytes.Copy;
+import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.store.partitions.RunStorage;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.HistoryLength;
+import io.cutwatch.wire.Placement;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A store's account of the confirmed bytes that it has, for the ledger. Thread-safe. */
+public final class StoreAccount {
+  /**
+   * Where a store stands with the members.
+   *
+   * @param groups those that belong on it in this epoch
+   * @param mayRecord its {@link #lengths} cover all that a leave of this epoch must get from it
+   */
+  public record Standing(long epoch, Set<Integer> groups, boolean mayRecord) {}
+
+  private final StoreCatalog catalog;
+  private final FileKeeper files;
+  private final Clock clock;
+  private volatile @Nullable Standing standing;
+
+  StoreAccount(StoreCatalog catalog, FileKeeper files, Clock clock) {
+    this.catalog = catalog;
+    this.files = files;
+    this.clock = clock;
+  }
+
+  void publish(long epoch, Set<Integer> groups, boolean mayRecord) {
+    standing = new Standing(epoch, groups, mayRecord);
+  }
+
+  /** Null before the store's first view. */
+  public @Nullable Standing standing() {
+    return standing;
+  }
+
+  /** Rises whenever the run's {@link #lengths} may have changed. It costs far less. */
+  public long version(String run) {
+    return partitionsOf(run).stream().mapToLong(each -> each.coverage.version()).sum();
+  }
+
+  /** In the order of the histories' ids. */
+  public List<HistoryLength> lengths(String run) {
+    List<HistoryLength> lengths = new ArrayList<>();
+    for (Partition partition : partitionsOf(run)) {
+      for (Copy copy : partition.copies()) {
+        lengths.add(new HistoryLength(copy.history(), copy.length(), copy.end()));
+      }
+    }
+    lengths.sort(Comparator.comparingLong(HistoryLength::history));
+    return lengths;
+  }
+
+  /**
+   * Has the store file a history up to a length, and read it back. Repeat it until it returns 0.
+   *
+   * @return the untrimmed bytes that it has yet to fetch, plus those that it has yet to read back
+   */
+  public long verify(String name, long history, long length) {
+    RunStorage run = catalog.run(name);
+    Partition partition = run == null ? null : run.partitions.get(Placement.groupOf(history));
+    if (run == null || partition == null) {
+      return 2 * length;
+    }
+    long start = run.start(history);
+    long unread = partition.readBack.bytes().countMissing(history, start, length);
+    if (unread == 0) {
+      return 0;
+    }
+    partition.readBack.want(clock.millis());
+    long missing = partition.coverage.countMissing(history, start, length);
+    if (missing == 0 && !partition.hasFiled(history, length)) {
+      files.fileSoon();
+    }
+    return missing + unread;
+  }
+
+  private Collection<Partition> partitionsOf(String name) {
+    RunStorage run = catalog.run(name);
+    return run == null ? List.of() : run.partitions.values();
+  }
+}
