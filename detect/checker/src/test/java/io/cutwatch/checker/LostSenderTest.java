@@ -58,6 +58,7 @@ class LostSenderTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMatchThatTheyCouldRuleOutIsAGapAndNoAlarm(boolean aTellsC) {
+    tellB(false);
     set(b, "busy", true);
     set(a, "up", true);
     set(a, "up", false);
