@@ -302,14 +302,6 @@ public final class Store {
     List<Mirror> mirrors = new ArrayList<>();
     for (String name : repairer.mirroredRuns()) {
       Mirror mirror = catalog.findOrMakeRun(name).mirror;
-      if (mirror != null) {
-        mirror.raiseLowered(
-            history ->
-                catalog
-                    .partition(name, Placement.groupOf(history))
-                    .coverage
-                    .firstMissing(history, 0));
-      }
       if (mirror != null && mirror.cache.bytes() > 0) {
         mirrors.add(mirror);
       }
@@ -334,6 +326,7 @@ public final class Store {
     transposing = false;
     if (++rounds % TICKS_PER_HOLDINGS == 0) {
       followers.forEach(FollowerSession::tellHoldings);
+      catalog.partitions().forEach(Partition::tellMirror);
       log.closeFile();
     }
     repairer.review();

@@ -74,6 +74,17 @@ class ReadErrorTest {
   }
 
   @Test
+  void andOfThoseBehindAHoleThatWasThereBeforeIt() {
+    node.disk.unreadable = (file, position) -> position == 0;
+    meetTheError();
+    node.store.mirror(RUN, true);
+
+    node.disk.unreadable = (file, position) -> false;
+    node.ticks(LONGER_THAN_ANY_PAUSE);
+    assertThat(node.lengths(RUN)).containsEntry(HISTORY, (long) length);
+  }
+
+  @Test
   void anErrorThatOutlastsARestartLosesNothing() throws IOException {
     node.disk.unreadable = (file, position) -> true;
     meetTheError();

@@ -10,10 +10,7 @@ import io.cutwatch.store.bytes.RecentBytes;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageCursor;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.LongUnaryOperator;
 
 /**
  * A run as the node that checks it sees it: every confirmed byte, whichever stores keep it. It
@@ -36,7 +33,7 @@ public final class Mirror {
   private final GrowthListener listener;
   private final FetchedBytes fetched;
   private final long number;
-  private final Set<Long> lowered = new LinkedHashSet<>();
+
   private volatile long ageAtMillis;
 
   /** No other mirror of this store has had its {@code number}. */
@@ -114,20 +111,12 @@ public final class Mirror {
 
   /** No store could serve a history as far as was said. It now goes only so far. */
   public void lower(long id, long length) {
-    lowered.add(id);
+
     synchronized (coverage) {
       int row = coverage.row(id);
       coverage.clearAt(row);
       coverage.addAt(row, 0, length, 0);
     }
-  }
-
-  /**
-   * Bytes that this store could not read may come back from its own disk, with no peer to offer
-   * them.
-   */
-  public void raiseLowered(LongUnaryOperator ownLength) {
-    lowered.forEach(id -> raise(id, ownLength.applyAsLong(id), 0));
   }
 
   /** Fills in what is cached. Any thread may call this. */

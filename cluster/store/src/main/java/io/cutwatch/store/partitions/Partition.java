@@ -8,6 +8,7 @@ import io.cutwatch.store.bytes.RecentBytes;
 import io.cutwatch.store.bytes.RecoveredBytes;
 import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.StoreLimits;
+import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.io.IOException;
@@ -37,6 +38,8 @@ public final class Partition {
   public boolean trimmed;
 
   public long repairAgainAtMillis;
+
+  private long toldMirrorVersion;
 
   public Partition(
       RunStorage run,
@@ -69,6 +72,19 @@ public final class Partition {
   public List<Copy> copies() {
     recent.transpose();
     return coverage.copies();
+  }
+
+  /**
+   * A hole that is filled can make a history longer here than any page or peer has said. For the
+   * store's thread.
+   */
+  public void tellMirror() {
+    Mirror mirror = run.mirror;
+    if (mirror != null) {
+      long before = toldMirrorVersion;
+      toldMirrorVersion = coverage.version();
+      coverage.changedSince(before).forEach(each -> mirror.raise(each.history(), each.length(), 0));
+    }
   }
 
   /** Works out its coverage afresh. Call after loading its segments, or losing some. */
