@@ -1,9 +1,9 @@
-# In a flood, the `commit` stage reads too long
+# In a flood, the `commit` stage read too long
 
-Open. A documented limit of [paced commits](../../docs/ledger.md#detections). Only the measurement is wrong: the detection is committed and delivered sooner than the stage says.
+A side effect of [paced commits](../../docs/ledger.md#detections). Only the measurement was wrong: the detection was committed and delivered sooner than the stage said.
 
-**Cause.** `Stopwatch` ends the stage when the outbox is answered. `DetectionBatches` puts that answer off until just before the next batch, so that the batch takes all that has been found.
+**Cause.** `Stopwatch` ended the stage when the outbox was answered. `DetectionBatches` puts that answer off until just before the next batch, so that the batch takes all that has been found.
 
-**Not tried.** The answer could carry the time of the commit, but `Ledger.submit` has no result. Or the outbox could look up each timed detection whenever the ledger gains some.
+**Fix.** `Ledger.record` takes what to run at the commit itself, apart from the answer. The ledger's listeners would not have done, since they are paced too, by up to 50 ms.
 
-**Test.** `CommitStageTest.itDoesInAFloodToo`, expected to fail. In its simulated time each stage past the burst reads 18 ms too long.
+**Test.** `CommitStageTest.itDoesInAFloodToo`. In its simulated time each stage past the burst read 18 ms too long, and is now exact.

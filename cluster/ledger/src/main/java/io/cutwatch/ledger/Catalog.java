@@ -60,6 +60,8 @@ final class Catalog {
     }
     var run = new RunRecord(lastRunId + 1, name, command.nowMicros(), command.onlyTheseHosts());
     run.retention = RetentionRecord.of(command);
+    Long tolerance = command.clockToleranceMicros();
+    run.clocks = tolerance == null ? null : new RunClocks(tolerance);
     run.describe(command.roster(), command.hosts());
     run.addWatches(command.watches());
     registry.all().forEach(host -> run.hostRegistered(host, List.of()));

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.ForgetHost.class),
   @JsonSubTypes.Type(Command.ListHistories.class),
   @JsonSubTypes.Type(Command.DoubtList.class),
+  @JsonSubTypes.Type(Command.ReportClock.class),
   @JsonSubTypes.Type(Command.Lose.class),
   @JsonSubTypes.Type(Command.LoseAll.class),
   @JsonSubTypes.Type(Command.AbandonHost.class),
@@ -63,6 +65,7 @@ public sealed interface Command {
    * @param hosts must list their histories at the finish, besides those that are registered
    * @param onlyTheseHosts registered hosts take no part, as when a trace is played
    * @param retainMillis null to trim no history
+   * @param clockToleranceMicros null in logs before version 7, whose runs take clocks to agree
    */
   record StartRun(
       String run,
@@ -71,8 +74,20 @@ public sealed interface Command {
       List<WatchSpec> watches,
       long nowMicros,
       boolean onlyTheseHosts,
-      @Nullable Long retainMillis)
+      @Nullable Long retainMillis,
+      @Nullable Long clockToleranceMicros)
       implements Command {
+    public StartRun(
+        String run,
+        @Nullable List<String> roster,
+        List<String> hosts,
+        List<WatchSpec> watches,
+        long nowMicros,
+        boolean onlyTheseHosts,
+        @Nullable Long retainMillis) {
+      this(run, roster, hosts, watches, nowMicros, onlyTheseHosts, retainMillis, null);
+    }
+
     public StartRun(
         String run,
         @Nullable List<String> roster,
@@ -218,6 +233,11 @@ public sealed interface Command {
   record DoubtList(
       @Nullable String run, String host, long spool, String cause, Map<Long, Long> unlessListed)
       implements OfHost {}
+
+  /** As {@link io.cutwatch.wire.HostRequest.ReportClock}. */
+  record ReportClock(
+      String run, String host, List<Long> references, Clocks.@Nullable Breach breach, long breachId)
+      implements Command {}
 
   /** Records for good that the rest of a history, or a process that never appeared, is lost. */
   record Lose(String run, RunFacts.Loss loss) implements Command {}

@@ -17,6 +17,8 @@ public final class DataPath {
   public static Command commandFor(HostRequest request) {
     if (request instanceof HostRequest.Register r) {
       return new Command.RegisterHost(r.host().name(), r.host().spool(), r.earlierSpools());
+    } else if (request instanceof HostRequest.ReportClock r) {
+      return new Command.ReportClock(r.run(), r.host(), r.references(), r.breach(), r.breachId());
     } else if (request instanceof HostRequest.Retire r) {
       return new Command.RetireHost(r.host().name(), r.host().spool(), r.runs(), r.stays());
     } else if (request instanceof HostRequest.ListHistories r) {
@@ -49,7 +51,8 @@ public final class DataPath {
               finished ? RunState.FINISHED : RunState.RUNNING,
               finished ? ledger.awaitedHosts(run.name()) : List.of(),
               run.startedMicros(),
-              ledger.deliveringHosts(run.name())));
+              ledger.deliveringHosts(run.name()),
+              run.facts().clocks().toleranceMicros()));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

@@ -47,6 +47,7 @@ public final class DetectionBatches implements AutoCloseable {
   private static final class Batch {
     final List<RecordDetections> parts = new ArrayList<>();
     final List<CompletableFuture<Void>> answers = new ArrayList<>();
+    final List<Runnable> onCommit = new ArrayList<>();
     long bytes;
   }
 
@@ -57,11 +58,18 @@ public final class DetectionBatches implements AutoCloseable {
   }
 
   /** As {@link Ledger#submit}. */
-  @SuppressWarnings("CollectionUndefinedEquality") // Futures are told apart by identity.
   public CompletableFuture<Void> submit(RecordDetections part) {
+    return submit(part, () -> {});
+  }
+
+  /** As {@link Ledger#record}. */
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are told apart by identity.
+  public CompletableFuture<Void> submit(RecordDetections part, Runnable onCommit) {
     long bytes = part.detections().stream().mapToLong(found -> found.bytes().length).sum();
     if (bytes >= FULL_BYTES) {
-      return commit.apply(part);
+      CompletableFuture<Void> outcome = commit.apply(part);
+      outcome.thenRun(onCommit);
+      return outcome;
     }
     var answer = new CompletableFuture<Void>();
     unanswered.add(answer);
@@ -78,6 +86,7 @@ public final class DetectionBatches implements AutoCloseable {
       first = batch.parts.isEmpty();
       batch.parts.add(part);
       batch.answers.add(answer);
+      batch.onCommit.add(onCommit);
       batch.bytes += bytes;
       full = batch.bytes >= FULL_BYTES;
       if (full) {
@@ -114,6 +123,9 @@ public final class DetectionBatches implements AutoCloseable {
         .whenComplete((ignored, failure) -> sent.cancel(false));
     sent.whenComplete(
         (ignored, failure) -> {
+          if (failure == null) {
+            batch.onCommit.forEach(Runnable::run);
+          }
           long waitNanos = nanosToNextBatch() - NOTICE_NANOS;
           if (failure == null && batch.bytes < FULL_BYTES && waitNanos > 0) {
             timer.after(waitNanos, () -> answer(batch, null));

@@ -25,6 +25,17 @@ public interface Ledger extends AutoCloseable {
     return submit(UUID.randomUUID(), command);
   }
 
+  /**
+   * As {@link #submit}. The answer to detections may be put off, so {@code onCommit} runs as soon
+   * as the view has them.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller gets any failure.
+  default CompletableFuture<Void> record(Command.RecordDetections found, Runnable onCommit) {
+    CompletableFuture<Void> outcome = submit(found);
+    outcome.thenRun(onCommit);
+    return outcome;
+  }
+
   /** Completes once {@link #view} has everything that any node had shown when this was called. */
   CompletableFuture<Void> barrier();
 

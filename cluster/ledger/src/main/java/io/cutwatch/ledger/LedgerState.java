@@ -207,6 +207,9 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.ListHistories list) {
       catalog.list(list);
       return list.run();
+    } else if (command instanceof Command.ReportClock report) {
+      catalog.run(report.run()).reportClock(report);
+      return report.run();
     } else if (command instanceof Command.Lose lose) {
       catalog.run(lose.run()).lose(lose.loss());
       return lose.run();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
@@ -41,6 +42,10 @@ final class RunRecord {
   private int largestDetectionBytes;
 
   @Nullable RetentionRecord retention;
+
+  /** Null in a run from before version 7. */
+  @Nullable RunClocks clocks;
+
   final Map<String, WatchRecord> watches = new LinkedHashMap<>();
   final RunLengths lengths = new RunLengths();
 
@@ -346,6 +351,21 @@ final class RunRecord {
     return loss.history() == null ? loss.process() : loss.history();
   }
 
+  void reportClock(Command.ReportClock report) {
+    if (clocks != null) {
+      Clocks before = clocks();
+      clocks.take(report);
+      if (!clocks().equals(before)) {
+        factsChanged();
+      }
+    }
+  }
+
+  private Clocks clocks() {
+    boolean hasEveryList = finishedMicros != null && awaitedHosts().isEmpty();
+    return clocks == null ? Clocks.EXACT : clocks.toClocks(hasEveryList);
+  }
+
   void abandonHost(String host, List<Long> connected) {
     if (spools.abandon(name, host, connected)
         && !loseUnlisted("host \"" + host + "\" was abandoned")) {
@@ -415,7 +435,8 @@ final class RunRecord {
               finished,
               unconfirmed,
               List.copyOf(listed.values()),
-              List.copyOf(losses));
+              List.copyOf(losses),
+              clocks());
     }
     return facts;
   }

@@ -203,7 +203,10 @@ public final class EmbeddedNode extends LocalDebugger {
       throw new BadInputException("an embedded node trims no history; a retention needs a cluster");
     }
     List<String> hosts = Stream.concat(start.hosts().stream(), Stream.of(HOST)).toList();
-    super.startRun(run, new RunStart(start.roster(), hosts, start.watches()));
+    super.startRun(
+        run,
+        new RunStart(
+            start.roster(), hosts, start.watches(), true, null, 0, start.clockToleranceMicros()));
   }
 
   @Override

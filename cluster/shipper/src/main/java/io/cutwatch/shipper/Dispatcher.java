@@ -53,6 +53,7 @@ public final class Dispatcher {
   final Views views;
   final Registration registration;
   final Streams streams;
+  final ClockWatch clockWatch;
 
   private final Spools spools;
   private final Warnings warnings;
@@ -82,6 +83,7 @@ public final class Dispatcher {
     spools = world.spools();
     spoolTrouble = new Warnings(clock);
     requests = new Requests(clock, Requests.Lane.CHANGES);
+    clockWatch = new ClockWatch(host, clock, spools::clock, world.dialer(), requests::add);
     views = new Views(new ViewListener(), requests, clock);
     registration = new Registration(host, onlyRun == null, spools, requests, clock, this::greet);
     intake = new RunIntake(this, spools, onlyRun, world.endedKept());
@@ -105,6 +107,7 @@ public final class Dispatcher {
       findRuns(!viewHandled ? Depth.FRESH : now >= reportAtMillis ? Depth.REVIEW : Depth.GLANCE);
       viewHandled = true;
     }
+    clockWatch.tick(views.current(), placement.stores());
     intake.runs().forEach(run -> attempt(() -> run.discover(false)));
     long wallMillis = Math.round(arrivalMillis() / tickMillis) * tickMillis;
     ship(wallMillis);
@@ -137,7 +140,9 @@ public final class Dispatcher {
       routed = true;
       router.route(placement, streams.all());
     }
-    streams.write(clock);
+    if (!clockWatch.holdsBackPages()) {
+      streams.write(clock);
+    }
     long lazyTurn = wallMillis / Message.Hints.LAZY_MILLIS;
     for (StreamWriter stream : streams.all()) {
       stream.send(lazyTurn != lastLazyTurn);
@@ -189,7 +194,8 @@ public final class Dispatcher {
             shipments.size(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.released())).sum(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.confirmed())).sum(),
-            intake.problem().isEmpty() ? spoolTrouble.recent() : intake.problem());
+            intake.problem().isEmpty() ? spoolTrouble.recent() : intake.problem(),
+            clockWatch.offset());
     router.links().stream().filter(StoreLink::isWritable).forEach(link -> link.send(use));
   }
 

@@ -2,7 +2,9 @@ package io.cutwatch.shipper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.history.Origin;
 import io.cutwatch.os.Directories;
+import io.cutwatch.probe.spool.Host;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
@@ -10,6 +12,7 @@ import io.cutwatch.probe.spool.SpoolRun;
 import io.cutwatch.probe.spool.SpoolScan;
 import io.cutwatch.probe.spool.UnshippedMarks;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The spools under a root directory. */
 final class LocalSpools implements Spools {
@@ -32,6 +36,7 @@ final class LocalSpools implements Spools {
   private final UnshippedMarks marks;
   private final String listedFile;
   private final DirectoryWatch watch;
+  private final long machine;
   private List<String> runNames = List.of();
   private int staleMappings;
 
@@ -41,6 +46,16 @@ final class LocalSpools implements Spools {
     spool = new Spool(root.path);
     marks = new UnshippedMarks(root.path);
     watch = new DirectoryWatch(root.path);
+    try {
+      machine = Host.machine();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Origin clock() {
+    return new Origin(machine, 0, Host.bootMicros());
   }
 
   @Override
@@ -267,6 +282,14 @@ final class LocalSpools implements Spools {
     @Override
     public String process() {
       return reader.process();
+    }
+
+    @Override
+    public @Nullable Creation creation() {
+      long bootMillis = reader.bootStartMillis();
+      return bootMillis == 0
+          ? null
+          : new Creation(1_000 * reader.openedMillis(), 1_000 * bootMillis);
     }
 
     @Override

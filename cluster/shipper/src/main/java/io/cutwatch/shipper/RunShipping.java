@@ -138,6 +138,7 @@ final class RunShipping {
       shipment.wasDeliveredAt(end);
     }
     shipments.put(id, shipment);
+    dispatcher.clockWatch.spoolOpened(dispatcher.views.run(name), spool.creation());
     if (shipment.isShippable() && dispatcher.streams.add(shipment, spools)) {
       dispatcher.routeSoon();
     }
@@ -220,6 +221,9 @@ final class RunShipping {
       }
       archiveDeleted = archiveDeleted || (!markListed && spools.deleteSomeArchived());
       listEndings();
+      if (isDone()) {
+        dispatcher.clockWatch.drop(name);
+      }
       return;
     }
     if (lengthsAtFinish == null) {
@@ -242,6 +246,9 @@ final class RunShipping {
       if (shipment.isChanging() || (patient && shipment.confirmed() < entry.getValue())) {
         return;
       }
+    }
+    if (!dispatcher.clockWatch.giveAccount(name)) {
+      return;
     }
     noteDelivered();
     list(List.copyOf(shipments.values()), true, () -> {});
@@ -319,7 +326,10 @@ final class RunShipping {
    * Lists again the histories that ended after the finish, and deletes the spools that are done.
    */
   private void listEndings() throws IOException {
-    if (!dispatcher.requests.isEmpty() || listDelivered() || markListed) {
+    if (!dispatcher.clockWatch.giveAccount(name)
+        || !dispatcher.requests.isEmpty()
+        || listDelivered()
+        || markListed) {
       return;
     }
     for (Shipment shipment : List.copyOf(shipments.values())) {
@@ -352,7 +362,7 @@ final class RunShipping {
       return false;
     }
     checkArchive();
-    return !listDelivered();
+    return dispatcher.clockWatch.giveAccount(name) && !listDelivered();
   }
 
   /** Asks the ledger to list histories. {@code then} runs once it has them all. */
@@ -406,6 +416,7 @@ final class RunShipping {
     shipments.values().forEach(this::close);
     shipments.clear();
     dispatcher.streams.removeRun(name);
+    dispatcher.clockWatch.drop(name);
   }
 
   private void close(Shipment shipment) {

@@ -1,5 +1,6 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.history.Origin;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolScan;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A host's spools, as its shipper sees them. */
 public interface Spools {
@@ -50,6 +52,14 @@ public interface Spools {
   }
 
   default void dropStrayMarks(List<String> runs) throws IOException {}
+
+  /** The clock that the probes read, as it is set now. Null if they read none, as in a trace. */
+  default @Nullable Origin clock() {
+    return null;
+  }
+
+  /** The two clocks as a probe read them: see {@link Origin#bootMicros}. */
+  record Creation(long wallMicros, long bootMicros) {}
 
   /** Tells a run from its namesakes on other clusters, and on this one before a restore. */
   record RunId(String name, String cluster, long startedMicros) {}
@@ -160,6 +170,11 @@ public interface Spools {
   /** One history's spool. The methods are those of {@link SpoolReader}. */
   interface History {
     String process();
+
+    /** Null if it is not known, or was in an earlier boot. */
+    default @Nullable Creation creation() {
+      return null;
+    }
 
     long length();
 

@@ -1,5 +1,6 @@
 package io.cutwatch.shipper;
 
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.store.StoreServer;
@@ -128,7 +129,8 @@ final class TestCluster implements AutoCloseable {
                 ClusterView.RunState.FINISHED,
                 List.of(),
                 ClusterView.Run.UNKNOWN_START,
-                hosts));
+                hosts,
+                Clocks.DEFAULT_TOLERANCE_MICROS));
     publish();
   }
 

@@ -32,7 +32,12 @@ final class HostViews {
           run.awaitedHosts().isEmpty() && run.deliveringHosts().isEmpty()
               ? run
               : new ClusterView.Run(
-                  run.name(), run.state(), awaited, run.startedMicros(), delivering));
+                  run.name(),
+                  run.state(),
+                  awaited,
+                  run.startedMicros(),
+                  delivering,
+                  run.clockToleranceMicros()));
     }
     List<HostId> hosts = registered.getOrDefault(host, List.of());
     return new ClusterView(

@@ -36,7 +36,7 @@ final class ShipperSession implements Link.Handler {
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
 
   private List<Long> spoolIds;
-  private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0, "");
+  private Message.SpoolUse use = new Message.SpoolUse(0, 0, 0, "", null);
   private @Nullable ClusterView shown;
   private Message.@Nullable Hints shownHints;
   private long unacknowledgedBytes;
@@ -188,7 +188,8 @@ final class ShipperSession implements Link.Handler {
         use.spools(),
         use.spoolBytes(),
         use.unconfirmedBytes(),
-        use.problem().isEmpty() ? null : use.problem());
+        use.problem().isEmpty() ? null : use.problem(),
+        use.clock());
   }
 
   @Override

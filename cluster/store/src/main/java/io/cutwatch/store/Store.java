@@ -71,6 +71,7 @@ public final class Store {
   private final WriteAheadLog log;
   private final Worker transposer;
   private final Surplus surplus;
+  private final Timekeeper timekeeper;
   private final FetchedBytes fetched;
   private final StoreAccount account;
   private final List<String> unknownRuns = new ArrayList<>();
@@ -96,6 +97,7 @@ public final class Store {
     this.control = control;
     clock = world.clock();
     thread = world.thread();
+    timekeeper = new Timekeeper(member, clock);
     Disk disk = world.disk();
     catalog = new StoreCatalog(member, disk, limits);
     log = new WriteAheadLog(disk, world.workers().apply(LOG_WORKER), clock, catalog, this::synced);
@@ -126,6 +128,9 @@ public final class Store {
     link.send(new Message.Welcome(view.cluster(), member));
     if (first instanceof Message.Ship ship) {
       return shippers.open(link, ship);
+    }
+    if (first instanceof Message.ClockQuestion) {
+      return timekeeper.open(link, first);
     }
     if (first instanceof Message.Follow) {
       FollowerSession session = new FollowerSession(this, link);
@@ -192,6 +197,7 @@ public final class Store {
       return;
     }
     view = next;
+    timekeeper.viewChanged(next);
     runsInView = next.runs().stream().map(ClusterView.Run::name).collect(Collectors.toSet());
     shippers.viewChanged(next);
     for (ClusterView.Run run : next.runs()) {

@@ -1,5 +1,6 @@
 package io.cutwatch.store;
 
+import io.cutwatch.wire.ClockOffset;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,5 +55,6 @@ public record StoreStatus(
       int spools,
       long spoolBytes,
       long unconfirmedBytes,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @Nullable ClockOffset clock) {}
 }

@@ -4,6 +4,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.options.ClockToleranceOption;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.HostsOption;
 import io.cutwatch.cli.options.NameConverter;
@@ -58,6 +59,7 @@ final class StartCommand implements Callable<Integer> {
 
   @Mixin RosterOptions rosterOptions;
   @Mixin HostsOption hosts;
+  @Mixin ClockToleranceOption clockTolerance;
 
   @Mixin ClusterOptions cluster;
 
@@ -74,6 +76,7 @@ final class StartCommand implements Callable<Integer> {
           run,
           new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList())
               .retaining(retention)
+              .tolerating(clockTolerance.duration)
               .withSpread(spread));
       mentionHostsAway(debugger);
     }

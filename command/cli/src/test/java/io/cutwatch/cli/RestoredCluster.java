@@ -5,6 +5,7 @@ import io.cutwatch.api.OrderedDelivery;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunInfo;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Detection;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -34,7 +35,17 @@ public final class RestoredCluster {
                   case "runs" ->
                       List.of(
                           new RunInfo(
-                              "r", true, null, 1, detections.size(), 0, 0, 0L, null, List.of()));
+                              "r",
+                              true,
+                              null,
+                              1,
+                              detections.size(),
+                              0,
+                              0,
+                              0L,
+                              null,
+                              List.of(),
+                              Clocks.EXACT));
                   case "watches" -> List.of();
                   case "awaitVerdicts" -> true;
                   case "report" -> new Report("r", true, true, 0, List.of(), List.of());

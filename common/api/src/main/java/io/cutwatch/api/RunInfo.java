@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import io.cutwatch.model.Clocks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param historyBytes of one copy. Null while only the stores know: until every history is listed
  *     and checked, and in a run with a retention or a gap
  * @param awaitedHosts those whose lists of histories it needs and lacks so far
+ * @param clocks its tolerance for the difference between clocks, and the breaches found so far
  */
 public record RunInfo(
     String name,
@@ -23,7 +25,8 @@ public record RunInfo(
     long startedMicros,
     @Nullable Long finishedMicros,
     @Nullable Long historyBytes,
-    List<String> awaitedHosts) {
+    List<String> awaitedHosts,
+    Clocks clocks) {
   public RunInfo withHistoryBytes(long bytes) {
     return with(roster, bytes);
   }
@@ -43,6 +46,7 @@ public record RunInfo(
         startedMicros,
         finishedMicros,
         bytes,
-        awaitedHosts);
+        awaitedHosts,
+        clocks);
   }
 }

@@ -4,6 +4,7 @@ import io.cutwatch.model.WatchSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param onlyTheseHosts the run waits for no other host, whatever shippers the cluster knows
  * @param retainMillis history older than this is trimmed once no watch needs it; null to trim none
  * @param spread into how many shares its checking is divided; 0 to leave that to the cluster
+ * @param clockToleranceMicros the most by which the wall clocks of two machines may differ; null
+ *     for the default
  */
 public record RunStart(
     @Nullable List<String> roster,
@@ -21,7 +24,8 @@ public record RunStart(
     List<WatchSpec> watches,
     boolean onlyTheseHosts,
     @Nullable Long retainMillis,
-    int spread) {
+    int spread,
+    @Nullable Long clockToleranceMicros) {
   public RunStart {
     hosts = Objects.requireNonNullElse(hosts, List.of());
     watches = Objects.requireNonNullElse(watches, List.of());
@@ -36,17 +40,25 @@ public record RunStart(
       List<String> hosts,
       List<WatchSpec> watches,
       boolean onlyTheseHosts) {
-    this(roster, hosts, watches, onlyTheseHosts, null, 0);
+    this(roster, hosts, watches, onlyTheseHosts, null, 0, null);
   }
 
   public RunStart withSpread(int shares) {
-    return new RunStart(roster, hosts, watches, onlyTheseHosts, retainMillis, shares);
+    return new RunStart(
+        roster, hosts, watches, onlyTheseHosts, retainMillis, shares, clockToleranceMicros);
+  }
+
+  /** The same with this tolerance for clocks, or with the default. */
+  public RunStart tolerating(@Nullable Duration clockDifference) {
+    Long micros = clockDifference == null ? null : TimeUnit.MICROSECONDS.convert(clockDifference);
+    return new RunStart(roster, hosts, watches, onlyTheseHosts, retainMillis, spread, micros);
   }
 
   /** The same with this retention, or with none. */
   public RunStart retaining(@Nullable Duration retention) {
     Long millis = retention == null ? null : retention.toMillis();
-    return new RunStart(roster, hosts, watches, onlyTheseHosts, millis, spread);
+    return new RunStart(
+        roster, hosts, watches, onlyTheseHosts, millis, spread, clockToleranceMicros);
   }
 
   /** For a run whose histories all come from one host, such as a trace's. */

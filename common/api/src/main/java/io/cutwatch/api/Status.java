@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import io.cutwatch.model.Clocks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,20 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    * @param connected every spool under its name has a shipper that is connected
    * @param spoolBytes what waits in its spools to be confirmed
    * @param problem why some spools are not shipped
+   * @param clock null while it is not measured
    */
-  public record Host(String name, boolean connected, long spoolBytes, @Nullable String problem) {}
+  public record Host(
+      String name,
+      boolean connected,
+      long spoolBytes,
+      @Nullable String problem,
+      @Nullable Clock clock) {}
+
+  /**
+   * How far a host's wall clock is ahead of a node's, give or take the error. Only the differences
+   * between hosts matter.
+   */
+  public record Clock(String node, long offsetMicros, long errorMicros) {}
 
   /**
    * A run that is being checked.
@@ -58,7 +71,8 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       List<Watch> watches,
       List<Process> processes,
       List<String> offRoster,
-      @Nullable Retention retention) {}
+      @Nullable Retention retention,
+      Clocks clocks) {}
 
   /**
    * How the trimming of a run stands.

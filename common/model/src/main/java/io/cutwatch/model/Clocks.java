@@ -14,6 +14,9 @@ public record Clocks(long toleranceMicros, List<Breach> breaches) {
   /** Those of a trace, whose times are taken as they are written. */
   public static final Clocks EXACT = new Clocks(0, List.of());
 
+  /** NTP keeps the clocks of a data centre well within this. */
+  public static final long DEFAULT_TOLERANCE_MICROS = 10_000;
+
   /** Later than any wall time, and still safe to add a duration to. */
   public static final long FOREVER = 1L << 61;
 

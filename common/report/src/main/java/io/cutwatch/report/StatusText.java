@@ -1,6 +1,7 @@
 package io.cutwatch.report;
 
 import io.cutwatch.api.Status;
+import io.cutwatch.model.Clocks;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +15,9 @@ public final class StatusText {
   private static final int MAX_ROWS = 8;
   private static final int MAX_CHECKERS = 3;
 
+  /** Hosts whose clocks are so far from most come first. */
+  private static final long NOTABLE_OFFSET_MICROS = Clocks.DEFAULT_TOLERANCE_MICROS / 2;
+
   private StatusText() {}
 
   public static String of(Status status) {
@@ -24,6 +28,7 @@ public final class StatusText {
           .append(watches(run.watches()))
           .append(run.spread() > 1 ? shares(run, status.nodes()) : "")
           .append(retention(run.retention()))
+          .append(breaches(run.clocks()))
           .append(processes(run.processes()))
           .append(run.offRoster().isEmpty() ? "" : "  " + Layout.offRoster(run.offRoster()) + "\n");
     }
@@ -72,14 +77,58 @@ public final class StatusText {
     if (hosts.isEmpty()) {
       return "No hosts. Run `cutwatch ship` on each host of the application.\n";
     }
-    Table table = new Table("host", "shipper", "waiting in spools");
+    long[] offsets =
+        hosts.stream()
+            .filter(host -> host.clock() != null)
+            .mapToLong(StatusText::offset)
+            .sorted()
+            .toArray();
+    long median = offsets.length == 0 ? 0 : offsets[offsets.length / 2];
+    Table table = new Table("host", "shipper", "waiting in spools", "clock");
     hosts.stream()
         .sorted(
             Comparator.comparing((Status.Host host) -> host.connected() && host.problem() == null)
+                .thenComparing(host -> -Math.abs(offset(host) - median) / NOTABLE_OFFSET_MICROS)
                 .thenComparing(Status.Host::spoolBytes, Comparator.reverseOrder()))
         .limit(MAX_ROWS)
-        .forEach(host -> table.add(host.name(), shipper(host), Units.bytes(host.spoolBytes())));
+        .forEach(
+            host ->
+                table.add(
+                    host.name(),
+                    shipper(host),
+                    Units.bytes(host.spoolBytes()),
+                    clock(host.clock())));
     return table.text("") + more("", hosts.size());
+  }
+
+  private static long offset(Status.Host host) {
+    return host.clock() == null ? 0 : host.clock().offsetMicros();
+  }
+
+  private static String clock(Status.@Nullable Clock clock) {
+    if (clock == null) {
+      return "";
+    }
+    return Units.duration(Math.abs(clock.offsetMicros()))
+        + (clock.offsetMicros() < 0 ? " behind " : " ahead of ")
+        + clock.node()
+        + ", +/- "
+        + Units.duration(clock.errorMicros());
+  }
+
+  private static String breaches(Clocks clocks) {
+    return clocks.breaches().stream()
+        .skip(Math.max(0, clocks.breaches().size() - MAX_ROWS))
+        .map(
+            breach ->
+                "  Beyond the clock tolerance of "
+                    + Units.duration(clocks.toleranceMicros())
+                    + (breach.toMicros() == Long.MAX_VALUE
+                        ? ", and not yet back: "
+                        : ", until " + Units.time(breach.toMicros()) + ": ")
+                    + SafeText.of(breach.cause())
+                    + "\n")
+        .collect(Collectors.joining());
   }
 
   private static String shipper(Status.Host host) {

@@ -47,6 +47,11 @@ public record Address(String host, int port) {
     return new Address(host, port + 1);
   }
 
+  /** The address of the node whose store listens at this one. */
+  public Address nodeOfStore() {
+    return new Address(host, port - 1);
+  }
+
   /** Where the ledger of the node at this address listens. */
   public Address ledger() {
     return new Address(host, port + 2);

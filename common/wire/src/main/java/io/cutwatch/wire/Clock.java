@@ -14,6 +14,11 @@ public interface Clock {
         }
 
         @Override
+        public long micros() {
+          return (System.nanoTime() - originNanos) / 1_000;
+        }
+
+        @Override
         public long wallMicros() {
           Instant now = Instant.now();
           return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
@@ -22,6 +27,11 @@ public interface Clock {
 
   /** Never negative, and never steps back. */
   long millis();
+
+  /** The same, more finely. */
+  default long micros() {
+    return 1_000 * millis();
+  }
 
   /** Since 1970. It may jump, so it never times anything. */
   long wallMicros();

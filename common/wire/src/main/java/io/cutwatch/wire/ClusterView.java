@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.Clocks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,8 @@ public record ClusterView(
       RunState state,
       List<HostId> awaitedHosts,
       long startedMicros,
-      List<HostId> deliveringHosts) {
+      List<HostId> deliveringHosts,
+      long clockToleranceMicros) {
     /** The ledger keeps only the name of a deleted run. */
     public static final long UNKNOWN_START = 0;
 
@@ -69,7 +71,7 @@ public record ClusterView(
     }
 
     public Run(String name, RunState state, List<HostId> awaitedHosts, long startedMicros) {
-      this(name, state, awaitedHosts, startedMicros, List.of());
+      this(name, state, awaitedHosts, startedMicros, List.of(), Clocks.DEFAULT_TOLERANCE_MICROS);
     }
 
     /** Whether a later view can have this in its place, with no restore in between. */

@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.RunFacts;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,16 @@ public sealed interface HostRequest {
    */
   record DoubtList(@Nullable String run, HostId host, String cause, Map<Long, Long> unlessListed)
       implements HostRequest {}
+
+  /**
+   * What the host has found out about its clock. It comes before the host's list.
+   *
+   * @param references ids of the timekeepers that have compared it, and of the clock itself
+   * @param breach one that lasts, or the end of the one with this id
+   */
+  record ReportClock(
+      String run, String host, List<Long> references, Clocks.@Nullable Breach breach, long breachId)
+      implements OfRun {}
 
   /**
    * Changes nothing. Just before its reply, the store sends a view that has all that the ledger had

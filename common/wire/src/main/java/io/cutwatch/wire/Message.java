@@ -1,6 +1,7 @@
 package io.cutwatch.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What travels on a link to a store. The end that dials is a shipper or a following store.
@@ -10,6 +11,8 @@ import java.util.List;
  *   store:  Welcome, then View, Hints, Lag, Positions, Reply
  * follower: Follow, then Follow, FetchPages, FetchBytes
  *   store:  Welcome, then Positions, Holdings, AllTold, Pages, Bytes
+ * shipper:  ClockQuestion, again and again, on a link of its own
+ *   store:  Welcome, then ClockAnswer
  * </pre>
  */
 public sealed interface Message {
@@ -124,7 +127,30 @@ public sealed interface Message {
   record Reply(long id, String problem) implements Message {}
 
   /** A shipper's account of its spools, and why it cannot read some, or no text if it can. */
-  record SpoolUse(int spools, long spoolBytes, long unconfirmedBytes, String problem)
+  record SpoolUse(
+      int spools,
+      long spoolBytes,
+      long unconfirmedBytes,
+      String problem,
+      @Nullable ClockOffset clock)
+      implements Message {}
+
+  /**
+   * Asks a store for its time, and to compare the host's clock with those of other hosts.
+   *
+   * @param machine tells hosts of one name apart
+   * @param reading from the link's earlier round trips. Without one, nothing is compared
+   */
+  record ClockQuestion(String host, long machine, @Nullable ClockReading reading, List<String> runs)
+      implements Message {}
+
+  /**
+   * A store's two clocks, and a difference for each run that it was asked about.
+   *
+   * @param timekeeper the id under which it remembers readings
+   */
+  record ClockAnswer(
+      long timekeeper, long micros, long wallMicros, List<ClockDifference> differences)
       implements Message {}
 
   /**

@@ -94,9 +94,17 @@ public final class MessageReader {
       case REPORT_LENGTHS -> new Message.Request(in.number(), reportOfLengths());
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
+      case CLOCK_QUESTION -> ClockCodec.question(versioned());
+      case CLOCK_ANSWER -> ClockCodec.answer(in);
+      case REPORT_CLOCK -> new Message.Request(in.number(), ClockCodec.report(in));
       case REPLY -> new Message.Reply(in.number(), in.text());
       case SPOOL_USE ->
-          new Message.SpoolUse(in.upTo(Integer.MAX_VALUE), in.length(), in.length(), in.text());
+          new Message.SpoolUse(
+              in.upTo(Integer.MAX_VALUE),
+              in.length(),
+              in.length(),
+              in.text(),
+              ClockCodec.offset(in));
     };
   }
 
@@ -137,7 +145,8 @@ public final class MessageReader {
         RUN_STATES[in.upTo(RUN_STATES.length - 1)],
         in.list(this::host),
         in.signed(),
-        in.list(this::host));
+        in.list(this::host),
+        in.length());
   }
 
   private HostId host() {

@@ -58,12 +58,17 @@ public final class MessageWriter {
       type(MessageType.RUNS).list(m.changed(), this::run).flag(m.afresh());
     } else if (message instanceof Message.Request m) {
       request(m.id(), m.request());
+    } else if (message instanceof Message.ClockQuestion m) {
+      ClockCodec.write(m, type(MessageType.CLOCK_QUESTION).number(VERSION));
+    } else if (message instanceof Message.ClockAnswer m) {
+      ClockCodec.write(m, type(MessageType.CLOCK_ANSWER));
     } else if (message instanceof Message.Reply m) {
       type(MessageType.REPLY).number(m.id()).text(m.problem());
     } else {
       Message.SpoolUse m = (Message.SpoolUse) message;
       type(MessageType.SPOOL_USE).number(m.spools());
       out.number(m.spoolBytes()).number(m.unconfirmedBytes()).text(m.problem());
+      ClockCodec.write(m.clock(), out);
     }
   }
 
@@ -92,7 +97,7 @@ public final class MessageWriter {
   private void run(ClusterView.Run run) {
     out.text(run.name()).number(run.state().ordinal());
     out.list(run.awaitedHosts(), this::host).signed(run.startedMicros());
-    out.list(run.deliveringHosts(), this::host);
+    out.list(run.deliveringHosts(), this::host).number(run.clockToleranceMicros());
   }
 
   private Encoder host(HostId host) {
@@ -113,6 +118,8 @@ public final class MessageWriter {
       }
       host(r.host()).text(r.cause());
       out.list(r.unlessListed().entrySet(), h -> out.number(h.getKey()).number(h.getValue()));
+    } else if (request instanceof HostRequest.ReportClock r) {
+      ClockCodec.write(r, type(MessageType.REPORT_CLOCK).number(id));
     } else if (request instanceof HostRequest.ConfirmView) {
       type(MessageType.CONFIRM_VIEW).number(id);
     } else if (request instanceof HostRequest.ListHistories r) {

@@ -3,6 +3,7 @@ package io.cutwatch.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.ClusterView.RunState;
@@ -38,7 +39,7 @@ class MessageCodecTest {
                   List.of(new ClusterView.Member("n1", new Address("[::1]", 7001), true, "east")),
                   List.of(
                       new ClusterView.Run(
-                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST))),
+                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST), 5)),
                   List.of(HOST))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))), NOW, 4),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
@@ -75,7 +76,16 @@ class MessageCodecTest {
           new Message.Request(
               5, new HostRequest.ReportLoss("a", new RunFacts.Loss(null, "p", "why"))),
           new Message.Reply(5, "no majority"),
-          new Message.SpoolUse(600, 1L << 33, 12, "no access"));
+          new Message.ClockQuestion("h", -7, null, List.of()),
+          new Message.ClockQuestion(
+              "h", -7, new ClockReading(5, -3, 9, ClockReading.NEVER), List.of("r")),
+          new Message.ClockAnswer(-1, 2, 3, List.of(new ClockDifference("r", "g", 4, 5))),
+          new Message.Request(3, new HostRequest.ReportClock("r", "h", List.of(-1L, 2L), null, 0)),
+          new Message.Request(
+              3,
+              new HostRequest.ReportClock(
+                  "r", "h", List.of(), new Clocks.Breach(-5, Long.MAX_VALUE, "set"), 8)),
+          new Message.SpoolUse(600, 1L << 33, 12, "no access", new ClockOffset("n", -4, 1)));
 
   @Test
   void everyMessageReadsBackAsWritten() {

@@ -59,7 +59,7 @@ public record StoredRun(
             .collect(
                 Collectors.toMap(
                     prelude -> HistoryIds.parse(prelude.history()), prelude -> prelude)),
-        Clocks.EXACT);
+        info.clocks());
   }
 
   long trimmedEvents(long history) {

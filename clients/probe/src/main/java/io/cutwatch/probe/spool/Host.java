@@ -58,8 +58,12 @@ public final class Host {
   }
 
   /** When the host booted, by its wall clock as that is set now. */
+  public static long bootMicros() {
+    return WallClock.bootMicros();
+  }
+
   static long bootStartMillis() {
-    return WallClock.bootMicros() / 1_000;
+    return bootMicros() / 1_000;
   }
 
   /** Whether this process sees only some of the host's processes. */

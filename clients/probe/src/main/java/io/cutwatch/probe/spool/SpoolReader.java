@@ -94,6 +94,16 @@ public final class SpoolReader implements AutoCloseable {
     return file.kind();
   }
 
+  /** When the spool was created, by the wall clock. */
+  public long openedMillis() {
+    return file.openedMillis();
+  }
+
+  /** The wall clock less the monotonic one at that time. It is 0 if unknown, or of another boot. */
+  public long bootStartMillis() {
+    return fromThisBoot ? file.bootStartMillis() : 0;
+  }
+
   /** How many bytes have been published. They are whole records, and never change. */
   public long length() {
     return file.length();

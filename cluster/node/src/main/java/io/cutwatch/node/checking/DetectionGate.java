@@ -29,6 +29,11 @@ public final class DetectionGate implements Ledger {
     return isHeld(command) ? refusal() : ledger.submit(command);
   }
 
+  @Override
+  public CompletableFuture<Void> record(Command.RecordDetections found, Runnable onCommit) {
+    return isHeld(found) ? refusal() : ledger.record(found, onCommit);
+  }
+
   private boolean isHeld(Command command) {
     return command instanceof Command.RecordDetections && !hasRoom.getAsBoolean();
   }

@@ -313,13 +313,24 @@ public final class Outbox implements Findings, AutoCloseable {
 
     void send() {
       for (Command next; (next = takePiece()) != null; ) {
-        CompletableFuture<Void> outcome = ledger.submit(next);
+        CompletableFuture<Void> outcome =
+            next instanceof Command.RecordDetections found
+                ? ledger.record(found, timersOfPiece())
+                : ledger.submit(next);
         if (!outcome.isDone()) {
           keep(outcome);
           outcome.whenComplete((ignored, cause) -> sendAfter(cause));
           return;
         }
         ended(outcome.<@Nullable Throwable>handle((ignored, cause) -> cause).join());
+      }
+    }
+
+    private Runnable timersOfPiece() {
+      synchronized (Outbox.this) {
+        List<Runnable> timers =
+            queue.stream().limit(sent).map(Finding::committed).filter(Objects::nonNull).toList();
+        return () -> timers.forEach(Runnable::run);
       }
     }
 
@@ -373,10 +384,7 @@ public final class Outbox implements Findings, AutoCloseable {
           failure = cause instanceof CompletionException ? cause.getCause() : cause;
         }
         for (int left = cause == null ? sent : 0; left > 0; left--) {
-          Runnable committed = drop().committed();
-          if (committed != null) {
-            committed.run();
-          }
+          drop();
         }
         sent = 0;
         piece = null;

@@ -59,7 +59,14 @@ final class HostSurvey {
             .findFirst()
             .orElse(connected || links(name).isEmpty() ? null : REPLACED);
     long bytes = bytesBySpool.values().stream().mapToLong(Long::longValue).sum();
-    return new Status.Host(name, connected, bytes, problem);
+    Status.Clock clock =
+        links(name).stream()
+            .map(StoreStatus.Host::clock)
+            .filter(Objects::nonNull)
+            .map(offset -> new Status.Clock(offset.node(), offset.micros(), offset.errorMicros()))
+            .findFirst()
+            .orElse(null);
+    return new Status.Host(name, connected, bytes, problem, clock);
   }
 
   private List<StoreStatus.Host> links(String name) {

@@ -26,6 +26,7 @@ import io.cutwatch.ledger.Refusals;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
@@ -46,6 +47,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -112,10 +114,18 @@ public class LocalDebugger implements Debugger {
             watches,
             Clock.SYSTEM.wallMicros(),
             start.onlyTheseHosts(),
-            start.retainMillis()));
+            start.retainMillis(),
+            clockTolerance(start.clockToleranceMicros())));
     if (spread > 1) {
       Threads.await(ledger.submit(new Command.RaiseSpread(run, spread)), WRITE_PATIENCE);
     }
+  }
+
+  private static long clockTolerance(@Nullable Long micros) {
+    if (micros != null && (micros < 0 || micros > TimeUnit.HOURS.toMicros(1))) {
+      throw new BadInputException("the clock tolerance must be from 0 to 1h");
+    }
+    return micros == null ? Clocks.DEFAULT_TOLERANCE_MICROS : micros;
   }
 
   private int spreadFor(@Nullable List<String> roster) {

@@ -30,7 +30,8 @@ final class RunList {
         run.startedMicros(),
         run.finishedMicros(),
         listedBytes(run),
-        awaitedHosts);
+        awaitedHosts,
+        run.facts().clocks());
   }
 
   /** Null unless the hosts' lists are known to cover all that is stored. */

@@ -164,7 +164,8 @@ final class StatusSurvey {
             .toList(),
         histories.stream().map(StatusSurvey::process).toList(),
         run.facts().offRoster(histories.stream().map(Peer.Held::process)),
-        new Trimmings(ledger, run).status(() -> holds(run)));
+        new Trimmings(ledger, run).status(() -> holds(run)),
+        run.facts().clocks());
   }
 
   private List<Needs.Hold> holds(Run run) {

@@ -25,7 +25,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The {@code commit} stage of a delay ends when the ledger has the detection. */
 class CommitStageTest implements DetectionBatches.Timer {
@@ -48,9 +47,6 @@ class CommitStageTest implements DetectionBatches.Timer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the stage ends at the answer, which is put off until just before the next batch",
-      withExceptions = AssertionError.class)
   void itDoesInAFloodToo() {
     assertThat(overstatedMicros(100)).containsOnly(0L);
   }
@@ -96,7 +92,7 @@ class CommitStageTest implements DetectionBatches.Timer {
       while (!ledger.held.isEmpty()) {
         HeldLedger.Held next = ledger.held.remove();
         batches
-            .submit((Command.RecordDetections) next.command())
+            .submit((Command.RecordDetections) next.command(), next.onCommit())
             .thenAccept(next.outcome()::complete);
       }
       while (!tasks.isEmpty() && tasks.element().dueNanos() <= nowNanos()) {

@@ -16,11 +16,12 @@ final class HeldLedger implements Ledger {
   final LocalLedger real = LocalLedger.inMemory();
   final BlockingQueue<Held> held = new LinkedBlockingQueue<>();
 
-  record Held(Command command, CompletableFuture<Void> outcome) {}
+  record Held(Command command, CompletableFuture<Void> outcome, Runnable onCommit) {}
 
   Command commitNext() {
     Held next = held.remove();
     real.submit(next.command()).join();
+    next.onCommit().run();
     next.outcome().complete(null);
     return next.command();
   }
@@ -31,8 +32,17 @@ final class HeldLedger implements Ledger {
 
   @Override
   public CompletableFuture<Void> submit(UUID request, Command command) {
+    return hold(command, () -> {});
+  }
+
+  @Override
+  public CompletableFuture<Void> record(Command.RecordDetections found, Runnable onCommit) {
+    return hold(found, onCommit);
+  }
+
+  private CompletableFuture<Void> hold(Command command, Runnable onCommit) {
     var outcome = new CompletableFuture<Void>();
-    held.add(new Held(command, outcome));
+    held.add(new Held(command, outcome, onCommit));
     return outcome;
   }
 

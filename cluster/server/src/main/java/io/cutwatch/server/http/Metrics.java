@@ -71,6 +71,19 @@ public final class Metrics implements Routes {
       gauges.add(
           "host_problems", "1 if status names a problem", labels, host.problem() == null ? 0 : 1);
       gauges.add("host_spool_bytes", "History yet to be confirmed", labels, host.spoolBytes());
+      Status.Clock clock = host.clock();
+      if (clock != null) {
+        gauges.add(
+            "host_clock_offset_seconds",
+            "How far its clock is ahead of a node's",
+            labels,
+            clock.offsetMicros() / 1e6);
+        gauges.add(
+            "host_clock_error_seconds",
+            "How far that offset may be out",
+            labels,
+            clock.errorMicros() / 1e6);
+      }
     }
     status.runs().forEach(run -> addRun(run, gauges));
     // A silent node would be waited for once for each run.

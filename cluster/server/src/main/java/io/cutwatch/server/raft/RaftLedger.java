@@ -144,6 +144,11 @@ public final class RaftLedger implements Ledger {
     return commit(request, command);
   }
 
+  @Override
+  public CompletableFuture<Void> record(Command.RecordDetections found, Runnable onCommit) {
+    return detections.submit(found, onCommit);
+  }
+
   private CompletableFuture<Void> commit(UUID request, Command command) {
     byte[] entry = new LogEntry(request, command).encode();
     if (entry.length > LogEntry.MAX_BYTES) {

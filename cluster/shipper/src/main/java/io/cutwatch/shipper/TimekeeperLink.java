@@ -1,0 +1,105 @@
+package io.cutwatch.shipper;
+
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.ClockOffset;
+import io.cutwatch.wire.ClockReading;
+import io.cutwatch.wire.DialledLink;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.MalformedException;
+import io.cutwatch.wire.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Round trips to one timekeeper, on a link that no pages hold up. One question is open at a time.
+ */
+final class TimekeeperLink extends DialledLink {
+  private static final long PERIOD_MILLIS = 1_000;
+
+  /** The first round trips are slow, so a reading counts only after so many in a row. */
+  private static final int WARM_UP_TRIPS = 8;
+
+  private final ClockWatch watch;
+  private final Clock clock;
+  private @Nullable ClockReading reading;
+  private @Nullable ClockOffset offset;
+  private int tripsToWarmUp = WARM_UP_TRIPS;
+  private boolean asking;
+  private long askedAtMillis;
+  private long askedAtWallMicros;
+
+  /** The open question has a reading from before the clock was set. */
+  private boolean overtaken;
+
+  TimekeeperLink(ClockWatch watch, Clock clock, Link.Dialer dialer, Address address) {
+    super(dialer, address);
+    this.watch = watch;
+    this.clock = clock;
+    ask();
+  }
+
+  /** {@code urgently}: some run waits for an answer. */
+  void askIfDue(boolean urgently) {
+    if (isUp() && !asking && (urgently || clock.millis() - askedAtMillis >= PERIOD_MILLIS)) {
+      ask();
+    }
+  }
+
+  void clockWasSet() {
+    tripsToWarmUp = WARM_UP_TRIPS;
+    overtaken = asking;
+    askIfDue(true);
+  }
+
+  private void ask() {
+    asking = true;
+    boolean warm = tripsToWarmUp == 0;
+    Message question =
+        watch.question(warm ? reading : null, warm ? watch.runsToCompare(this) : List.of());
+    askedAtMillis = clock.millis();
+    askedAtWallMicros = clock.wallMicros();
+    link.send(question);
+  }
+
+  @Override
+  public void received(Message message) {
+    if (message instanceof Message.Welcome welcome) {
+      if (watch.isOwnCluster(welcome.cluster())) {
+        markAnswered();
+      } else {
+        close();
+      }
+    } else if (message instanceof Message.ClockAnswer answer && asking) {
+      take(answer, clock.wallMicros());
+    } else {
+      throw new MalformedException(
+          "a timekeeper may not send " + message.getClass().getSimpleName());
+    }
+  }
+
+  private void take(Message.ClockAnswer answer, long heardAtWallMicros) {
+    watch.lookForStep();
+    var trip = ClockReading.ofRoundTrip(askedAtWallMicros, answer.micros(), heardAtWallMicros);
+    reading = reading == null ? trip : reading.then(trip);
+    long errorMicros = (reading.highMicros() - reading.lowMicros()) / 2;
+    long aheadMicros = reading.lowMicros() + errorMicros + answer.micros() - answer.wallMicros();
+    offset = new ClockOffset(address.nodeOfStore().toString(), aheadMicros, errorMicros);
+    asking = false;
+    if (!overtaken) {
+      answer.differences().forEach(each -> watch.compared(this, answer.timekeeper(), each));
+    }
+    overtaken = false;
+    if (tripsToWarmUp > 0) {
+      tripsToWarmUp--;
+      ask();
+    }
+  }
+
+  @Nullable ClockOffset offset() {
+    return isUp() ? offset : null;
+  }
+
+  @Override
+  protected void ended() {}
+}

@@ -1,0 +1,342 @@
+package io.cutwatch.shipper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.history.Origin;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Breach;
+import io.cutwatch.store.Timekeeper;
+import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostRequest;
+import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real watches and timekeepers, with simulated clocks and links. The tolerance is 10 ms. */
+class ClockWatchTest {
+  private static final long SECOND = 1_000_000;
+  private static final long EPOCH = 1_800_000_000 * SECOND;
+  private static final ClusterView.Run RUN =
+      new ClusterView.Run("r", ClusterView.RunState.RUNNING, List.of());
+  private static final ClusterView VIEW = new ClusterView("c", 1, List.of(), List.of(RUN));
+
+  private record Task(long dueMicros, long order, Runnable work) {}
+
+  private final Queue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::dueMicros).thenComparingLong(Task::order));
+  private final List<Node> nodes = IntStream.range(0, 4).mapToObj(Node::new).toList();
+  private final List<Host> hosts = new ArrayList<>();
+  private LongSupplier delayMicros = () -> 200;
+  private long nowMicros;
+  private long tasksMade;
+
+  @Test
+  void clocksWithinTheToleranceAreNoBreachWhateverTheNodesShow() {
+    Host one = new Host("one", 0).inRun();
+    Host other = new Host("other", 9_900).inRun();
+    pass(10 * SECOND);
+    nodes.get(0).aheadMicros -= 7 * SECOND;
+    pass(10 * SECOND);
+
+    assertThat(breaches()).isEmpty();
+    assertThat(one.references()).containsAnyElementsOf(other.references());
+    long offset = Objects.requireNonNull(other.watch.offset()).micros();
+    assertThat(offset).isEqualTo(9_900 - nodes.get(0).aheadMicros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void slowAndLopsidedTripsMakeNoBreach(long seed) {
+    var random = new SplittableRandom(seed);
+    delayMicros = () -> 50L << random.nextInt(16);
+    Host one = new Host("one", 0).inRun();
+    Host other = new Host("other", 9_900).inRun();
+    pass(120 * SECOND);
+
+    assertThat(one.references()).containsAnyElementsOf(other.references());
+    assertThat(breaches()).isEmpty();
+  }
+
+  @Test
+  void aTimekeeperWhoseMachineWasSuspendedMakesNoBreach() {
+    new Host("one", 0).inRun();
+    pass(SECOND / 2);
+    new Host("other", 0).inRun();
+    pass(10 * SECOND);
+    nodes.get(0).monotonicAheadMicros -= SECOND / 4;
+    pass(10 * SECOND);
+
+    assertThat(breaches()).isEmpty();
+  }
+
+  @Test
+  void aClockThatWasAlwaysWrongIsABreachBeforeItsPagesOrItsList() {
+    new Host("one", 0).inRun();
+    pass(10 * SECOND);
+    Host other = new Host("other", -11_000).inRun();
+    while (other.reports.isEmpty()) {
+      assertThat(other.watch.holdsBackPages()).isTrue();
+      assertThat(other.watch.giveAccount("r")).isFalse();
+      pass(100);
+    }
+
+    assertThat(other.breaches())
+        .singleElement()
+        .matches(breach -> breach.fromMicros() == -Clocks.FOREVER)
+        .extracting(Breach::cause)
+        .asString()
+        .startsWith("the clocks of host \"other\" and host \"one\" differed by at least 10.");
+  }
+
+  @Test
+  void aHostThatHasNoPartInTheRunIsNotCompared() {
+    new Host("one", 0).inRun();
+    new Host("idle", 300 * SECOND);
+    pass(10 * SECOND);
+
+    assertThat(breaches()).isEmpty();
+  }
+
+  @Test
+  void aHostIsComparedWithOneThatHasLeft() {
+    Host early = new Host("early", SECOND).inRun();
+    pass(SECOND);
+    hosts.remove(early);
+    pass(600 * SECOND);
+    Host late = new Host("late", 0).inRun();
+    pass(10 * SECOND);
+
+    assertThat(late.breaches()).last().matches(breach -> breach.contains(EPOCH));
+    assertThat(late.breaches()).last().matches(breach -> !breach.contains(EPOCH + 610 * SECOND));
+  }
+
+  @Test
+  void aStepAndItsCorrectionAreOneBreachThatCoversBothClocks() {
+    new Host("one", 0).inRun();
+    Host other = new Host("other", 0).inRun();
+    pass(100 * SECOND);
+    other.aheadMicros = -20 * SECOND;
+    pass(100 * SECOND);
+    assertThat(other.breaches()).isNotEmpty().allMatch(breach -> breach.contains(Clocks.FOREVER));
+    other.aheadMicros = 0;
+    pass(100 * SECOND);
+
+    for (Host host : hosts) {
+      Breach ended = host.breaches().get(host.breaches().size() - 1);
+      assertThat(ended.fromMicros() - EPOCH).isBetween(50 * SECOND, 80 * SECOND);
+      assertThat(ended.toMicros() - EPOCH).isBetween(200 * SECOND, 230 * SECOND);
+    }
+  }
+
+  @Test
+  void aSlowDriftIsABreachFromAboutWhenItPassesTheTolerance() {
+    Host one = new Host("one", 0).inRun();
+    Host other = new Host("other", 0).inRun();
+    for (int second = 0; second < 300; second++) {
+      other.monotonicAheadMicros += 50;
+      other.aheadMicros += 50;
+      pass(SECOND);
+    }
+
+    assertThat(one.breaches().get(0).fromMicros() - EPOCH).isBetween(150 * SECOND, 200 * SECOND);
+  }
+
+  @Test
+  void aStepJustBeforeTheListIsInTheAccount() {
+    Host one = new Host("one", 0).inRun();
+    pass(10 * SECOND);
+    one.aheadMicros = SECOND;
+
+    assertThat(one.watch.giveAccount("r")).isFalse();
+    assertThat(one.breaches())
+        .extracting(Breach::cause)
+        .containsExactly("the clock of host \"one\" was set forward by 1000 ms");
+  }
+
+  @Test
+  void aClockThatIsCorrectedBeforeAnotherHostComesMayAlwaysHaveBeenWrong() {
+    Host one = new Host("one", SECOND).inRun();
+    pass(100 * SECOND);
+    one.aheadMicros = 0;
+    pass(10 * SECOND);
+
+    assertThat(one.breaches()).last().matches(breach -> breach.contains(EPOCH));
+  }
+
+  @Test
+  void anAbsenceIsABreachOnlyIfTheClockWasSetMeanwhile() {
+    pass(3_600 * SECOND);
+    Host steady = new Host("steady", 0);
+    steady.watch.spoolOpened(RUN, new Spools.Creation(EPOCH, EPOCH));
+    Host corrected = new Host("corrected", 0);
+    corrected.watch.spoolOpened(RUN, new Spools.Creation(EPOCH + SECOND, EPOCH + SECOND));
+    pass(10 * SECOND);
+
+    assertThat(steady.breaches()).isEmpty();
+    assertThat(corrected.breaches())
+        .last()
+        .matches(breach -> breach.contains(EPOCH) && breach.contains(EPOCH + 3_600 * SECOND));
+  }
+
+  @Test
+  void hostsMeetAtLaterStoresWhileTheFirstAreDown() {
+    nodes.subList(0, 3).forEach(node -> node.down = true);
+    Host one = new Host("one", 0).inRun();
+    new Host("other", SECOND).inRun();
+    pass(5 * SECOND);
+
+    assertThat(one.breaches()).isNotEmpty();
+    assertThat(one.watch.giveAccount("r")).isTrue();
+  }
+
+  private List<Breach> breaches() {
+    return hosts.stream().flatMap(host -> host.breaches().stream()).toList();
+  }
+
+  private void pass(long micros) {
+    long end = nowMicros + micros;
+    while (!tasks.isEmpty() && tasks.element().dueMicros() <= end) {
+      Task task = tasks.remove();
+      nowMicros = task.dueMicros();
+      task.work().run();
+    }
+    nowMicros = end;
+  }
+
+  private void at(long dueMicros, Runnable work) {
+    tasks.add(new Task(dueMicros, tasksMade++, work));
+  }
+
+  private class Machine implements Clock {
+    long aheadMicros;
+    long monotonicAheadMicros;
+
+    @Override
+    public long millis() {
+      return micros() / 1_000;
+    }
+
+    @Override
+    public long micros() {
+      return nowMicros + monotonicAheadMicros;
+    }
+
+    @Override
+    public long wallMicros() {
+      return EPOCH + nowMicros + aheadMicros;
+    }
+  }
+
+  /** Each has a wall clock that is hours from the others'. */
+  private final class Node extends Machine {
+    final Address address;
+    final Timekeeper timekeeper;
+    boolean down;
+
+    Node(int number) {
+      aheadMicros = (number + 1) * 3_600 * SECOND;
+      address = new Address("node", 10 + number);
+      timekeeper = new Timekeeper("node-" + number, this);
+    }
+  }
+
+  private final class Host extends Machine {
+    final List<HostRequest.ReportClock> reports = new ArrayList<>();
+    final ClockWatch watch;
+
+    Host(String name, long ahead) {
+      aheadMicros = ahead;
+      watch =
+          new ClockWatch(
+              name,
+              this,
+              () -> new Origin(name.hashCode(), 0, wallMicros() - micros()),
+              ClockWatchTest.this::dial,
+              (request, onCommit) -> {
+                reports.add((HostRequest.ReportClock) request);
+                onCommit.run();
+              });
+      hosts.add(this);
+      tick();
+    }
+
+    Host inRun() {
+      watch.spoolOpened(RUN, null);
+      return this;
+    }
+
+    private void tick() {
+      if (hosts.contains(this)) {
+        watch.tick(VIEW, nodes.stream().map(node -> node.address).toList());
+        at(nowMicros + 10_000, this::tick);
+      }
+    }
+
+    List<Breach> breaches() {
+      return reports.stream()
+          .map(HostRequest.ReportClock::breach)
+          .filter(Objects::nonNull)
+          .toList();
+    }
+
+    Set<Long> references() {
+      assertThat(watch.giveAccount("r")).isTrue();
+      return new HashSet<>(reports.get(reports.size() - 1).references());
+    }
+  }
+
+  private Link dial(Address address, Link.Handler shipper) {
+    Node node = nodes.get(address.port() - 10);
+    End back = new End();
+    back.receiver = shipper::received;
+    End forth = new End();
+    forth.receiver =
+        first -> {
+          if (!node.down) {
+            back.send(new Message.Welcome("c", "member"));
+            forth.receiver = node.timekeeper.open(back, first)::received;
+          }
+        };
+    return forth;
+  }
+
+  private final class End implements Link {
+    Consumer<Message> receiver = message -> {};
+    private long lastDueMicros;
+
+    @Override
+    public void send(Message message) {
+      lastDueMicros = Math.max(lastDueMicros, nowMicros + delayMicros.getAsLong());
+      at(lastDueMicros, () -> receiver.accept(message));
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void close() {
+      receiver = message -> {};
+    }
+  }
+}

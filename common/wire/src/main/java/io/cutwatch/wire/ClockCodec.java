@@ -1,0 +1,72 @@
+package io.cutwatch.wire;
+
+import io.cutwatch.model.Clocks;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of the messages about clocks, for {@link MessageWriter} and {@link MessageReader}. */
+final class ClockCodec {
+  private ClockCodec() {}
+
+  static void write(Message.ClockQuestion question, Encoder out) {
+    ClockReading reading = question.reading();
+    out.text(question.host()).signed(question.machine()).flag(reading != null);
+    if (reading != null) {
+      out.signed(reading.atMicros()).signed(reading.lowMicros());
+      out.signed(reading.highMicros()).signed(reading.jumpedMicros());
+    }
+    out.list(question.runs(), out::text);
+  }
+
+  static Message question(Decoder in) {
+    return new Message.ClockQuestion(
+        in.text(),
+        in.signed(),
+        in.flag() ? new ClockReading(in.signed(), in.signed(), in.signed(), in.signed()) : null,
+        in.list(in::text));
+  }
+
+  static void write(Message.ClockAnswer answer, Encoder out) {
+    out.signed(answer.timekeeper()).signed(answer.micros()).signed(answer.wallMicros());
+    out.list(
+        answer.differences(),
+        d -> out.text(d.run()).text(d.otherHost()).signed(d.leastMicros()).signed(d.mostMicros()));
+  }
+
+  static Message answer(Decoder in) {
+    return new Message.ClockAnswer(
+        in.signed(),
+        in.signed(),
+        in.signed(),
+        in.list(() -> new ClockDifference(in.text(), in.text(), in.signed(), in.signed())));
+  }
+
+  static void write(HostRequest.ReportClock report, Encoder out) {
+    Clocks.Breach breach = report.breach();
+    out.text(report.run()).text(report.host()).list(report.references(), out::signed);
+    out.flag(breach != null);
+    if (breach != null) {
+      out.signed(breach.fromMicros()).signed(breach.toMicros()).text(breach.cause());
+    }
+    out.signed(report.breachId());
+  }
+
+  static HostRequest report(Decoder in) {
+    return new HostRequest.ReportClock(
+        in.text(),
+        in.text(),
+        in.list(in::signed),
+        in.flag() ? new Clocks.Breach(in.signed(), in.signed(), in.text()) : null,
+        in.signed());
+  }
+
+  static void write(@Nullable ClockOffset offset, Encoder out) {
+    out.flag(offset != null);
+    if (offset != null) {
+      out.text(offset.node()).signed(offset.micros()).signed(offset.errorMicros());
+    }
+  }
+
+  static @Nullable ClockOffset offset(Decoder in) {
+    return in.flag() ? new ClockOffset(in.text(), in.signed(), in.signed()) : null;
+  }
+}
