@@ -78,6 +78,9 @@ With notices the last row took nearly three times as long as without the adapter
 - **Envelopes** are opened in the marshaller, and handed to the adapter in a thread-local variable. So interceptors in between see the program's own messages, as a `PrototypeMarshaller` promises them.
 - **A call with one request** still starts at its half-close. gRPC flushes nothing of it before, and otherwise no stamp could cover the request.
 
+A test of a draining server once ended `UNAVAILABLE` on grpc-java 1.45.1, which looked like harm. With no adapter, 60 of 12,883 such calls did too, once the handler paused up to 1 ms before its close. With
+another call open on the connection, none of 22,107 did, so the test keeps one open.
+
 ## What remains, and why
 
 Each pair leaves the same records.

@@ -38,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class DrainingServerTest {
   private static final MethodDescriptor<String, String> METHOD = Loopback.method(CLIENT_STREAMING);
+  private static final MethodDescriptor<String, String> IDLE =
+      METHOD.toBuilder().setFullMethodName("test.Idle/Wait").build();
   private static final int CHUNKS = 25;
   private static final String CHUNK = "x".repeat(1024);
   private static final String LAST = "z".repeat(1024);
@@ -96,6 +98,10 @@ class DrainingServerTest {
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
             .maxInboundMessageSize(limit)
+            .addService(
+                ServerServiceDefinition.builder("test.Idle")
+                    .addMethod(IDLE, Script.server((event, call) -> {}))
+                    .build())
             .addService(GrpcStamps.service(requireNonNull(handover.taker()), service))
             .build()
             .start();
@@ -107,6 +113,8 @@ class DrainingServerTest {
             .intercept(GrpcStamps.client(requireNonNull(handover.giver())))
             .build();
     try {
+      // gRPC 1.45 can lose the trailers of the last call on a connection that drains.
+      Script.start(channel.newCall(IDLE, CallOptions.DEFAULT), event -> {});
       BlockingQueue<String> heard = new LinkedBlockingQueue<>();
       CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(45, TimeUnit.SECONDS);
       ClientCall<String, String> call =
