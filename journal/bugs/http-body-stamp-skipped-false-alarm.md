@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model. The fixes for [an unread body](http-
 **Cost.** A walk of a few frames for each response with a body. A stream's failure is reported after its first read has begun. A stream that is both buffered and mapped, or is behind the application's own subscriber, is accepted on arrival.
 
 **Test.** `BodyReadersTest`, and `ResponseBodyTest.aBodyThatAnotherThreadWritesAfterTheHandlerReturnedIsStamped`.
+
+**Later.** [A body is accepted on arrival](../http-stamps.md#when-a-response-is-received) again, which hides no overlap in real time. The stack walk is gone.

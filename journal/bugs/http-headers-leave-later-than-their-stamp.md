@@ -12,7 +12,7 @@ Found by the tester of `clients`, a model.
 
 **Tests.** `JettyTest.anErrorThatIsFlushedIsStamped`, `anErrorBeforeStartAsyncIsStamped`, `ResponseBodyTest.headersThatALaterServerSendsOnlyWithTheBodyCoverIt`.
 
-**Open.** A servlet whose body does not fit its `Content-Length` can still give a false alarm. No fix was tried, since either needs a hook inside the container.
+**Later.** A servlet whose body did not fit its `Content-Length` still gave a false alarm, until [the board and doubts](../http-stamps.md).
 
-- Jetty can clear the headers and answer 500 by itself. The missing stamp is counted. `JettyTest.theAnswerToAWrongLengthIsStamped`.
+- Jetty can clear the headers and answer 500 by itself. That is a doubt. `JettyTest.theAnswerToAWrongLengthIsADoubt`.
 - Tomcat fixes the headers at a write far beyond the length, but sends them only later. `TomcatTest.aTextFarBeyondItsDeclaredLengthIsStamped`.

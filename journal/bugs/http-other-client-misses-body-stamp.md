@@ -11,3 +11,5 @@ Found by the tester of `clients`, a model. It is the twin of [the stamp for a bo
 **Cost.** A client in another library that acts on the headers alone has heard the later stamp, which can hide an overlap.
 
 **Test.** `ResponseBodyTest.aClientInAnotherLibraryNeedsOnlyTheOneHeader` and `aProxysOwnStampIsNotPutOffByTheHeadersThatItCopied`.
+
+**Later.** The second header is gone. For a chunked body before JDK 23, such a client [must record a doubt](../http-stamps.md#holding-the-headers).

@@ -6,6 +6,6 @@ Found by the tester of `clients`, a model.
 
 **Cause.** The stamp is accepted in the body handler, on the JDK's thread.
 
-**Still open.** A subclass of `CompletableFuture` could accept in `join`, `get` and the like. But `allOf`, `anyOf` and `thenCompose` read a finished future's field, and call nothing. So `allOf(grant).join()` before the flag makes the same calls to the adapter as the planted bug does, and would become a false alarm. A future that stayed unfinished until a call would hang those.
+**A limit**, since [a response is received on arrival](../http-stamps.md#when-a-response-is-received). A subclass of `CompletableFuture` could accept in `join`, `get` and the like. But `allOf`, `anyOf` and `thenCompose` read a finished future's field, and call nothing. So `allOf(grant).join()` before the flag makes the same calls to the adapter as the planted bug does, and would become a false alarm. A future that stayed unfinished until a call would hang those.
 
-**Test.** `ResponseBodyTest.aResponseThatNobodyHasJoinedHidesNoOverlap`, which is expected to fail.
+**Test.** `ResponseBodyTest.aResponseThatNobodyHasJoinedHidesNoOverlapInRealTime`.

@@ -6,4 +6,6 @@ Found by the tester of `adapters`, a model. [The body's stamp](W5-http-streamed-
 
 **Fix.** For that handler it is accepted at the first read. So it is [behind a mapping](http-body-stamp-skipped-false-alarm.md), as of `ofLines`.
 
-**Test.** `BodyReadersTest.aBodyThatWasOnlyFetchedHidesNoOverlap`.
+**Later.** [A body is accepted on arrival](../http-stamps.md#when-a-response-is-received) again, which hides no overlap in real time.
+
+**Test.** `BodyReadersTest.anOverlapBeforeTheBodyLeavesIsDetected`.

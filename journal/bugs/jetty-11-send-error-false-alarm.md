@@ -11,3 +11,5 @@ Found by the tester of `adapters`, a model.
 **Cost.** Undertow is not tested. Its answer to an exception has no stamp, and is counted.
 
 **Test.** `JettyTest`, which the build now also runs on Jetty 11.
+
+**Later.** [The board took the place of that reflection](../http-stamps.md#what-the-board-made-needless). Across hosts it is a doubt.

@@ -1,6 +1,6 @@
 # On Tomcat, a long page that is dropped or compressed has a stale stamp
 
-Found by a tester of the adapters, a model. Open. 0.3.0 has it too.
+Found by a tester of the adapters, a model. 0.3.0 has it too.
 
 **How it showed.** A `HEAD` reached a `doGet` that wrote 40,000 bytes and lowered a flag 1.5 s later. The client got the headers only then, yet the two were detected together. Status 204, status 304 and gzip do the same. A page within the response's buffer does not. Jetty 12.1 sends the headers at the write in all four cases, so there the overlap is real.
 
@@ -14,4 +14,6 @@ Found by a tester of the adapters, a model. Open. 0.3.0 has it too.
 - Rewriting the socket's buffer means writing to a connection's private bytes by reflection, and a vector stamp can outgrow its place.
 - A gap at each such response would spoil the runs of the many servlets that change no flag after they write.
 
-**Test.** `TomcatTest.theHeadOfALongPageIsStamped`, `aLongPageWhoseStatusHasNoBodyIsStamped` and `aLongPageThatCompressesWellIsStamped` are expected to fail.
+**Fix.** Those headers say that their stamp is not the last. The filter [posts another](../http-stamps.md#a-bodys-later-pieces) when the servlet returns. Across hosts it is a doubt.
+
+**Test.** `TomcatTest.theHeadOfALongPageIsStamped`, `aLongPageWhoseStatusHasNoBodyIsStamped` and `aLongPageThatCompressesWellIsStamped`.

@@ -32,6 +32,14 @@ public interface StampBoard {
   /** Returns null if the stamp was put on another host, or not at all, or has been pushed out. */
   byte @Nullable [] get(long id);
 
+  /**
+   * Whether {@link #get} would surely find a stamp that was put under an id after that of {@code
+   * earlierId}. So the reader of a series can tell its end from a loss.
+   */
+  default boolean wouldStillHave(long id, long earlierId) {
+    return false;
+  }
+
   /** Has the probe accept the stamp, or record a doubt if it is not here. */
   default void accept(long id, Probe probe) {
     byte[] stamp = get(id);

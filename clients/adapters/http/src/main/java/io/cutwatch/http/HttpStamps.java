@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
  * HttpClient client = HttpStamps.client(probe, HttpClient.newHttpClient());
  * server.createContext("/", HttpStamps.handler(probe, handler));
  * }</pre>
- *
- * <p>Stamps are headers, so they cover what the sender did until its body began to leave, and not
- * what it does between one piece of the body and the next.
  */
 public final class HttpStamps {
   private HttpStamps() {}
 
   public static HttpClient client(Probe probe, HttpClient client) {
+    probe.board(); // Its file is made now, and not during a request.
     return probe.isEnabled() ? new StampedClient(probe, client) : client;
   }
 
@@ -31,6 +29,7 @@ public final class HttpStamps {
   }
 
   static HttpHandler handler(Probe probe, HttpHandler handler, @Nullable Executor afterAWhile) {
+    probe.board();
     return probe.isEnabled() ? new StampedHandler(probe, handler, afterAWhile) : handler;
   }
 }

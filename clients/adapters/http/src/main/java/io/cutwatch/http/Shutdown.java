@@ -7,12 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the methods that {@link HttpClient} has only since JDK 21. */
 record Shutdown(HttpClient client) {
-  void run(String method) {
-    call(method, new Class<?>[0]);
-  }
-
-  boolean isTerminated() {
-    return Boolean.TRUE.equals(call("isTerminated", new Class<?>[0]));
+  @Nullable Object run(String method) {
+    return call(method, new Class<?>[0]);
   }
 
   boolean awaitTermination(Duration limit) throws InterruptedException {

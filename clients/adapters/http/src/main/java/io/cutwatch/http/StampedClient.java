@@ -1,5 +1,7 @@
 package io.cutwatch.http;
 
+import io.cutwatch.http.internal.Incoming;
+import io.cutwatch.http.internal.Outgoing;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.net.Authenticator;
@@ -11,11 +13,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.PushPromiseHandler;
+import java.net.http.HttpTimeoutException;
 import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Stamps each request as it is sent, and accepts a response's stamp before its body handler. */
 @SuppressWarnings({"MissingOverride", "EffectivelyPrivate"})
 final class StampedClient extends HttpClient {
+  /** The JDK's publishers whose bytes are settled before the request is sent. */
+  private static final Pattern SETTLED =
+      Pattern.compile("jdk\\..*\\$(ByteArray|String|File|Empty)Publisher");
+
+  private final Set<String> stampingServers = ConcurrentHashMap.newKeySet();
   private final Probe probe;
   private final HttpClient client;
   private final Shutdown shutdown;
@@ -36,7 +48,12 @@ final class StampedClient extends HttpClient {
   @Override
   public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler)
       throws IOException, InterruptedException {
-    return acceptRedirects(client.send(stamped(request), accepting(handler)));
+    try {
+      return acceptRedirects(client.send(stamped(request), accepting(request, handler)));
+    } catch (IOException e) {
+      acceptFailure(e);
+      throw e;
+    }
   }
 
   @Override
@@ -50,41 +67,75 @@ final class StampedClient extends HttpClient {
       HttpRequest request, BodyHandler<T> handler, @Nullable PushPromiseHandler<T> pushes) {
     // Cancelling a future that is derived from the JDK's also cancels the exchange.
     return client
-        .sendAsync(stamped(request), accepting(handler), pushes == null ? null : accepting(pushes))
+        .sendAsync(
+            stamped(request),
+            accepting(request, handler),
+            pushes == null ? null : accepting(pushes))
+        .whenComplete(
+            (response, e) -> acceptFailure(e instanceof CompletionException ? e.getCause() : e))
         .thenApply(this::acceptRedirects);
   }
 
   private HttpRequest stamped(HttpRequest request) {
-    return HttpRequest.newBuilder(request, (name, value) -> true)
-        .setHeader(Probe.STAMP_HEADER, probe.stampText())
-        .build();
+    boolean isSettled =
+        request.bodyPublisher().stream()
+            .allMatch(b -> SETTLED.matcher(b.getClass().getName()).matches());
+    HttpRequest.Builder stamped =
+        HttpRequest.newBuilder(
+                request, (name, value) -> !name.equalsIgnoreCase(Incoming.TARGET_HEADER))
+            .setHeader(Probe.STAMP_HEADER, probe.stampText())
+            .setHeader(
+                Outgoing.BODY_HEADER, isSettled ? Outgoing.COVERED : "0"); // No board has it.
+    if (followRedirects() != Redirect.NEVER) {
+      stamped.setHeader(Incoming.TARGET_HEADER, serverOf(request));
+    }
+    return stamped.build();
   }
 
-  private <T> BodyHandler<T> accepting(BodyHandler<T> handler) {
+  private <T> BodyHandler<T> accepting(HttpRequest request, BodyHandler<T> handler) {
     return response -> {
-      BodyStamp split = BodyStamp.in(response.headers());
-      if (split == null) {
-        accept(response.headers());
-        return handler.apply(response);
-      }
-      probe.acceptText(split.ofHeaders());
-      return split.acceptingBefore(handler.apply(response), probe);
+      Incoming incoming = accept(request, response.statusCode(), response.headers());
+      return new AcceptingSubscriber<>(handler.apply(response), incoming);
     };
   }
 
   private <T> PushPromiseHandler<T> accepting(PushPromiseHandler<T> pushes) {
     return (request, promise, acceptor) ->
-        pushes.applyPushPromise(request, promise, handler -> acceptor.apply(accepting(handler)));
+        pushes.applyPushPromise(
+            request, promise, handler -> acceptor.apply(accepting(promise, handler)));
   }
 
   /** The client follows redirects by itself, and shows those responses to no body handler. */
   private <T> HttpResponse<T> acceptRedirects(HttpResponse<T> response) {
-    response.previousResponse().ifPresent(earlier -> accept(acceptRedirects(earlier).headers()));
+    response
+        .previousResponse()
+        .map(this::acceptRedirects)
+        .ifPresent(earlier -> accept(earlier.request(), earlier.statusCode(), earlier.headers()));
     return response;
   }
 
-  private void accept(HttpHeaders headers) {
-    probe.acceptText(headers.firstValue(Probe.STAMP_HEADER).orElse(null));
+  /** A container can answer past the adapter. With a 500 it may do so at the first request. */
+  private Incoming accept(HttpRequest request, int status, HttpHeaders headers) {
+    if (headers.firstValue(Probe.STAMP_HEADER).isPresent()) {
+      stampingServers.add(serverOf(request));
+    } else if (status == 500 || stampingServers.contains(serverOf(request))) {
+      probe.acceptLost();
+    }
+    Incoming incoming = new Incoming(probe, name -> headers.firstValue(name).orElse(null));
+    incoming.pieceArrived(); // A container may send the headers long after it has fixed them.
+    return incoming;
+  }
+
+  /** A refused or closed connection is the server's doing. A timeout is not. */
+  private void acceptFailure(@Nullable Throwable failure) {
+    if (failure instanceof IOException && !(failure instanceof HttpTimeoutException)) {
+      probe.acceptLost();
+    }
+  }
+
+  private static String serverOf(HttpRequest request) {
+    return request.uri().getHost()
+        + (request.uri().getPort() < 0 ? "" : ":" + request.uri().getPort());
   }
 
   @Override
@@ -156,6 +207,6 @@ final class StampedClient extends HttpClient {
   }
 
   public boolean isTerminated() {
-    return shutdown.isTerminated();
+    return Boolean.TRUE.equals(shutdown.run("isTerminated"));
   }
 }

@@ -4,30 +4,23 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpPrincipal;
-import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Stamps the response as its headers are sent, and again as its body begins to leave. */
+/** Gives the handler a response that is stamped. */
 final class StampedExchange extends HttpExchange {
   private final HttpExchange exchange;
   private final HeldHeaders headers;
   private volatile OutputStream body;
 
-  StampedExchange(Probe probe, HttpExchange exchange, @Nullable Executor afterAWhile) {
+  StampedExchange(HttpExchange exchange, HeldHeaders headers) {
     this.exchange = exchange;
-    this.headers = new HeldHeaders(probe, exchange, afterAWhile);
-    this.body = headers.responseBody();
-  }
-
-  /** Call this before the real exchange may be closed behind this one's back. */
-  void releaseHeaders(boolean bodyIsWhole) {
-    headers.releaseQuietly(bodyIsWhole);
+    this.headers = headers;
+    this.body = headers;
   }
 
   @Override

@@ -1,11 +1,16 @@
 package io.cutwatch.http;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpsExchange;
+import io.cutwatch.http.internal.Incoming;
+import io.cutwatch.http.internal.Outgoing;
 import io.cutwatch.probe.Probe;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -23,24 +28,51 @@ final class StampedHandler implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    probe.acceptText(exchange.getRequestHeaders().getFirst(Probe.STAMP_HEADER));
-    StampedExchange stamped = new StampedExchange(probe, exchange, afterAWhile);
+    Headers given = exchange.getRequestHeaders();
+    Incoming request = Incoming.request(probe, given::getFirst, given.getFirst("Host"));
+    exchange.setStreams(new AcceptingInput(exchange.getRequestBody(), request), null);
+    HeldHeaders headers = new HeldHeaders(exchange, request, new Outgoing(probe), afterAWhile);
+    StampedExchange stamped = new StampedExchange(exchange, headers);
     try {
       handler.handle(
           exchange instanceof HttpsExchange secure
               ? new StampedSecureExchange(stamped, secure.getSSLSession())
               : stamped);
     } catch (IOException | RuntimeException | Error e) {
-      stamped.releaseHeaders(true); // The server will close the connection.
+      headers.releaseQuietly(false); // The server will close the connection.
       throw e;
     }
     // Another thread may go on with the body, but a filter or an outer handler may close it.
     if (!isCalledByTheServerItself(exchange.getHttpContext())) {
-      stamped.releaseHeaders(false);
+      headers.releaseQuietly(false);
     }
   }
 
   private boolean isCalledByTheServerItself(HttpContext context) {
     return context != null && equals(context.getHandler()) && context.getFilters().isEmpty();
+  }
+
+  private static final class AcceptingInput extends FilterInputStream {
+    private final Incoming request;
+
+    AcceptingInput(InputStream body, Incoming request) {
+      super(body);
+      this.request = request;
+    }
+
+    @Override
+    public int read() throws IOException {
+      return request.read(in::read);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      return request.read(() -> in.read(bytes, offset, length));
+    }
+
+    @Override
+    public long skip(long count) throws IOException {
+      return request.read(() -> in.skip(count));
+    }
   }
 }

@@ -70,25 +70,43 @@ class BodyReadersTest {
   }
 
   @ParameterizedTest
-  @MethodSource("lazyReaders")
-  <T> void aBodyThatWasOnlyFetchedHidesNoOverlap(Reader<T> reader) throws Exception {
-    Reader<T> idle = new Reader<>(reader.subscriber(), BodyReadersTest::awaitFetch);
-    assertOutcome(reading(idle, YOURS, YOURS.length()), Verdict.DETECTED, 0);
+  @MethodSource({"lazyReaders", "otherReaders"})
+  void soIsOneThatCameAfterItsHeaders(Reader<?> reader) throws Exception {
+    assertOutcome(reading(reader, YOURS, 0), Verdict.NEVER_HELD, 0);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theEndOfAnEmptyStreamIsAcceptedWhenItIsRead(boolean reads) throws Exception {
+  @MethodSource("lazyReaders")
+  <T> void anOverlapBeforeTheBodyLeavesIsDetected(Reader<T> reader) throws Exception {
+    Handover.Program program =
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                try (exchange) {
+                  exchange.sendResponseHeaders(200, 0);
+                  exchange.getResponseBody().flush();
+                  handover.awaitTaken();
+                  handover.release();
+                  exchange.getResponseBody().write(YOURS.getBytes(UTF_8));
+                }
+              };
+          try (Site site = Site.jdk(handover.giver(), handler)) {
+            T received =
+                Site.client(handover.taker())
+                    .send(site.request(), h -> reader.subscriber().get())
+                    .body();
+            handover.take();
+            assertDoesNotThrow(() -> reader.read().accept(received));
+          }
+        };
+    assertOutcome(program, Verdict.DETECTED, 0);
+  }
+
+  @Test
+  void theEndOfAnEmptyStreamIsAccepted() throws Exception {
     Reader<InputStream> reader =
-        new Reader<>(
-            () -> ofInputStream(),
-            in -> {
-              Thread.sleep(FETCH_MS);
-              if (reads) {
-                assertThat(in.read()).isEqualTo(-1);
-              }
-            });
-    assertOutcome(reading(reader, "", 0), reads ? Verdict.NEVER_HELD : Verdict.DETECTED, 0);
+        new Reader<>(() -> ofInputStream(), in -> assertThat(in.read()).isEqualTo(-1));
+    assertOutcome(reading(reader, "", 0), Verdict.NEVER_HELD, 0);
   }
 
   @Test
@@ -146,14 +164,6 @@ class BodyReadersTest {
   private static <T> Named<Reader<?>> reader(
       String name, Supplier<BodySubscriber<T>> subscriber, ThrowingConsumer<T> read) {
     return Named.of(name, new Reader<>(subscriber, read));
-  }
-
-  /** Only a stream can be asked whether its bytes have come. */
-  private static void awaitFetch(Object body) throws Exception {
-    while (body instanceof InputStream stream && stream.available() == 0) {
-      Thread.sleep(5);
-    }
-    Thread.sleep(FETCH_MS);
   }
 
   private static void isYours(String body) {

@@ -2,6 +2,7 @@ package io.cutwatch.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.harness.Handover;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
 import jakarta.servlet.AsyncContext;
@@ -12,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JettyTest extends ServletVerdicts {
   JettyTest() {
@@ -29,30 +30,27 @@ class JettyTest extends ServletVerdicts {
     assertOrdered(
         500,
         (request, response, release) -> {
-          request.startAsync();
+          request.startAsync().setTimeout(1000);
           release.run();
           throw new IllegalStateException("a failure that the test planted");
         });
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Jetty ends such a request if it has a listener, and the filter needs one",
-      withExceptions = AssertionError.class)
   void aWorkerMayAnswerAfterItsServletThrows() throws Exception {
     try (TestRun run = TestRun.start(List.of())) {
-      assertThat(statusAfterAThrow(run.probe("server"))).isEqualTo(200);
+      assertThat(statusAfterAThrow(run.probe("server"))).isEqualTo(statusAfterAThrow(null));
     }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private static int statusAfterAThrow(Probe probe) throws Exception {
+  private static int statusAfterAThrow(@Nullable Probe probe) throws Exception {
     ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor();
     Container.Servlet servlet =
         (request, response) -> {
           AsyncContext async = request.startAsync();
           async.setTimeout(0);
-          worker.schedule(async::complete, 20, TimeUnit.SECONDS);
+          worker.schedule(async::complete, 500, TimeUnit.MILLISECONDS);
           throw new IllegalStateException("a failure that the test planted");
         };
     try (Site site = Container.JETTY.start(probe, servlet)) {
@@ -125,18 +123,22 @@ class JettyTest extends ServletVerdicts {
 
   @Test
   @Tag("servlet-6.1")
-  @ExpectedToFail(
-      value = "Jetty clears the headers and makes its own answer, after the last filter",
-      withExceptions = AssertionError.class)
-  void theAnswerToAWrongLengthIsStamped() throws Exception {
-    assertOrdered(
-        500,
-        (request, response, release) -> {
-          if (request.getDispatcherType() == DispatcherType.REQUEST) {
-            response.setContentLength(10);
-            release.run();
-            request.getRequestDispatcher("/empty").forward(request, response);
+  void theAnswerToAWrongLengthIsADoubt() throws Exception {
+    Handover.assertGapAtTaker(
+        handover -> {
+          Container.Servlet servlet =
+              (request, response) -> {
+                if (request.getDispatcherType() == DispatcherType.REQUEST) {
+                  response.setContentLength(10);
+                  handover.release();
+                  request.getRequestDispatcher("/empty").forward(request, response);
+                }
+              };
+          try (Site site = Container.JETTY.start(handover.giver(), servlet)) {
+            assertThat(site.get(Site.client(handover.taker())).statusCode()).isEqualTo(500);
+            handover.take();
           }
-        });
+        },
+        1);
   }
 }

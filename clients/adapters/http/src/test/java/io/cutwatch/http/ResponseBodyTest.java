@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Boardless;
 import io.cutwatch.harness.Handover;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
@@ -17,11 +18,9 @@ import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
-import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledForJreRange;
@@ -29,7 +28,6 @@ import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The JDK's server lets go of the token after it has called {@code sendResponseHeaders}. */
 @Timeout(60)
@@ -87,7 +85,7 @@ class ResponseBodyTest {
           }
         },
         Verdict.NEVER_HELD,
-        1);
+        0);
   }
 
   @Test
@@ -111,7 +109,7 @@ class ResponseBodyTest {
   void aClientInAnotherLibraryNeedsOnlyTheOneHeader() throws Exception {
     assertOutcome(
         handover -> {
-          try (Site site = Site.jdkWithNoTimer(handover.giver(), giving(handover, 0, false))) {
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), giving(handover, 5, false))) {
             var headers = site.get(Site.client(null)).headers();
             requireNonNull(handover.taker())
                 .acceptText(headers.firstValue(Probe.STAMP_HEADER).orElseThrow());
@@ -164,27 +162,66 @@ class ResponseBodyTest {
   }
 
   @Test
-  void aBodyThatLeavesInPiecesIsCounted() throws Exception {
-    assertOutcome(readingAll(0, true), Verdict.DETECTED, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the first piece of a body has a stamp",
-      withExceptions = AssertionError.class)
   void aBodyThatLeavesInPiecesIsStamped() throws Exception {
-    assertThat(Handover.verdictOf(readingAll(0, true))).isEqualTo(Verdict.NEVER_HELD);
+    assertOutcome(readingAll(0, true), Verdict.NEVER_HELD, 0);
   }
 
   @Test
-  void aBodysStampDoesNotHideAnOverlapWithWhatTheHeadersSaid() throws Exception {
-    Handover.Program program =
+  void fromAnotherHostItIsADoubt() throws Exception {
+    Handover.assertGapAtTaker(
         handover -> {
-          try (Site site = Site.jdk(handover.giver(), giving(handover, 0, false))) {
-            takeAtTheHeaders(site, handover);
+          try (Site site = Site.jdk(Boardless.of(handover.giver()), giving(handover, 0, true))) {
+            site.get(Site.client(handover.taker()));
+            handover.take();
           }
-        };
-    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
+        },
+        0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 5", "0, 5", "3000000, 3000000", "0, 3000000"})
+  void aReleaseBeforeTheHeadersNeedsNoLaterStamp(int declaredLength, int length) throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                handover.release();
+                exchange.sendResponseHeaders(200, declaredLength);
+                try (OutputStream body = exchange.getResponseBody()) {
+                  body.write(new byte[length / 2]);
+                  body.write(new byte[length - length / 2]);
+                }
+              };
+          try (Site site = Site.jdk(Boardless.of(handover.giver()), handler)) {
+            assertThat(site.get(Site.client(handover.taker())).body()).hasSize(length);
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 3_000_000})
+  void aBodyThatIsWrittenAtOnceLeavesNoDoubt(int length) throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                try (exchange) {
+                  exchange.sendResponseHeaders(200, length);
+                  exchange.getResponseBody().write(new byte[length]);
+                }
+              };
+          try (Site site = Site.jdkWithNoTimer(Boardless.of(handover.giver()), handler)) {
+            HttpResponse<String> response = site.get(Site.client(handover.taker()));
+            assertThat(response.headers().firstValue("cutwatch-body")).hasValue("covered");
+            handover.release();
+            handover.take();
+          }
+        },
+        Verdict.DETECTED,
+        0);
   }
 
   @Test
@@ -221,16 +258,35 @@ class ResponseBodyTest {
 
   @Test
   @EnabledForJreRange(max = JRE.JAVA_22)
-  void headersWait100MsForTheBodyAndALaterOneIsCounted() throws Exception {
+  void theHeadersOfAChunkedBodyAreNotHeld() throws Exception {
     assertOutcome(
         handover -> {
-          CountDownLatch heard = new CountDownLatch(1);
-          AtomicLong sentNs = new AtomicLong();
           HttpHandler handler =
               exchange -> {
                 try (exchange) {
-                  sentNs.set(System.nanoTime());
                   exchange.sendResponseHeaders(200, 0);
+                  handover.awaitTaken();
+                  handover.release();
+                }
+              };
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), handler)) {
+            takeAtTheHeaders(site, handover);
+          }
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  @Test
+  @EnabledForJreRange(max = JRE.JAVA_22)
+  void heldHeadersLeaveWithoutALateBodyWhichIsStampedToo() throws Exception {
+    assertOutcome(
+        handover -> {
+          CountDownLatch heard = new CountDownLatch(1);
+          HttpHandler handler =
+              exchange -> {
+                try (exchange) {
+                  exchange.sendResponseHeaders(200, YOURS.length);
                   Handover.await(heard);
                   handover.release();
                   exchange.getResponseBody().write(YOURS);
@@ -241,36 +297,41 @@ class ResponseBodyTest {
                   Site.client(handover.taker())
                       .send(site.request(), BodyHandlers.ofInputStream())
                       .body()) {
-            assertThat(Duration.ofNanos(System.nanoTime() - sentNs.get()))
-                .isGreaterThanOrEqualTo(Duration.ofMillis(100));
             heard.countDown();
             assertThat(body.readAllBytes()).isEqualTo(YOURS);
             handover.take();
           }
         },
-        Verdict.DETECTED,
-        1);
+        Verdict.NEVER_HELD,
+        0);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a future does not show who has looked at it, so it is accepted on arrival",
-      withExceptions = AssertionError.class)
-  void aResponseThatNobodyHasJoinedHidesNoOverlap() throws Exception {
+  /** A response is received on arrival, so only an overlap in real time is left to detect. */
+  @ParameterizedTest
+  @CsvSource({"true, NEVER_HELD", "false, DETECTED"})
+  void aResponseThatNobodyHasJoinedHidesNoOverlapInRealTime(boolean hasArrived, Verdict verdict)
+      throws Exception {
     Handover.Program program =
         handover -> {
-          try (Site site = Site.jdkWithNoTimer(handover.giver(), giving(handover, 5, false))) {
-            CountDownLatch arrived = new CountDownLatch(1);
+          HttpHandler handler =
+              exchange -> {
+                if (!hasArrived) {
+                  handover.awaitTaken();
+                }
+                giving(handover, 5, false).handle(exchange);
+              };
+          try (Site site = Site.jdk(handover.giver(), handler)) {
+            CountDownLatch arrived = new CountDownLatch(hasArrived ? 1 : 0);
             var response =
                 Site.client(handover.taker())
                     .sendAsync(
                         site.request(), BodyHandlers.ofByteArrayConsumer(b -> arrived.countDown()));
-            Handover.await(arrived); // Stands for other work, which tells the program nothing.
+            Handover.await(arrived);
             handover.take();
             response.join();
           }
         };
-    assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.DETECTED);
+    assertThat(Handover.verdictOf(program)).isEqualTo(verdict);
   }
 
   @Test
@@ -306,7 +367,7 @@ class ResponseBodyTest {
           HttpHandler handler =
               exchange -> {
                 exchange.getResponseHeaders().set("Said", "in time");
-                exchange.sendResponseHeaders(201, 0);
+                exchange.sendResponseHeaders(201, 3);
                 exchange.getResponseHeaders().set("Said", "too late");
                 if (Runtime.version().feature() >= 23) {
                   exchange.getResponseBody().flush();
@@ -329,7 +390,7 @@ class ResponseBodyTest {
           }
         },
         Verdict.DETECTED,
-        1);
+        0);
   }
 
   private static Handover.Program readingAll(int declaredLength, boolean flushFirst) {

@@ -2,9 +2,11 @@ package io.cutwatch.http;
 
 import static io.cutwatch.harness.Handover.assertOrderedByStamps;
 import static io.cutwatch.harness.Handover.assertOutcome;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Boardless;
 import io.cutwatch.harness.Handover;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
@@ -19,6 +21,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -224,6 +227,118 @@ abstract class ServletVerdicts {
             default -> release.run();
           }
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aBodyInPiecesIsStampedOrFromAnotherHostADoubt(boolean dispatches, boolean isRemote)
+      throws Exception {
+    Handover.Program program =
+        handover -> {
+          Container.Servlet servlet =
+              (request, response) -> {
+                response.flushBuffer();
+                if (dispatches && request.getDispatcherType() == DispatcherType.REQUEST) {
+                  request.startAsync().dispatch();
+                } else {
+                  handover.release();
+                  response.getWriter().print("yours");
+                }
+              };
+          ask(isRemote ? Boardless.of(handover.giver()) : handover.giver(), servlet, handover);
+        };
+    if (isRemote) {
+      Handover.assertGapAtTaker(program, 0);
+    } else {
+      assertOutcome(program, Verdict.NEVER_HELD, 0);
+    }
+  }
+
+  @Test
+  void aLargeBodyFromAnotherHostIsOrderedAfterAnEarlierRelease() throws Exception {
+    assertOutcome(
+        handover ->
+            ask(
+                Boardless.of(handover.giver()),
+                (request, response) -> {
+                  handover.release();
+                  response.getOutputStream().write(new byte[3_000_000]);
+                },
+                handover),
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  /** Such a response leaves no doubt on any host. */
+  @ParameterizedTest
+  @ValueSource(strings = {"return", "close", "length", "length, flush"})
+  void anOrdinaryResponseIsCoveredByItsHeaders(String how) throws Exception {
+    Container.Servlet servlet =
+        (request, response) -> {
+          if (how.contains("length")) {
+            response.setContentLength(5);
+          }
+          response.getOutputStream().write(new byte[5]);
+          if (how.contains("flush")) {
+            response.flushBuffer();
+          } else if (how.equals("close")) {
+            response.getOutputStream().close();
+          }
+        };
+    try (TestRun run = TestRun.start(List.of());
+        Site site = container.start(run.probe("site"), servlet)) {
+      assertThat(site.get(Site.client(null)).headers().firstValue("cutwatch-body"))
+          .hasValue("covered");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stream", "reader", "parameter"})
+  void aStreamedRequestIsADoubt(String how) throws Exception {
+    Handover.assertGapAtTaker(
+        handover -> {
+          Container.Servlet servlet =
+              (request, response) -> {
+                String said =
+                    switch (how) {
+                      case "stream" -> new String(request.getInputStream().readAllBytes(), UTF_8);
+                      case "reader" -> request.getReader().readLine();
+                      default -> "token=" + request.getParameter("token");
+                    };
+                assertThat(said).isEqualTo("token=yours");
+                handover.take();
+              };
+          try (Site site = container.start(handover.taker(), servlet)) {
+            site.upload(Site.client(handover.giver()), handover::release);
+          }
+        },
+        0);
+  }
+
+  @Test
+  void aClientThatMayFollowRedirectsLeavesNoDoubtWhenItDoesNot() throws Exception {
+    assertOutcome(
+        handover -> {
+          try (Site site =
+              container.start(handover.taker(), (request, response) -> handover.take())) {
+            var client =
+                Site.client(
+                    handover.bystander(),
+                    HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL));
+            handover.release();
+            site.get(client);
+          }
+        },
+        Verdict.DETECTED,
+        0);
+  }
+
+  private void ask(@Nullable Probe probe, Container.Servlet servlet, Handover handover)
+      throws Exception {
+    try (Site site = container.start(probe, servlet)) {
+      site.get(Site.client(handover.taker()));
+      handover.take();
+    }
   }
 
   @Test

@@ -1,8 +1,11 @@
 package io.cutwatch.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.cutwatch.probe.Probe;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -43,6 +46,22 @@ record Site(URI uri, AutoCloseable server) implements AutoCloseable {
 
   HttpResponse<String> get(HttpClient client) throws IOException, InterruptedException {
     return client.send(request(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Streams the form {@code token=yours}, and runs an action once the request has its stamp. */
+  void upload(HttpClient client, Runnable first) throws IOException, InterruptedException {
+    var body =
+        HttpRequest.BodyPublishers.ofInputStream(
+            () -> {
+              first.run();
+              return new ByteArrayInputStream("token=yours".getBytes(UTF_8));
+            });
+    client.send(
+        HttpRequest.newBuilder(uri)
+            .header("Content-Type", "application/x-www-form-urlencoded")
+            .POST(body)
+            .build(),
+        HttpResponse.BodyHandlers.discarding());
   }
 
   @Override

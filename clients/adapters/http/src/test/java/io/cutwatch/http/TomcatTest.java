@@ -11,12 +11,8 @@ import jakarta.servlet.Servlet;
 import java.net.http.HttpRequest;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TomcatTest extends ServletVerdicts {
-  private static final String FIXED_EARLY =
-      "Tomcat fixes the headers at the write, but sends them when the servlet returns";
-
   TomcatTest() {
     super(Container.TOMCAT);
   }
@@ -87,7 +83,6 @@ class TomcatTest extends ServletVerdicts {
   }
 
   @Test
-  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
   void aTextFarBeyondItsDeclaredLengthIsStamped() throws Exception {
     assertOrdered(
         200,
@@ -99,20 +94,17 @@ class TomcatTest extends ServletVerdicts {
   }
 
   @Test
-  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
   void theHeadOfALongPageIsStamped() throws Exception {
     assertLongPageIsStamped(
         HttpRequest.newBuilder().method("HEAD", HttpRequest.BodyPublishers.noBody()), 200);
   }
 
   @Test
-  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
   void aLongPageWhoseStatusHasNoBodyIsStamped() throws Exception {
     assertLongPageIsStamped(HttpRequest.newBuilder(), 304);
   }
 
   @Test
-  @ExpectedToFail(value = FIXED_EARLY, withExceptions = AssertionError.class)
   void aLongPageThatCompressesWellIsStamped() throws Exception {
     assertLongPageIsStamped(HttpRequest.newBuilder().header("Accept-Encoding", "gzip"), 200);
   }

@@ -14,6 +14,8 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,6 +145,20 @@ final class BoardFile implements StampBoard {
       }
     }
     return null;
+  }
+
+  /** A bucket loses its oldest entry first, so one with an entry as old has lost no newer one. */
+  @Override
+  public boolean wouldStillHave(long id, long earlierId) {
+    long earlier =
+        entries(earlierId).filter(end -> map.getLong(footOf(end)) == earlierId).max().orElse(0);
+    return earlier != 0 && get(earlierId) != null && entries(id).anyMatch(end -> end <= earlier);
+  }
+
+  private LongStream entries(long id) {
+    int bucket = bucketOf(id);
+    return IntStream.range(0, BUCKET_BYTES / Long.BYTES)
+        .mapToLong(index -> (long) WORDS.getVolatile(map, bucket + index * Long.BYTES));
   }
 
   private static int footOf(long end) {

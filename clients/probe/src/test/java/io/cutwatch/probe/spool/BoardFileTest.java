@@ -56,6 +56,18 @@ class BoardFileTest {
   }
 
   @Test
+  void aStampThatWasPushedOutNeverPassesForOneThatWasNotPut() {
+    StampBoard board = board();
+    int all = 3 * DIRECT_STAMPS_IN_RING;
+    LongStream.range(0, all).forEach(id -> board.put(id, bytes(id, 16)));
+    long[] lost = LongStream.range(1, all).filter(id -> board.get(id) == null).toArray();
+    assertThat(LongStream.of(lost)).anyMatch(id -> board.get(id - 1) != null);
+    assertThat(LongStream.of(lost)).noneMatch(id -> board.wouldStillHave(id, id - 1));
+    assertThat(board.wouldStillHave(all, all - 1)).isTrue();
+    assertThat(board.wouldStillHave(all + 1, all)).isFalse();
+  }
+
+  @Test
   void aStampOfAnySizeMayLieAtTheRingsEnd() {
     StampBoard board = board();
     Random sizes = new Random(1);

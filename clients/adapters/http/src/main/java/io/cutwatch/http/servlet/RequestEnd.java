@@ -69,9 +69,15 @@ final class RequestEnd implements ServletRequestListener {
     request.setAttribute(ATTRIBUTE, completion);
   }
 
+  /** That of the request's latest dispatch. */
+  static @Nullable Completion completionOf(ServletRequest request) {
+    return request.getAttribute(ATTRIBUTE) instanceof Completion completion ? completion : null;
+  }
+
   @Override
   public void requestDestroyed(ServletRequestEvent event) {
-    if (event.getServletRequest().getAttribute(ATTRIBUTE) instanceof Completion completion) {
+    Completion completion = completionOf(event.getServletRequest());
+    if (completion != null) {
       completion.requestDestroyed();
     }
   }

@@ -1,5 +1,7 @@
 package io.cutwatch.http.servlet;
 
+import io.cutwatch.http.internal.Incoming;
+import io.cutwatch.http.internal.Outgoing;
 import io.cutwatch.probe.Probe;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
@@ -16,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Accepts the stamp of each servlet request, and stamps its response. Register it first, with
  * support for asynchronous requests, and for every dispatcher type.
- *
- * <p>The stamp covers what the servlet did until its response's headers left.
  */
 public final class StampFilter implements Filter {
   private final Probe probe;
@@ -30,6 +30,7 @@ public final class StampFilter implements Filter {
   @Override
   public void init(FilterConfig config) {
     if (probe.isEnabled()) {
+      probe.board(); // Its file is made now, and not during a request.
       requestEnd = RequestEnd.listenIn(config.getServletContext());
     }
   }
@@ -51,30 +52,33 @@ public final class StampFilter implements Filter {
       chain.doFilter(request, response);
       return;
     }
-    if (request.getDispatcherType() == DispatcherType.REQUEST) {
-      probe.acceptText(httpRequest.getHeader(Probe.STAMP_HEADER));
-    }
     StampedResponse outer = StampedResponse.within(response);
-    if (outer != null && isNested(request.getDispatcherType())) {
-      try {
-        chain.doFilter(request, response);
-      } finally {
-        outer.completion().returningToContainer();
+    DispatcherType type = request.getDispatcherType();
+    if (outer != null && (type == DispatcherType.FORWARD || type == DispatcherType.INCLUDE)) {
+      chain.doFilter(request, response);
+      if (type == DispatcherType.FORWARD) {
+        outer.completion.returningToContainer();
       }
       return;
     }
-    StampHeader header = new StampHeader(probe, httpResponse);
-    Completion completion = new Completion(header);
+    Completion earlier = RequestEnd.completionOf(request);
+    String authority = request.getServerName() + ":" + request.getServerPort();
+    Completion completion =
+        earlier == null
+            ? new Completion(
+                Incoming.request(probe, httpRequest::getHeader, authority),
+                new Outgoing(probe),
+                httpResponse)
+            : new Completion(earlier.request, earlier.stamps, httpResponse);
+    completion.header.renew(() -> false); // Jetty 11 takes no header during an include.
     RequestEnd.tell(request, completion);
-    StampedResponse stamped = new StampedResponse(httpResponse, header, completion);
+    StampedResponse stamped = new StampedResponse(httpResponse, completion);
+    boolean threw = true;
     try {
       chain.doFilter(new StampedRequest(httpRequest, stamped), stamped);
+      threw = false;
     } finally {
-      completion.returningToContainer();
+      completion.filterReturning(threw);
     }
-  }
-
-  private static boolean isNested(DispatcherType type) {
-    return type == DispatcherType.FORWARD || type == DispatcherType.INCLUDE;
   }
 }

@@ -1,13 +1,12 @@
 package io.cutwatch.http.servlet;
 
-import io.cutwatch.probe.Probe;
+import io.cutwatch.http.internal.Outgoing;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * The stamp in a response's headers. Containers call a response committed well before its headers
@@ -35,39 +34,14 @@ final class StampHeader {
         }
       };
 
-  /**
-   * Jetty's responses for Servlet 5 ignore headers after {@code sendError} and in an include. Their
-   * fields take them until they leave.
-   */
-  private static final Set<String> JETTY_RESPONSES =
-      Set.of("org.eclipse.jetty.server.Response", "org.eclipse.jetty.ee9.nested.Response");
-
-  private record JettyFields(Method get, Method put) {}
-
-  private static final ClassValue<Optional<JettyFields>> JETTY_FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected Optional<JettyFields> computeValue(Class<?> type) {
-          if (!JETTY_RESPONSES.contains(type.getName())) {
-            return Optional.empty();
-          }
-          try {
-            Method get = type.getMethod("getHttpFields");
-            return Optional.of(
-                new JettyFields(
-                    get, get.getReturnType().getMethod("put", String.class, String.class)));
-          } catch (NoSuchMethodException e) {
-            throw new IllegalStateException("cutwatch: this Jetty is not supported", e);
-          }
-        }
-      };
-
-  private final Probe probe;
+  private final Outgoing stamps;
   private final HttpServletResponse unwrapped;
-  private volatile boolean errorWasSent;
 
-  StampHeader(Probe probe, HttpServletResponse response) {
-    this.probe = probe;
+  /** Jetty calls the response committed from then on, though a write may yet send the headers. */
+  volatile boolean errorWasSent;
+
+  StampHeader(Outgoing stamps, HttpServletResponse response) {
+    this.stamps = stamps;
     // A wrapper may drop headers, as that of an include does.
     ServletResponse inner = response;
     while (inner instanceof ServletResponseWrapper wrapper) {
@@ -76,41 +50,16 @@ final class StampHeader {
     this.unwrapped = (HttpServletResponse) inner;
   }
 
-  /** Jetty calls the response committed from now on, though a write may yet send the headers. */
-  void errorSent() {
-    errorWasSent = true;
-  }
-
-  boolean wasErrorSent() {
-    return errorWasSent;
-  }
-
-  /** For a call that may send the headers. It costs little once they have left. */
-  void renewUnlessCommitted() {
+  /** For a call that may send the headers or a piece of the body. */
+  void renew(BooleanSupplier isLast) {
+    stamps.post();
     try {
-      if (errorWasSent || !target().isCommitted()) {
-        renew();
+      HttpServletResponse target = target();
+      if (errorWasSent || !target.isCommitted()) {
+        stamps.stampHeaders(target::setHeader, isLast.getAsBoolean());
       }
-    } catch (RuntimeException recycled) {
-      // The container has taken the response back, and answers the application's call itself.
-    }
-  }
-
-  /** For when the container takes over. */
-  void renew() {
-    Optional<JettyFields> jetty = JETTY_FIELDS.get(unwrapped.getClass());
-    if (jetty.isEmpty()) {
-      target().setHeader(Probe.STAMP_HEADER, probe.stampText());
-      return;
-    }
-    try {
-      Object fields = jetty.get().get().invoke(unwrapped);
-      jetty.get().put().invoke(fields, Probe.STAMP_HEADER, probe.stampText());
-    } catch (ReflectiveOperationException e) {
-      if (e.getCause() instanceof UnsupportedOperationException) {
-        return; // Jetty 12.0 makes the fields read-only once they have left.
-      }
-      throw new IllegalStateException("cutwatch: this Jetty is not supported", e);
+    } catch (RuntimeException refused) {
+      // The headers have left, or the container has taken the response back.
     }
   }
 

@@ -2,14 +2,21 @@ package io.cutwatch.http.servlet;
 
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ReadListener;
+import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletInputStream;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletRequestWrapper;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.Part;
+import java.io.BufferedReader;
+import java.io.FilterReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Enumeration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Sees to it that a response which is finished asynchronously is stamped too. */
@@ -18,11 +25,12 @@ final class StampedRequest extends HttpServletRequestWrapper {
   private final Completion completion;
   private @Nullable StampedAsyncContext asyncContext;
   private volatile @Nullable Input input;
+  private @Nullable BufferedReader reader;
 
   StampedRequest(HttpServletRequest request, StampedResponse response) {
     super(request);
     this.response = response;
-    this.completion = response.completion();
+    this.completion = response.completion;
   }
 
   @Override
@@ -40,8 +48,7 @@ final class StampedRequest extends HttpServletRequestWrapper {
   }
 
   private AsyncContext started(AsyncContext context) {
-    completion.wentAsynchronous();
-    context.addListener(completion);
+    completion.wentAsynchronous(context);
     return stamped(context);
   }
 
@@ -53,11 +60,11 @@ final class StampedRequest extends HttpServletRequestWrapper {
   /** Gives the same wrapper for the same context. */
   synchronized AsyncContext stamped(AsyncContext context) {
     StampedAsyncContext known = asyncContext;
-    if (known == null || !known.context().equals(context)) {
+    if (known == null || !known.context.equals(context)) {
       known = new StampedAsyncContext(context, this, response);
       asyncContext = known;
     }
-    return known;
+    return known.wrapper;
   }
 
   /** What the application is to have in place of a request that the container gives it. */
@@ -71,29 +78,79 @@ final class StampedRequest extends HttpServletRequestWrapper {
     return given.equals(getRequest()) ? this : new StampedRequest(http, response);
   }
 
+  /** The container reads the body for these, so what its sender streamed has arrived after them. */
+  private <T> T parsed(T result) {
+    completion.request.pieceArrived();
+    return result;
+  }
+
+  @Override
+  public String getParameter(String name) {
+    return parsed(super.getParameter(name));
+  }
+
+  @Override
+  public String[] getParameterValues(String name) {
+    return parsed(super.getParameterValues(name));
+  }
+
+  @Override
+  public Map<String, String[]> getParameterMap() {
+    return parsed(super.getParameterMap());
+  }
+
+  @Override
+  public Enumeration<String> getParameterNames() {
+    return parsed(super.getParameterNames());
+  }
+
+  @Override
+  public Part getPart(String name) throws IOException, ServletException {
+    return parsed(super.getPart(name));
+  }
+
+  @Override
+  public Collection<Part> getParts() throws IOException, ServletException {
+    return parsed(super.getParts());
+  }
+
+  @Override
+  public BufferedReader getReader() throws IOException {
+    BufferedReader given = super.getReader();
+    if (reader == null) {
+      reader =
+          new BufferedReader(
+              new FilterReader(given) {
+                @Override
+                public int read(char[] text, int offset, int length) throws IOException {
+                  return completion.request.read(() -> in.read(text, offset, length));
+                }
+              });
+    }
+    return reader;
+  }
+
   @Override
   public ServletInputStream getInputStream() throws IOException {
     ServletInputStream stream = super.getInputStream();
     Input known = input;
     if (known == null || !known.stream.equals(stream)) {
-      known = new Input(stream, completion);
+      known = new Input(stream);
       input = known;
     }
     return known;
   }
 
-  private static final class Input extends ServletInputStream {
+  private final class Input extends ServletInputStream {
     private final ServletInputStream stream;
-    private final Completion completion;
 
-    Input(ServletInputStream stream, Completion completion) {
+    Input(ServletInputStream stream) {
       this.stream = stream;
-      this.completion = completion;
     }
 
     @Override
     public void setReadListener(ReadListener listener) {
-      stream.setReadListener(completion.around(ReadListener.class, listener));
+      stream.setReadListener(completion.around(ReadListener.class, listener, event -> event));
     }
 
     @Override
@@ -108,22 +165,22 @@ final class StampedRequest extends HttpServletRequestWrapper {
 
     @Override
     public int read() throws IOException {
-      return stream.read();
+      return completion.request.read(stream::read);
     }
 
     @Override
     public int read(byte[] bytes, int offset, int length) throws IOException {
-      return stream.read(bytes, offset, length);
+      return completion.request.read(() -> stream.read(bytes, offset, length));
     }
 
     @Override
     public int read(ByteBuffer buffer) throws IOException {
-      return stream.read(buffer);
+      return completion.request.read(() -> stream.read(buffer));
     }
 
     @Override
     public int readLine(byte[] bytes, int offset, int length) throws IOException {
-      return stream.readLine(bytes, offset, length);
+      return completion.request.read(() -> stream.readLine(bytes, offset, length));
     }
 
     @Override

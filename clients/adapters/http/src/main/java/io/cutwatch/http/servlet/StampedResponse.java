@@ -6,26 +6,28 @@ import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
-import java.io.FilterWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Renews the stamp before every call that may commit the response. The servlet API has no hook for
- * the commit itself.
+ * Stamps before every call that may commit the response or send more of it. The servlet API has no
+ * hook for the commit itself.
  */
 final class StampedResponse extends HttpServletResponseWrapper {
-  private final StampHeader header;
-  private final Completion completion;
+  private static final String LENGTH = "Content-Length";
+
+  final Completion completion;
+  private volatile String declaredLength = "";
+  private volatile int lastWriteLength;
   private volatile @Nullable RestampingStream output;
   private volatile @Nullable RestampingPrinter printer;
 
-  StampedResponse(HttpServletResponse response, StampHeader header, Completion completion) {
+  StampedResponse(HttpServletResponse response, Completion completion) {
     super(response);
-    this.header = header;
     this.completion = completion;
   }
 
@@ -46,64 +48,82 @@ final class StampedResponse extends HttpServletResponseWrapper {
     if (!(given instanceof HttpServletResponse http) || within(given) != null) {
       return given;
     }
-    return given.equals(getResponse()) ? this : new StampedResponse(http, header, completion);
+    return given.equals(getResponse()) ? this : new StampedResponse(http, completion);
   }
 
-  Completion completion() {
-    return completion;
-  }
-
+  /** For a call that, if it sends anything, sends all that is left. */
   private void restamp() {
-    header.renewUnlessCommitted();
+    completion.header.renew(() -> true);
+  }
+
+  /** Tomcat keeps back the end of a body that overflows its buffer. */
+  private void restampForWrite(int length) {
+    lastWriteLength = length;
+    completion.header.renew(() -> length <= getBufferSize() && isWrittenWhole());
+  }
+
+  private void restampForFlush() {
+    completion.header.renew(this::isWrittenWhole);
+  }
+
+  private boolean isWrittenWhole() {
+    return lastWriteLength > 0 && Integer.toString(lastWriteLength).equals(declaredLength);
   }
 
   /** A length that has already been written commits the response. */
-  private void restampIfLength(String name) {
-    if ("Content-Length".equalsIgnoreCase(name)) {
-      restamp();
+  private void restampIfLength(String name, Object value) {
+    if (LENGTH.equalsIgnoreCase(name)) {
+      declaredLength = String.valueOf(value);
+      restampForFlush();
     }
   }
 
   @Override
+  public void reset() {
+    super.reset();
+    declaredLength = "";
+  }
+
+  @Override
   public void setHeader(String name, String value) {
-    restampIfLength(name);
+    restampIfLength(name, value);
     super.setHeader(name, value);
   }
 
   @Override
   public void addHeader(String name, String value) {
-    restampIfLength(name);
+    restampIfLength(name, value);
     super.addHeader(name, value);
   }
 
   @Override
   public void setIntHeader(String name, int value) {
-    restampIfLength(name);
+    restampIfLength(name, value);
     super.setIntHeader(name, value);
   }
 
   @Override
   public void addIntHeader(String name, int value) {
-    restampIfLength(name);
+    restampIfLength(name, value);
     super.addIntHeader(name, value);
   }
 
   @Override
   public void flushBuffer() throws IOException {
-    restamp();
-    super.flushBuffer();
+    restampForFlush();
+    completion.request.answer(super::flushBuffer);
   }
 
   @Override
   public void sendError(int status) throws IOException {
-    restamp();
+    restampForWrite(0);
     super.sendError(status);
     completion.errorSent(status);
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
-    restamp();
+    restampForWrite(0);
     super.sendError(status, message);
     completion.errorSent(status);
   }
@@ -134,13 +154,13 @@ final class StampedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void setContentLength(int length) {
-    restamp();
+    restampIfLength(LENGTH, length);
     super.setContentLength(length);
   }
 
   @Override
   public void setContentLengthLong(long length) {
-    restamp();
+    restampIfLength(LENGTH, length);
     super.setContentLengthLong(length);
   }
 
@@ -180,43 +200,43 @@ final class StampedResponse extends HttpServletResponseWrapper {
 
     @Override
     public void setWriteListener(WriteListener listener) {
-      stream.setWriteListener(completion.around(WriteListener.class, listener));
+      stream.setWriteListener(completion.around(WriteListener.class, listener, event -> event));
     }
 
     @Override
     public void write(int value) throws IOException {
-      restamp();
-      stream.write(value);
+      restampForWrite(1);
+      completion.request.answer(() -> stream.write(value));
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      restamp();
-      stream.write(bytes, offset, length);
+      restampForWrite(length);
+      completion.request.answer(() -> stream.write(bytes, offset, length));
     }
 
     @Override
     public void write(ByteBuffer bytes) throws IOException {
-      restamp();
-      stream.write(bytes);
+      restampForWrite(bytes.remaining());
+      completion.request.answer(() -> stream.write(bytes));
     }
 
     @Override
     public void print(String text) throws IOException {
-      restamp();
-      stream.print(text);
+      restampForWrite(String.valueOf(text).length());
+      completion.request.answer(() -> stream.print(text));
     }
 
     @Override
     public void flush() throws IOException {
-      restamp();
-      stream.flush();
+      restampForFlush();
+      completion.request.answer(stream::flush);
     }
 
     @Override
     public void close() throws IOException {
       restamp();
-      stream.close();
+      completion.request.answer(stream::close);
     }
   }
 
@@ -231,14 +251,18 @@ final class StampedResponse extends HttpServletResponseWrapper {
 
     @Override
     public boolean checkError() {
-      restamp();
-      return writer.checkError();
+      restampForFlush();
+      boolean failed = writer.checkError();
+      if (failed) {
+        completion.request.brokeOff();
+      }
+      return failed;
     }
 
     @Override
     @SuppressWarnings("AnnotateFormatMethod")
     public PrintWriter format(String format, Object... arguments) {
-      restamp();
+      restampForWrite(0);
       writer.format(format, arguments);
       return this;
     }
@@ -246,7 +270,7 @@ final class StampedResponse extends HttpServletResponseWrapper {
     @Override
     @SuppressWarnings("AnnotateFormatMethod")
     public PrintWriter format(Locale locale, String format, Object... arguments) {
-      restamp();
+      restampForWrite(0);
       writer.format(locale, format, arguments);
       return this;
     }
@@ -258,33 +282,26 @@ final class StampedResponse extends HttpServletResponseWrapper {
     }
   }
 
-  private final class RestampingWriter extends FilterWriter {
+  private final class RestampingWriter extends Writer {
+    private final PrintWriter writer;
+
     RestampingWriter(PrintWriter writer) {
-      super(writer);
+      this.writer = writer;
     }
 
     @Override
-    public void write(int character) throws IOException {
-      restamp();
-      out.write(character);
+    public void write(char[] text, int offset, int length) {
+      restampForWrite(length);
+      writer.write(text, offset, length);
     }
 
     @Override
-    public void write(char[] text, int offset, int length) throws IOException {
-      restamp();
-      out.write(text, offset, length);
+    public void flush() {
+      restampForFlush();
+      writer.flush();
     }
 
     @Override
-    public void write(String text, int offset, int length) throws IOException {
-      restamp();
-      out.write(text, offset, length);
-    }
-
-    @Override
-    public void flush() throws IOException {
-      restamp();
-      out.flush();
-    }
+    public void close() {}
   }
 }

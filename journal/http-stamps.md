@@ -1,0 +1,52 @@
+# Stamps for HTTP bodies, and for signals with no headers
+
+An HTTP message has room for one stamp, ahead of its body. A flag that fell after the headers were fixed was a false alarm: between a body's pieces, after a long page on Tomcat,
+before a closed connection or a container's own 500. At best the client counted it. Meanwhile 260 lines, with a walk of the stack, put off a body's stamp until the program read it,
+and still could not do so for `sendAsync`.
+
+## When a response is received
+
+On arrival. A program that joins a future after it raised a flag, and one that learnt of the response through `allOf`, make the same calls to the adapter and leave the same records.
+The first has an overlap that could have happened, and the second has none. Accepting early loses only the first, and never an overlap in real time. So the lazy stream, the stack walk and the second header went.
+
+## A body's later pieces
+
+| option | result |
+| --- | --- |
+| Frames in the body, or trailers | Not built. Frames corrupt a body behind a cache, and the JDK's server sends no trailers |
+| A doubt for each response with a body | Not built. Correct programs would end `never-held`, but each predicted overlap behind any response would become a gap |
+| A record at the sender, that its stamp went stale | Not built. It would serve other libraries and hosts too, but a match would have to wait for the sender's later history |
+| The header says whether its stamp is the last. If not, later ones go on the board, and a miss is a doubt | Chosen. It is exact on one host, and an ordinary response needs neither |
+
+The sender posts only when its stamp has changed, so the reader cannot know how many to expect, and takes the first missing id for the end. The first draft trusted that if the id before it was still there.
+But the board's index drops entries by bucket, not in order: its own test allows 600 of the newest 60,000 to be gone. A lost last stamp would have been a false alarm. The board now says whether a bucket can have lost anything that new.
+
+A streamed request is always a doubt. The board would need a wrapper around the publisher, for a rare path.
+
+## Holding the headers
+
+Before JDK 23 the server sends headers at once, so no stamp in them covers a body. The adapter held all of them for up to 100 ms, under a monitor, which a stream of events could feel.
+
+| option | result |
+| --- | --- |
+| Hold none | Across hosts, every response with a body is a doubt on those JDKs |
+| Hold all, more briefly | A chunked response is the one whose client may wait for the headers |
+| Hold those of a declared length, for 10 ms at most | Chosen. Such a body is in hand, and later JDKs hold them by themselves |
+
+**Cost.** A client in another library no longer gets a chunked body's stamp in the headers. It must look at `cutwatch-body`.
+
+## What the board made needless
+
+- Reflection on Jetty 11's header fields. The response names its series from the start, so an error or an include that freezes the headers loses nothing on one host. A wrong guess on the way: `setContentLength` marked
+  the stamp as the last, though nothing had been written, and the include then froze that. `aWriteThatCommitsIsStamped` showed the false alarm on both old Jettys.
+- A listener from `startAsync` on, with which Jetty answered 500 to a servlet that threw. It is now added when the servlet returns normally. After a throw the filter only posts, which touches no response.
+
+## What stays a limit
+
+In each, two executions leave the same records.
+
+| signal | the two executions |
+| --- | --- |
+| a timeout | The server lowered its flag before the client gave up, or would have done so after. No message passed in either |
+| an answer with no stamp, first from its server | A stranger sent it, or an authenticator ahead of the adapter that had lowered a flag. A 500 is taken for the latter, since Jetty makes those by itself |
+| a WebSocket's message; a connection that the JDK's client retries; what a filter or listener outside the adapter does last | The adapter gets no call, whether the signal came before the flag fell or after |
