@@ -258,6 +258,7 @@ final class LocalSpools implements Spools {
 
     @Override
     public boolean deleteSomeArchived() throws IOException {
+      run.deleteBoard();
       return run.deleteSomeArchived();
     }
 

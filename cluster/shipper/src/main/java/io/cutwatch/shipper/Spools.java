@@ -152,7 +152,10 @@ public interface Spools {
       };
     }
 
-    /** Deletes some of the archived spools, and returns whether all are gone. */
+    /**
+     * Deletes a finished run's board and some of its archived spools, and returns whether all are
+     * gone.
+     */
     boolean deleteSomeArchived() throws IOException;
 
     void delete() throws IOException;

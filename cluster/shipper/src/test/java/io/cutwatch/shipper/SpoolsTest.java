@@ -59,6 +59,24 @@ class SpoolsTest {
   }
 
   @Test
+  void aRunsBoardIsDeletedAfterItsFinish() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, null);
+        Shipper shipper = ship(cluster)) {
+      cluster.setRun(RunState.RUNNING);
+      try (Probe probe = open("a")) {
+        probe.board().put(1, probe.stamp());
+      }
+      await("the history", () -> !cluster.lengths(0).isEmpty());
+      Path board = runDirectory().resolve("board");
+      assertThat(board).exists();
+
+      cluster.setRun(RunState.FINISHED, "host");
+
+      await("the board to be deleted", () -> !Files.exists(board));
+    }
+  }
+
+  @Test
   void anUnreadableRunIsNamedInTheStatusAndStopsNoOther() throws Exception {
     open("a").close();
     Files.createDirectories(directory.resolve("spool/0.run/name"));

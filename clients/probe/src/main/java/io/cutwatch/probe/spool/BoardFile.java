@@ -60,6 +60,9 @@ final class BoardFile implements StampBoard {
     boolean interrupted = Thread.interrupted(); // It would fail a channel.
     try {
       if (!Files.exists(file)) {
+        if (Files.exists(file.resolveSibling(SpoolRun.FINISHED_FILE))) {
+          return NONE; // No shipper would delete it.
+        }
         create(file);
       }
       try (var channel =

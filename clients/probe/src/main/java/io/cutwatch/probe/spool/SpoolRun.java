@@ -86,6 +86,11 @@ public final class SpoolRun {
     return Archive.deleteSome(directory);
   }
 
+  /** For a finished run. Processes that have mapped the board keep it. */
+  public void deleteBoard() throws IOException {
+    Files.deleteIfExists(directory.resolve(BoardFile.NAME));
+  }
+
   public void deleteArchived() throws IOException {
     boolean gone = false;
     while (!gone) {

@@ -143,6 +143,13 @@ class BoardFileTest {
   }
 
   @Test
+  void noneIsCreatedAfterTheFinish() throws IOException {
+    Files.createFile(directory.resolve(SpoolRun.FINISHED_FILE));
+    assertThat(board()).isSameAs(StampBoard.NONE);
+    assertThat(file()).doesNotExist();
+  }
+
+  @Test
   void anInterruptedThreadOpensItAndStaysInterrupted() {
     Thread.currentThread().interrupt();
     StampBoard board = board();
