@@ -2,15 +2,22 @@ package io.cutwatch.server;
 
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.cutwatch.api.Abandon;
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.LedgerClient;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
@@ -25,7 +32,6 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run ends with a detection on three nodes. Then the first two lose a disk each. */
 @Tag("slow")
@@ -85,28 +91,64 @@ class TwoLostDisksTest {
   /** The third node was down for the run, and the stores have disks of their own. */
   @Nested
   class WithTheStores {
-    private long history;
+    private static final String EARLIER = "earlier";
+
+    private long survivingHistory;
+    private byte[] survivingBytes;
 
     @BeforeEach
     void loseThem() throws IOException {
+      storeAnEarlierRunOnTheThird();
       cluster.stop(SURVIVOR);
       playRun();
-      history = HistoryIds.parse(cluster.client.histories(RUN).get(0).history());
-      assertThat(cluster.client.readHistory(RUN, history, 0, 1)).hasSize(1);
       lose("store");
       cluster.start(SURVIVOR, NodeConfig.Start.RESTART);
-      assertThat(cluster.client.runs()).hasSize(1);
+      eventually("all vote again", TwoLostDisksTest.this::allVote);
+    }
+
+    private void storeAnEarlierRunOnTheThird() {
+      cluster.client.startRun(
+          EARLIER, RunStart.watching(List.of(new WatchSpec("up", "up@c", null))));
+      try (Probe probe = cluster.probe(EARLIER, "c")) {
+        probe.flag("up").set(true);
+      }
+      cluster.client.finishRun(EARLIER, RunFinish.of(List.of("c")));
+      cluster.finalReport(EARLIER);
+      StoredHistory stored = cluster.client.histories(EARLIER).get(0);
+      survivingHistory = HistoryIds.parse(stored.history());
+      survivingBytes =
+          cluster.client.readHistory(EARLIER, survivingHistory, 0, (int) stored.length());
+      eventually("the third has it", () -> has(SURVIVOR, stored.length()));
     }
 
     @Test
-    @ExpectedToFail(
-        value = "history is confirmed at two copies",
-        withExceptions = AssertionError.class)
-    void confirmedHistoryCanStillBeRead() {
-      try (Debugger client = connect()) {
-        assertThatCode(() -> assertThat(client.readHistory(RUN, history, 0, 1)).hasSize(1))
-            .doesNotThrowAnyException();
+    void theLossIsNamedAndWhatTheThirdDiskHasGetsThreeCopiesAgain() {
+      cluster.client.addWatches(RUN, List.of(new WatchSpec("late", "up@a AND up@b", null)));
+      for (String process : List.of("a", "b")) {
+        cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, process));
       }
+
+      List<WatchReport> watches = cluster.finalReport(RUN).watches();
+
+      assertThat(watches)
+          .extracting(WatchReport::name, WatchReport::verdict)
+          .containsExactlyInAnyOrder(
+              tuple("split", Verdict.DETECTED), tuple("late", Verdict.INCOMPLETE));
+      assertThat(watches)
+          .filteredOn(watch -> watch.name().equals("late"))
+          .flatExtracting(WatchReport::gaps)
+          .extracting(Gap::process)
+          .contains("a", "b");
+      eventually(
+          "all have it",
+          () -> IntStream.range(0, 3).allMatch(node -> has(node, survivingBytes.length)));
+      assertThat(cluster.client.readHistory(EARLIER, survivingHistory, 0, survivingBytes.length))
+          .isEqualTo(survivingBytes);
+    }
+
+    private boolean has(int node, long length) {
+      return new RemotePeer(new HttpNode(cluster.addresses.get(node), null))
+          .copies(EARLIER).stream().anyMatch(copy -> copy.length() == length);
     }
   }
 

@@ -43,6 +43,7 @@ final class FollowerSession implements Link.Handler {
   private Set<Integer> surplusGroups = Set.of();
   private long placement;
   private boolean allTold;
+  private boolean owesHoldings;
   private long unreadBytes;
   private int openFetches;
 
@@ -107,6 +108,10 @@ final class FollowerSession implements Link.Handler {
 
   /** Tells where all streams stand, whatever it told before, so that no lost word matters. */
   void tellPositions() {
+    // Positions are repeated at every tick, and on a narrow link would always crowd holdings out.
+    if (owesHoldings) {
+      tellHoldings();
+    }
     tellPositions(store.catalog.streams(), false);
   }
 
@@ -126,7 +131,8 @@ final class FollowerSession implements Link.Handler {
   /** Tells how much it has of the histories that have changed. */
   void tellHoldings() {
     told.keySet().removeIf(partition -> partition.run.deleted);
-    if (!link.isWritable()) {
+    owesHoldings = !link.isWritable();
+    if (owesHoldings) {
       return;
     }
     for (Partition partition : store.catalog.partitions()) {

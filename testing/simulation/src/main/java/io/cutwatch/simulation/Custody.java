@@ -2,6 +2,7 @@ package io.cutwatch.simulation;
 
 import static java.util.function.Predicate.not;
 
+import io.cutwatch.ledger.Handover;
 import io.cutwatch.store.Store;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Placement;
@@ -10,28 +11,42 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
  * The invariant of a change of members, checked after every event. When a member is removed, each
- * untrimmed byte that a spool has given up can be read from a quorum of the disks that stay, or the
- * ledger names its loss. So can each byte that a spool gives up later.
+ * untrimmed byte that a spool had given up when its leave began can be read from a quorum of the
+ * disks that stay, or the ledger names its loss. Each byte that a spool gives up later is on a
+ * quorum of them too, less those that have been harmed.
  *
  * <p>It asks no store what it has: it cuts the power of a copy of each disk, and reads that. A disk
- * that is harmed after the leave began counts for what it had, since no leave can prevent that.
+ * that is harmed during the leave counts for what it had, since no leave can prevent that. Nor can
+ * a leave ask for a byte that the leaver lacks, and that only a silent host knows of.
  */
 final class Custody {
   private record Copy(SimulatedNode node, FakeSpool spool) {}
 
   private final World world;
 
-  /** By leaver, what disks had just before they were harmed during its leave. */
-  private final Map<SimulatedNode, Map<Copy, BitSet>> harmedDuring = new LinkedHashMap<>();
+  /**
+   * A leave that is under way.
+   *
+   * @param freed how much each spool had given up when it began
+   * @param harmed what disks had just before they were harmed since
+   */
+  private record Departure(Map<FakeSpool, Long> freed, Map<Copy, BitSet> harmed) {}
+
+  private final Map<SimulatedNode, Departure> departures = new LinkedHashMap<>();
 
   private final Map<FakeSpool, Long> checkedUpTo = new HashMap<>();
   private List<ClusterView.Member> members = List.of();
   private List<SimulatedNode> memberNodes = List.of();
   private int leastQuorum = Placement.PROMPT_COPIES;
+  private Set<String> unheardHosts = Set.of();
   private boolean anyRemoved;
 
   Custody(World world) {
@@ -44,7 +59,28 @@ final class Custody {
   }
 
   void aboutToDamage(SimulatedNode node) {
-    harmedDuring.values().forEach(credit -> addTo(credit, readBack(List.of(node))));
+    departures.values().forEach(each -> addTo(each.harmed(), readBack(List.of(node))));
+  }
+
+  /** A leaver that answers does not wait for silent hosts. */
+  void aboutToRemove(SimulatedNode leaver) {
+    Handover handover = world.ledger.state().handover();
+    unheardHosts =
+        handover.unreported().stream()
+            .filter(each -> handover.recorded().contains(leaver.id))
+            .map(each -> each.host().name())
+            .collect(Collectors.toSet());
+  }
+
+  /**
+   * Only a silent host knows that this byte was confirmed, since the leaver has lost or never had
+   * it.
+   */
+  private boolean isKnownOnlyToItsHost(FakeSpool spool, long at) {
+    return at
+            >= world.ledger.state().confirmedLengths(World.RUN).getOrDefault(spool.history.id(), 0L)
+        && world.hosts.stream()
+            .anyMatch(host -> unheardHosts.contains(host.name) && host.spools.containsValue(spool));
   }
 
   void check() {
@@ -71,21 +107,30 @@ final class Custody {
         checkRemoval(node);
       }
     }
-    harmedDuring.keySet().removeIf(node -> !world.ledger.isLeaving(node));
+    departures.keySet().removeIf(node -> !world.ledger.isLeaving(node));
     memberNodes.stream()
         .filter(world.ledger::isLeaving)
-        .forEach(leaver -> harmedDuring.putIfAbsent(leaver, new HashMap<>()));
+        .forEach(leaver -> departures.computeIfAbsent(leaver, none -> beginDeparture()));
+  }
+
+  private Departure beginDeparture() {
+    return new Departure(
+        world.spools.values().stream()
+            .collect(Collectors.toMap(spool -> spool, FakeSpool::everReleased)),
+        new HashMap<>());
   }
 
   private void checkRemoval(SimulatedNode removed) {
     Map<Copy, BitSet> held = readBack(memberNodes);
-    addTo(held, harmedDuring.getOrDefault(removed, Map.of()));
+    Departure departure = Objects.requireNonNull(departures.get(removed));
+    addTo(held, departure.harmed());
     for (FakeSpool spool : world.spools.values()) {
-      for (long at : owed(spool, 0)) {
+      for (long at : owed(spool, 0, departure.freed().getOrDefault(spool, 0L))) {
         List<String> holders = holders(held, spool, at);
-        if (holders.size() < leastQuorum) {
+        if (holders.size() < quorum()) {
           boolean hadIt = has(readBack(List.of(removed)), removed, spool, at);
-          throw new AssertionError(
+          Promises.require(
+              !hadIt && isKnownOnlyToItsHost(spool, at),
               "%s was removed %s a copy, but byte %d of %s stays only on %s"
                   .formatted(
                       removed.name, hadIt ? "with" : "without", at, spool.process(), holders));
@@ -101,7 +146,7 @@ final class Custody {
     int owedCopies = leastQuorum - world.promises.damagedDisks();
     Map<Copy, BitSet> held = readBack(owedCopies > 0 ? sound : List.of());
     for (FakeSpool spool : world.spools.values()) {
-      for (long at : owed(spool, checkedUpTo.getOrDefault(spool, 0L))) {
+      for (long at : owed(spool, checkedUpTo.getOrDefault(spool, 0L), spool.everReleased())) {
         List<String> holders = holders(held, spool, at);
         if (holders.size() < owedCopies) {
           throw new AssertionError(
@@ -113,11 +158,11 @@ final class Custody {
   }
 
   /** The offsets to check, which then count as checked. */
-  private long[] owed(FakeSpool spool, long from) {
-    checkedUpTo.put(spool, spool.everReleased());
+  private long[] owed(FakeSpool spool, long from, long to) {
+    checkedUpTo.put(spool, to);
     return LongStream.range(
             Math.max(from, world.promises.start(spool)),
-            Math.min(spool.everReleased(), world.promises.namedLostFrom(spool)))
+            Math.min(to, world.promises.namedLostFrom(spool)))
         .toArray();
   }
 
@@ -136,14 +181,19 @@ final class Custody {
   /** The first untrimmed byte that none of these disks has. */
   long firstMissing(List<SimulatedNode> nodes, FakeSpool spool) {
     BitSet any = new BitSet();
-    readBack(nodes).forEach((copy, bytes) -> any.or(copy.spool() == spool ? bytes : new BitSet()));
+    read(nodes, FakeDisk::asItIs)
+        .forEach((copy, bytes) -> any.or(copy.spool() == spool ? bytes : new BitSet()));
     return any.nextClearBit((int) world.promises.start(spool));
   }
 
   private Map<Copy, BitSet> readBack(List<SimulatedNode> nodes) {
+    return read(nodes, FakeDisk::afterPowerLoss);
+  }
+
+  private Map<Copy, BitSet> read(List<SimulatedNode> nodes, UnaryOperator<FakeDisk> copy) {
     Map<Copy, BitSet> held = new LinkedHashMap<>();
     for (SimulatedNode node : nodes) {
-      Store store = Autopsy.recover(node.disk.afterPowerLoss(), world);
+      Store store = Autopsy.recover(copy.apply(node.disk), world);
       for (FakeSpool spool : world.spools.values()) {
         BitSet bytes = new BitSet();
         read(store, spool, (int) world.promises.start(spool), (int) spool.length(), bytes);

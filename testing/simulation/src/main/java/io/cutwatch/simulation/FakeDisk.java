@@ -58,6 +58,13 @@ final class FakeDisk implements Disk {
     return left;
   }
 
+  /** What a program would find now, with no loss of power. */
+  FakeDisk asItIs() {
+    FakeDisk copy = new FakeDisk(random, bug);
+    names.forEach((name, file) -> copy.names.put(name, file == DIRECTORY ? file : file.asItIs()));
+    return copy;
+  }
+
   List<String> files() {
     return names.keySet().stream().filter(name -> names.get(name) != DIRECTORY).toList();
   }
@@ -78,7 +85,7 @@ final class FakeDisk implements Disk {
       durableNames.remove(name);
       return "loses " + name;
     }
-    names.getOrDefault(name, DIRECTORY).corrupt(random);
+    names.getOrDefault(name, DIRECTORY).corrupt(random, bug == PlantedBug.READ_BACK_FROM_CACHE);
     return "has damage in " + name;
   }
 

@@ -95,7 +95,16 @@ final class FakeFile {
     return file;
   }
 
-  void corrupt(Random random) {
+  FakeFile asItIs() {
+    FakeFile file = new FakeFile();
+    file.replace(visible.clone());
+    file.badBlock = badBlock;
+    return file;
+  }
+
+  /** If {@code hidden}, programs see no damage until the power is lost. */
+  void corrupt(Random random, boolean hidden) {
+    byte[] cached = visible;
     byte[] bytes = visible.clone();
     if (random.nextInt(4) == 0) {
       bytes = Arrays.copyOf(bytes, random.nextInt(bytes.length + 1));
@@ -103,6 +112,7 @@ final class FakeFile {
       bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     }
     replace(bytes);
+    visible = hidden ? cached : visible;
   }
 
   private void replace(byte[] bytes) {

@@ -66,6 +66,10 @@ final class FakeSpool implements Spools.History {
     return state == State.EARLIER_BOOT && !ended;
   }
 
+  boolean hasEnded() {
+    return ended;
+  }
+
   boolean hasStarted() {
     return length > 0;
   }

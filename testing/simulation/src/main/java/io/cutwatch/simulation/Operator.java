@@ -77,6 +77,8 @@ final class Operator {
     if (world.ledger.stayingNodes().stream().noneMatch(node -> node.checks && !node.gone)) {
       world.pick(world.ledger.stayingNodes()).checks = true;
     }
+    world.hosts.forEach(SimulatedHost::restartIfAllSeedsLeft);
+    world.namesakes.forEach(SimulatedHost::restartIfAllSeedsLeft);
     world.hosts.stream().filter(host -> host.gone).forEach(this::abandon);
     Optional<WriteOffs> orders = servingNode().map(node -> new WriteOffs(world, node));
     if (unwanted.isEmpty() && orders.isPresent()) {

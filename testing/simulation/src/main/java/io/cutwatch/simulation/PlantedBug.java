@@ -17,5 +17,20 @@ enum PlantedBug {
   SIGHTING_OF_THE_DEAD,
 
   /** Every spool has the same id, so a replacement vouches for the host whose name it has. */
-  SPOOL_KNOWN_BY_NAME
+  SPOOL_KNOWN_BY_NAME,
+
+  /** The ledger ends a leave whenever it is asked to. */
+  LEAVE_WITHOUT_EVIDENCE,
+
+  /** Reads come from a cache that hides damage, so a store verifies bytes that its disk lacks. */
+  READ_BACK_FROM_CACHE,
+
+  /** A store's word of an earlier round counts until it gives another. */
+  WORD_OUTLIVES_ITS_ROUND,
+
+  /** Hosts report no lengths, so a leave goes by what the stores remember. */
+  HOSTS_REPORT_NOTHING,
+
+  /** What is given up is worked out without one of the nodes that answer. */
+  SURVEY_SKIPS_A_NODE
 }

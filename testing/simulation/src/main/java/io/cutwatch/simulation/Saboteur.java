@@ -1,6 +1,8 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.wire.Placement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -14,6 +16,7 @@ import java.util.function.Consumer;
  */
 final class Saboteur {
   private static final int LONG_ABSENCE_MILLIS = 10_000;
+  private static final int LEAVE_MILLIS = 1_500;
 
   private final World world;
   private final Random random;
@@ -49,7 +52,7 @@ final class Saboteur {
             this::replaceHost,
             this::moveChecking));
     if (world.ledger.members().size() > 1 || anyDiskMayFail) {
-      faults.addAll(List.of(this::wipe, this::rollBack, this::corrupt, this::spoilBlock));
+      faults.addAll(List.of(() -> wipe(loser()), this::rollBack, this::corrupt, this::spoilBlock));
     }
     if (world.ledger.members().size() > 1 && story == Story.ANY_FAULT) {
       faults.add(this::changeMembers);
@@ -62,18 +65,26 @@ final class Saboteur {
       faults.addAll(
           List.of(
               operator::join,
-              () -> operator.leave(member()),
-              this::silenceAndDismiss,
+              this::leaveUnderFire,
+              this::silenceHost,
+              () -> world.pick(world.hosts).retireIfAllHaveEnded(),
+              () -> silenceAndDismiss(member()),
               () -> loseMachine(anyDiskMayFail ? member() : victim)));
+      if (anyDiskMayFail) {
+        faults.add(this::loseBothHolders);
+      }
       if (random.nextInt(4) == 0) {
         faults.add(this::loseHost);
       }
     }
   }
 
-  void schedule(long millis) {
+  /** Half of the faults come while the program runs, or just after. */
+  void schedule(long millis, long busyMillis) {
     for (int count = faults.isEmpty() ? 0 : random.nextInt(40); count > 0; count--) {
-      world.time.after(random.nextLong(millis), world.pick(faults));
+      world.time.after(
+          random.nextLong(random.nextBoolean() ? millis : Math.min(millis, busyMillis)),
+          world.pick(faults));
     }
   }
 
@@ -197,7 +208,9 @@ final class Saboteur {
       if (random.nextBoolean()) {
         host.killShipper();
       }
-      new SimulatedHost(host.name, World.RUN, world).startShipper();
+      var namesake = new SimulatedHost(host.name, World.RUN, world);
+      world.namesakes.add(namesake);
+      namesake.startShipper();
     }
   }
 
@@ -234,12 +247,56 @@ final class Saboteur {
     }
   }
 
+  private void leaveUnderFire() {
+    operator.leave(member());
+    followWithFaults();
+  }
+
+  /** Fewer than one further leave on average, so this comes to an end. */
+  private void followWithFaults() {
+    for (int count = random.nextInt(4); count > 0; count--) {
+      Runnable fault = world.pick(faults);
+      world.time.after(
+          random.nextInt(LEAVE_MILLIS),
+          () -> {
+            if (world.faulty) {
+              fault.run();
+            }
+          });
+    }
+  }
+
+  private void silenceHost() {
+    SimulatedHost host = world.pick(world.hosts);
+    host.killShipper();
+    world.time.after(random.nextInt(LONG_ABSENCE_MILLIS), host::startShipper);
+  }
+
   /** The operator takes a node for dead, which is only away for long. */
-  private void silenceAndDismiss() {
-    SimulatedNode node = member();
+  private void silenceAndDismiss(SimulatedNode node) {
     node.kill();
     operator.leaveSoon(node);
+    followWithFaults();
     world.time.after(random.nextInt(LONG_ABSENCE_MILLIS), node::start);
+  }
+
+  /**
+   * One node misses the latest pages. Of two others, one loses its disk and one is told to leave.
+   */
+  private void loseBothHolders() {
+    List<SimulatedNode> nodes = new ArrayList<>(world.ledger.memberNodes());
+    if (nodes.size() >= Placement.COPIES) {
+      Collections.shuffle(nodes, random);
+      nodes.get(0).kill();
+      later(
+          () -> {
+            if (world.faulty) {
+              wipe(nodes.get(1));
+              silenceAndDismiss(nodes.get(2));
+            }
+            nodes.get(0).start();
+          });
+    }
   }
 
   private void loseMachine(SimulatedNode node) {
@@ -266,8 +323,8 @@ final class Saboteur {
     }
   }
 
-  private void wipe() {
-    SimulatedNode node = loser();
+  private void wipe(SimulatedNode node) {
+    world.promises.diskDamaged(node);
     stopForAWhile(node, true);
     node.replaceDisk(new FakeDisk(random, world.bug));
     world.note(node.name + " has an empty disk");

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An application's host: its spools, and the real shipper. */
 final class SimulatedHost extends OneRunSpools {
@@ -23,6 +24,8 @@ final class SimulatedHost extends OneRunSpools {
   /** The ledger has given up whatever more it has of the run. */
   boolean abandoned;
 
+  private List<Address> seeds = List.of();
+  private @Nullable Dispatcher shipper;
   private final World world;
   private final List<Long> ids = new ArrayList<>();
 
@@ -40,7 +43,7 @@ final class SimulatedHost extends OneRunSpools {
     }
     world.note(name + " starts its shipper");
     life = new Life(name, world.time, () -> {});
-    List<Address> seeds = world.ledger.members().stream().map(member -> member.store()).toList();
+    seeds = world.ledger.members().stream().map(member -> member.store()).toList();
     var environment =
         new Dispatcher.Environment(
             world.time,
@@ -50,11 +53,32 @@ final class SimulatedHost extends OneRunSpools {
             1_024 << world.random.nextInt(8),
             world.random.nextInt(3));
     String onlyRun = run.equals(World.RUN) ? null : run;
-    tick(new Dispatcher(name, seeds, onlyRun, environment));
+    shipper = new Dispatcher(name, seeds, onlyRun, environment);
+    tick(shipper);
   }
 
-  private void tick(Dispatcher shipper) {
-    life.after(shipper.tick(), () -> tick(shipper));
+  /** A shipper that was away while all the nodes were replaced must be told of the new ones. */
+  void restartIfAllSeedsLeft() {
+    if (world.ledger.memberNodes().stream()
+        .noneMatch(node -> !node.gone && seeds.contains(node.address.store()))) {
+      killShipper();
+      startShipper();
+    }
+  }
+
+  private void tick(Dispatcher running) {
+    if (running.isRetired()) {
+      killShipper();
+    } else {
+      life.after(running.tick(), () -> tick(running));
+    }
+  }
+
+  /** As on SIGTERM: the shipper sends what is left, takes its host off the list, and exits. */
+  void retireIfAllHaveEnded() {
+    if (shipper != null && spools.values().stream().allMatch(FakeSpool::hasEnded)) {
+      life.execute(shipper::retire);
+    }
   }
 
   void killShipper() {

@@ -81,6 +81,7 @@ final class SimulatedLeave {
   }
 
   private void finish() {
+    world.custody.aboutToRemove(leaver);
     if (world.ledger.isLeaving(leaver)
         && world.ledger.tryToApply(new Command.FinishLeave(leaver.id))) {
       leaver.checks = false;

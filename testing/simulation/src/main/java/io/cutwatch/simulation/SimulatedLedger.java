@@ -113,7 +113,8 @@ final class SimulatedLedger {
   }
 
   /** Returns false if the state machine refuses it. */
-  boolean tryToApply(Command command) {
+  boolean tryToApply(Command sent) {
+    Command command = withBug(sent);
     var entry = new Entry(new UUID(1, ++version), command);
     if (ledger.submit(entry.request(), command).isCompletedExceptionally()) {
       return false;
@@ -134,6 +135,26 @@ final class SimulatedLedger {
     }
     world.promises.checkVerdicts();
     return true;
+  }
+
+  private Command withBug(Command command) {
+    if (world.bug == PlantedBug.LEAVE_WITHOUT_EVIDENCE
+        && command instanceof Command.FinishLeave end) {
+      return new Command.EndLeave(end.name());
+    } else if (world.bug == PlantedBug.WORD_OUTLIVES_ITS_ROUND
+        && command instanceof Command.FinishLeave) {
+      for (Entry earlier : List.copyOf(log)) {
+        if (earlier.command() instanceof Command.Verified word
+            && !state().handover().progress().containsKey(word.node())) {
+          apply(new Command.Verified(word.node(), state().round(), word.progress()));
+        }
+      }
+    } else if (world.bug == PlantedBug.HOSTS_REPORT_NOTHING
+        && command instanceof Command.ReportLengths r) {
+      return new Command.ReportLengths(
+          r.run(), r.host(), r.spool(), r.epoch(), HistoryLength.pack(List.of()), r.complete());
+    }
+    return command;
   }
 
   private static String describe(Command command) {

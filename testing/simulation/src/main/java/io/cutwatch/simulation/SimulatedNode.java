@@ -12,7 +12,9 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Page;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,12 +171,13 @@ final class SimulatedNode {
 
   String describe() {
     Store running = store();
-    return "%s has %s in %s, and checks %s"
-        .formatted(
-            name,
-            running == null ? "?" : running.copies(World.RUN),
-            disk.files(),
-            checkers.health());
+    if (running == null) {
+      return name + " is down, with " + disk.files();
+    }
+    Map<Long, Long> offered = new TreeMap<>();
+    running.histories(World.RUN, (run, history, length, alive) -> offered.put(history, length));
+    return "%s has %s in %s, offers %s, and checks %s"
+        .formatted(name, running.copies(World.RUN), disk.files(), offered, checkers.health());
   }
 
   void kill() {

@@ -17,9 +17,9 @@ import java.util.stream.Collectors;
 
 /** The ledger's base, in the runs that have a retention. A node may trim all before it at once. */
 final class SimulatedTrimming {
+  final boolean enabled;
   private final World world;
   private final SplittableRandom random;
-  private final boolean enabled;
   private final Map<String, Long> declaredBy = new HashMap<>();
   private MemoryBase stored = MemoryBase.START;
   Base base = Base.START;

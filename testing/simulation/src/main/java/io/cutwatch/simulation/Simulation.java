@@ -43,7 +43,7 @@ final class Simulation {
     if (world.random.nextBoolean()) {
       world.neighbour.schedule(faultMillis);
     }
-    saboteur.schedule(faultMillis);
+    saboteur.schedule(faultMillis, applicationMillis + 2_000);
     for (int i = 0; i < DURABILITY_CHECKS; i++) {
       world.time.after(world.random.nextLong(faultMillis), world.promises::checkDurability);
     }

@@ -43,6 +43,10 @@ final class World {
   final List<SimulatedNode> nodes = new ArrayList<>();
 
   final List<SimulatedHost> hosts = new ArrayList<>();
+
+  /** Machines with empty spools that have taken the names of hosts. */
+  final List<SimulatedHost> namesakes = new ArrayList<>();
+
   final Map<Long, FakeSpool> spools = new LinkedHashMap<>();
 
   /** Those of the stores that start from now on. */

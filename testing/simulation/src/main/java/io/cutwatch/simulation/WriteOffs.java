@@ -92,7 +92,18 @@ final class WriteOffs {
   }
 
   private void requireGone(FakeSpool spool, long from) {
-    long missing = world.custody.firstMissing(answering, spool);
+    // A log that could not be read is tried again only at a start, and is kept until then.
+    List<SimulatedNode> sighted =
+        answering.stream()
+            .filter(
+                node ->
+                    Objects.requireNonNull(node.store())
+                        .status()
+                        .blindSpots()
+                        .unreadable()
+                        .isEmpty())
+            .toList();
+    long missing = world.custody.firstMissing(sighted, spool);
     Promises.require(
         from >= missing || missing == world.promises.start(spool),
         "%s was given up from byte %d, but the nodes that answer have it up to %d"
@@ -105,6 +116,7 @@ final class WriteOffs {
         run,
         () ->
             answering.stream()
+                .skip(world.bug == PlantedBug.SURVEY_SKIPS_A_NODE ? 1 : 0)
                 .map(node -> Objects.requireNonNull(node.store()).copies(run))
                 .toList());
   }

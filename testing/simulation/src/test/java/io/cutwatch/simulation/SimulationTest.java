@@ -63,4 +63,15 @@ class SimulationTest {
     System.out.printf("%s failed %d of %d seeds%n", bug, failures.size(), SEEDS_FOR_A_PLANTED_BUG);
     assertThat(failures).anyMatch(failure -> String.valueOf(failure).contains(symptom));
   }
+
+  /** {@link LostHoldersTest} has two more, which random faults seldom reach. */
+  @ParameterizedTest
+  @CsvSource({
+    "LEAVE_WITHOUT_EVIDENCE, was removed with",
+    "READ_BACK_FROM_CACHE, was removed with",
+    "SURVEY_SKIPS_A_NODE, but the nodes that answer have it"
+  })
+  void catchesABugThatIsPlantedInALeave(PlantedBug bug, String symptom) {
+    assertThat(Campaign.shows(symptom, 3_000, Story.CHANGING_MEMBERS, bug)).isTrue();
+  }
 }
