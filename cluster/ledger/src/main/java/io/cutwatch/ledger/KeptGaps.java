@@ -22,7 +22,6 @@ final class KeptGaps {
     int common = GapList.commonStart(Objects.requireNonNullElse(asGiven.get(), latest), gaps);
     latest = common == 0 ? gaps : GapList.join(latest, common, gaps.subList(common, gaps.size()));
     asGiven = new WeakReference<>(gaps);
-    return new Conclusion(
-        given.watch(), given.factsVersion(), latest, given.terms(), given.share(), given.shares());
+    return given.withGaps(latest);
   }
 }

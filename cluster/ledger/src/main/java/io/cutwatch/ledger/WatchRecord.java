@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -138,7 +139,7 @@ final class WatchRecord {
   private boolean isArmedFor(Detection found) {
     return found.cut().stream()
         .map(CutEntry::startMicros)
-        .noneMatch(start -> start != null && toArming().endedBefore(start));
+        .noneMatch(start -> start != null && toArming().endedBefore(start, Clocks.EXACT));
   }
 
   void reopen() {
@@ -179,13 +180,21 @@ final class WatchRecord {
       return conclusion;
     }
     List<List<Gap>> gaps = new ArrayList<>(List.of(conclusion.gaps()));
+    long takeovers = conclusion.takeovers();
     for (WatchRecord ended : earlier) {
       if (ended.conclusion == null) {
         return null;
       }
       gaps.add(ended.conclusion.gaps());
+      takeovers += ended.conclusion.takeovers();
     }
     return new Conclusion(
-        spec.name(), conclusion.factsVersion(), GapList.union(gaps), conclusion.terms());
+        spec.name(),
+        conclusion.factsVersion(),
+        GapList.union(gaps),
+        conclusion.terms(),
+        0,
+        1,
+        takeovers);
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One history on its way from its spool to the stores. */
 final class Shipment {
+  private static final long DOWN_SIGHTING_MICROS = 500_000;
 
   final String run;
   final long id;
@@ -37,7 +38,11 @@ final class Shipment {
   private boolean sealLackedFile;
 
   private long paged;
-  private long pagedAliveMicros;
+  private long pagedSighting;
+
+  /** When an ended history was last seen not to have restarted. A live outage is told by that. */
+  private long downMicros;
+
   private long lookedAtMicros;
   private boolean grew;
   private long released;
@@ -90,6 +95,9 @@ final class Shipment {
       state = State.CHANGING;
     }
     lookedAtMicros = wallMicros;
+    if (state == State.ENDED && !lost) {
+      downMicros = wallMicros - wallMicros % DOWN_SIGHTING_MICROS;
+    }
     return longer ? aliveMicros : 0;
   }
 
@@ -147,7 +155,8 @@ final class Shipment {
 
   /** Adds its new bytes and sighting, if it has any, and returns whether some bytes did not fit. */
   boolean addPiece(PageBuilder page, int maxBytes) throws IOException {
-    if (paged == length && (pagedAliveMicros == aliveMicros || length == 0)) {
+    long sighting = Math.max(aliveMicros, downMicros);
+    if (paged == length && (pagedSighting == sighting || length == 0)) {
       return false;
     }
     int count = (int) Math.min(maxBytes, length - paged);
@@ -159,9 +168,9 @@ final class Shipment {
       throw e;
     }
     boolean more = paged + count < length;
-    page.add(id, paged, count, more ? 0 : aliveMicros);
+    page.add(id, paged, count, more ? 0 : sighting);
     paged += count;
-    pagedAliveMicros = more ? pagedAliveMicros : aliveMicros;
+    pagedSighting = more ? pagedSighting : sighting;
     return more;
   }
 

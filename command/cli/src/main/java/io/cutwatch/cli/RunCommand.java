@@ -91,8 +91,11 @@ final class RunCommand implements Callable<Integer> {
       int programStatus = watchProgram(node, run, scratch.resolve("spool"));
       node.finishRun(run, RunFinish.of(roster));
       List<RunError> errors = new ArrayList<>();
-      if (awaitVerdicts(node, run) && roster == null) {
-        errors.addAll(giveRoster(node, run, watches));
+      if (awaitVerdicts(node, run)) {
+        errors.addAll(
+            roster == null
+                ? giveRoster(node, run, watches)
+                : refuseMisfits(node, run, roster, watches));
       }
       String failure = failure(programStatus);
       if (failure != null) {
@@ -160,28 +163,34 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Takes the processes that appeared as the roster. A watch that does not fit it is refused alone,
-   * so that the others keep their answers. Returns those refusals.
-   */
+  /** Takes the processes that appeared as the roster, and returns the watches that it refuses. */
   private List<RunError> giveRoster(Debugger node, String run, List<Watch> watches) {
     List<String> seen = SeenRoster.of(node, run).orElse(null);
     if (seen == null || stopsEarly(node, run)) {
       return List.of();
     }
+    List<RunError> refused = refuseMisfits(node, run, seen, watches);
+    node.finishRun(run, RunFinish.of(seen));
+    awaitVerdicts(node, run);
+    return refused;
+  }
+
+  /** A watch that does not fit the processes is refused alone, so the others keep their answers. */
+  private static List<RunError> refuseMisfits(
+      Debugger node, String run, List<String> roster, List<Watch> watches) {
     List<RunError> refused = new ArrayList<>();
-    var members = new RosterCheck(seen);
+    var members = new RosterCheck(roster);
+    List<String> processes = SeenRoster.processes(node, run, roster);
     for (Watch watch : watches) {
       try {
         watch.checkRoster(members);
+        watch.checkCounts(processes);
       } catch (BadInputException e) {
         Terminal.tell(String.valueOf(e.getMessage()));
         node.removeWatch(run, watch.spec().name());
         refused.add(new RunError(watch.spec().name(), String.valueOf(e.getMessage())));
       }
     }
-    node.finishRun(run, RunFinish.of(seen));
-    awaitVerdicts(node, run);
     return refused;
   }
 

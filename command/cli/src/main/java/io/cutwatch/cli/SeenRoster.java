@@ -1,8 +1,10 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.StoredHistory;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.RosterCheck;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,5 +20,11 @@ final class SeenRoster {
       Terminal.tell(String.valueOf(e.getMessage()));
       return Optional.empty();
     }
+  }
+
+  /** A name for each process of a finished run, namesakes included. */
+  static List<String> processes(Debugger debugger, String run, List<String> roster) {
+    return RosterCheck.processes(
+        roster, debugger.histories(run).stream().map(StoredHistory::process).toList());
   }
 }

@@ -67,6 +67,10 @@ final class WatchCommand {
           if (info.name().equals(run) && info.roster() != null) {
             var roster = new RosterCheck(info.roster());
             watches.forEach(watch -> watch.checkRoster(roster));
+            if (info.finished() && info.awaitedHosts().isEmpty()) {
+              List<String> processes = SeenRoster.processes(debugger, run, info.roster());
+              watches.forEach(watch -> watch.checkCounts(processes));
+            }
           }
         }
         debugger.addWatches(run, since.applyTo(watches));

@@ -73,6 +73,7 @@ public record Log(
     List<String> unmatched = flags.stream().flatMap(flag -> flag.checkMatched().stream()).toList();
     var roster = new RosterCheck(hosts.names());
     watches.forEach(watch -> watch.checkRoster(roster));
+    watches.forEach(watch -> watch.checkCounts(List.copyOf(hosts.names())));
     List<LogText> files = sections.stream().map(Section::source).toList();
     Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
     List<Event> order = causality.order();

@@ -62,6 +62,7 @@ public final class Trace {
     var members = new RosterCheck(roster);
     for (Watch watch : watches) {
       watch.checkRoster(members);
+      watch.checkCounts(roster);
       String keyword = watch.condition().wallKeyword();
       if (keyword != null) {
         new NeededTimes(this, watch).checkFor(keyword);

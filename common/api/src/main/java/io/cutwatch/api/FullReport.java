@@ -45,7 +45,8 @@ public final class FullReport {
       openWithFieldsExcept("watches", report.withGapsUpTo(0), json);
       for (WatchReport watch : report.watches()) {
         openWithFieldsExcept("detections", watch, json);
-        writeDetections(debugger, run, watch, page -> amend.apply(watch, page), json);
+        writeDetections(
+            debugger, run, watch, page -> watch.besideBreaches(amend.apply(watch, page)), json);
         json.writeEndArray();
         json.writeEndObject();
       }

@@ -1,22 +1,50 @@
 package io.cutwatch.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A detection that the ledger has committed.
  *
  * @param sequence its place among the run's detections, from 1; the same on every node
+ * @param breaches in a report, those of the clocks that touch the time for which it held
  */
 @JsonDeserialize(converter = Reported.FromFlat.class)
-public record Reported(long sequence, @JsonUnwrapped Detection detection) {
+public record Reported(
+    long sequence,
+    @JsonUnwrapped Detection detection,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Breach> breaches) {
+  public Reported(long sequence, Detection detection) {
+    this(sequence, detection, List.of());
+  }
+
+  /** With those of these breaches that lie between its latest start and its earliest end. */
+  Reported beside(List<Breach> all) {
+    List<CutEntry> cut = detection.cut();
+    long start = times(cut, CutEntry::startMicros).max().orElse(Long.MIN_VALUE);
+    long end = times(cut, CutEntry::endMicros).min().orElse(start);
+    var clocks = new Clocks(0, all);
+    return new Reported(
+        sequence, detection, clocks.breachesIn(Math.min(start, end), Math.max(start, end)));
+  }
+
+  private static LongStream times(List<CutEntry> cut, Function<CutEntry, @Nullable Long> time) {
+    return cut.stream().map(time).filter(Objects::nonNull).mapToLong(Long::longValue);
+  }
+
   /** Jackson reads an unwrapped value by way of a copy of all its tokens. This is quicker. */
   record Flat(
       long sequence,
@@ -27,7 +55,9 @@ public record Reported(long sequence, @JsonUnwrapped Detection detection) {
       @Nullable Map<String, Long> join,
       @Nullable Boolean overlappedOnWallClock,
       @Nullable Boolean allAlive,
-      List<Gap> afterGaps) {}
+      @Nullable Boolean exitsCounted,
+      List<Gap> afterGaps,
+      @Nullable List<Breach> breaches) {}
 
   static final class FromFlat extends StdConverter<Flat, Reported> {
     @Override
@@ -42,7 +72,9 @@ public record Reported(long sequence, @JsonUnwrapped Detection detection) {
               flat.join(),
               flat.overlappedOnWallClock(),
               flat.allAlive(),
-              flat.afterGaps()));
+              flat.exitsCounted(),
+              flat.afterGaps()),
+          Objects.requireNonNullElse(flat.breaches(), List.of()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.TermCount;
 import java.util.List;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gaps what is missing, whatever the verdict
  * @param terms how often each term has held so far
+ * @param takeovers after at least so many deaths, a match was ruled out by taking a start that came
+ *     too close to tell as following the death. It is known once the run has been checked
+ * @param breaches of the run's clocks, if the watch goes by the wall clock
  * @param detectionCount how many detections there are, shown or not
  * @param detections the first of them; {@link Debugger#detections} pages through the rest
  */
@@ -20,17 +24,42 @@ public record WatchReport(
     Verdict verdict,
     List<Gap> gaps,
     List<TermCount> terms,
+    long takeovers,
+    List<Breach> breaches,
     long detectionCount,
     List<Reported> detections) {
   WatchReport withGapsUpTo(int limit) {
     List<Gap> first = gaps.subList(0, Math.min(limit, gaps.size()));
     return new WatchReport(
-        name, condition, sinceMicros, verdict, first, terms, detectionCount, detections);
+        name,
+        condition,
+        sinceMicros,
+        verdict,
+        first,
+        terms,
+        takeovers,
+        breaches,
+        detectionCount,
+        detections);
   }
 
   /** The same with these detections in place of its own. */
   public WatchReport showing(List<Reported> shown) {
     return new WatchReport(
-        name, condition, sinceMicros, verdict, gaps, terms, detectionCount, shown);
+        name,
+        condition,
+        sinceMicros,
+        verdict,
+        gaps,
+        terms,
+        takeovers,
+        breaches,
+        detectionCount,
+        besideBreaches(shown));
+  }
+
+  /** A breach may be found after a detection that it touches, so each report names it anew. */
+  List<Reported> besideBreaches(List<Reported> found) {
+    return breaches.isEmpty() ? found : found.stream().map(each -> each.beside(breaches)).toList();
   }
 }

@@ -21,7 +21,8 @@ public record Arming(long id, WatchSpec spec, @Nullable Long untilMicros) {
         : spec.name() + EN_QUAD + "(earlier arming " + id + ")";
   }
 
-  public boolean endedBefore(long wallMicros) {
-    return untilMicros != null && untilMicros < wallMicros;
+  /** Whether it had surely ended by this time on some host's clock. */
+  public boolean endedBefore(long wallMicros, Clocks clocks) {
+    return untilMicros != null && clocks.latest(untilMicros, 0, Clocks.Distance.APART) < wallMicros;
   }
 }

@@ -8,9 +8,27 @@ import java.util.List;
  *
  * @param factsVersion the {@link RunFacts#version} that it holds for
  * @param gaps empty only if nothing is missing
+ * @param takeovers after at least so many deaths, a start that came too close to tell was taken to
+ *     follow the death
  */
 public record Conclusion(
-    String watch, long factsVersion, List<Gap> gaps, List<TermCount> terms, int share, int shares) {
+    String watch,
+    long factsVersion,
+    List<Gap> gaps,
+    List<TermCount> terms,
+    int share,
+    int shares,
+    long takeovers) {
+  public Conclusion(
+      String watch,
+      long factsVersion,
+      List<Gap> gaps,
+      List<TermCount> terms,
+      int share,
+      int shares) {
+    this(watch, factsVersion, gaps, terms, share, shares, 0);
+  }
+
   public Conclusion(String watch, long factsVersion, List<Gap> gaps, List<TermCount> terms) {
     this(watch, factsVersion, gaps, terms, 0, 1);
   }
@@ -21,7 +39,14 @@ public record Conclusion(
         shares.get(0).watch,
         shares.get(0).factsVersion,
         GapList.union(shares.stream().map(Conclusion::gaps).toList()),
-        TermCount.highest(shares.stream().flatMap(share -> share.terms.stream())));
+        TermCount.highest(shares.stream().flatMap(share -> share.terms.stream())),
+        0,
+        1,
+        shares.stream().mapToLong(Conclusion::takeovers).max().orElseThrow());
+  }
+
+  public Conclusion withGaps(List<Gap> others) {
+    return new Conclusion(watch, factsVersion, others, terms, share, shares, takeovers);
   }
 
   /** Nothing that is still to arrive can change it. */

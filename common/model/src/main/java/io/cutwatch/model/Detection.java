@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param instance 32 hex digits that every checker derives alike; unique within the watch
  * @param join the join of the clocks, given in their place for a cut of over 1,000 processes
  * @param overlappedOnWallClock null where that is not known
- * @param allAlive true under WHILE ALIVE: at the latest start each process was alive, or closes its
- *     probe. Release 0.3.0 asked that only of open intervals, so its detections have null, like
- *     those of other watches
+ * @param allAlive true under WHILE ALIVE, if intervals that ended by themselves were held to it
+ *     too. Detections of the first releases have null, like those of other watches
+ * @param exitsCounted true under WHILE ALIVE, if a clean exit ended a life as a kill did.
+ *     Detections from before that have null
  * @param afterGaps lost history in which an earlier match may hide
  */
 public record Detection(
@@ -23,6 +24,7 @@ public record Detection(
     @Nullable Map<String, Long> join,
     @Nullable Boolean overlappedOnWallClock,
     @Nullable Boolean allAlive,
+    @Nullable Boolean exitsCounted,
     List<Gap> afterGaps) {
   /** For a watch without WHILE ALIVE. */
   public Detection(
@@ -33,6 +35,6 @@ public record Detection(
       @Nullable Map<String, Long> join,
       @Nullable Boolean overlappedOnWallClock,
       List<Gap> afterGaps) {
-    this(watch, instance, bindings, cut, join, overlappedOnWallClock, null, afterGaps);
+    this(watch, instance, bindings, cut, join, overlappedOnWallClock, null, null, afterGaps);
   }
 }

@@ -1,5 +1,6 @@
 package io.cutwatch.model;
 
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ public record Gap(
     return new Gap(process, OF_A_DOUBT + match, true, history, micros, micros);
   }
 
+  private static final String CLOCKS = "a match depends on the hosts' clocks";
+
   public static Gap late(String process, String reason) {
     return new Gap(process, reason, false, null, null, null);
   }
@@ -48,6 +51,19 @@ public record Gap(
   /** Whether {@link #ofDoubt} made it. */
   public boolean hasADoubt() {
     return reason.startsWith(OF_A_DOUBT);
+  }
+
+  /** For a match that the hosts' clocks leave open, in this breach or else by their tolerance. */
+  public static String reasonOfClocks(long toleranceMicros, Clocks.@Nullable Breach breach) {
+    String millis = BigDecimal.valueOf(toleranceMicros, 3).stripTrailingZeros().toPlainString();
+    return CLOCKS
+        + (breach == null
+            ? ", which may differ by " + millis + " ms"
+            : " during a breach: " + breach.cause());
+  }
+
+  public boolean blamesClocks() {
+    return reason.startsWith(CLOCKS);
   }
 
   /** What a user can do about it. */

@@ -60,6 +60,9 @@ final class GapAdvice {
               "the roster has no process for .*",
               "Correct the process's name in the watch, and add the watch again."),
           rule(
+              "AT LEAST .* can never hold: .*",
+              "Correct the count or the glob in the watch, and add the watch again."),
+          rule(
               "spool space ran out",
               "Keep the host's shipper running, and raise CUTWATCH_SPOOL_LIMIT or free its disk."
                   + FOR_GOOD),
@@ -89,6 +92,15 @@ final class GapAdvice {
               "it died unseen.*",
               "Keep a shipper running beside each process, so that it sees the time of death."
                   + " It looks ten times a second, so no verdict can turn on a finer time."
+                  + FOR_GOOD),
+          rule(
+              "a match depends on the hosts' clocks, which .*",
+              "Stamp the signal that orders the two intervals, change the watch's limit by more than"
+                  + " the tolerance, or start the run with a tighter one."
+                  + FOR_GOOD),
+          rule(
+              "a match depends on the hosts' clocks during a breach.*",
+              "Set the clock of the host that is named. `cutwatch status` shows each host's offset."
                   + FOR_GOOD),
           rule(
               "its host restarted before .*",

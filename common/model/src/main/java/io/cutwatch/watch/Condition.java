@@ -33,6 +33,11 @@ public record Condition(
     return forMicros != null ? Long.valueOf(-forMicros) : withinMicros;
   }
 
+  /** Whether a part of NOT terms alone, if an instance has one, holds while its process is down. */
+  public boolean findsOutages() {
+    return forMicros != null && !whileAlive && terms.stream().anyMatch(Term::negated);
+  }
+
   /** The keyword for which it needs wall times, or null if it needs none. */
   public @Nullable String wallKeyword() {
     if (slackMicros() == null) {

@@ -36,6 +36,7 @@ public final class ConditionParser {
 
   private final TextCursor cursor;
   private final Set<Term> terms = new LinkedHashSet<>();
+  private final Set<Term> repeated = new LinkedHashSet<>();
   private final Set<Condition.Difference> differences = new LinkedHashSet<>();
   private final Set<Condition.Restriction> restrictions = new LinkedHashSet<>();
   private @Nullable Long withinMicros;
@@ -52,6 +53,21 @@ public final class ConditionParser {
    * @throws BadInputException naming the cause and the place
    */
   public static Condition parse(String text) {
+    return new ConditionParser(text).checked(text);
+  }
+
+  /**
+   * As {@link #parse}, for a watch that is being added. It also refuses what a stored watch may
+   * have, but cannot be what its author meant.
+   */
+  public static Condition parseNew(String text) {
+    var parser = new ConditionParser(text);
+    Condition condition = parser.checked(text);
+    parser.repeated.forEach(term -> RepeatedTerms.check(term, condition));
+    return condition;
+  }
+
+  private Condition checked(String text) {
     if (text.isBlank()) {
       throw new BadInputException("the condition is empty");
     }
@@ -59,7 +75,7 @@ public final class ConditionParser {
       throw new BadInputException(
           "the condition is longer than " + MAX_CONDITION_CHARS + " characters");
     }
-    Condition condition = new ConditionParser(text).condition();
+    Condition condition = condition();
     VariableCheck.check(condition);
     return condition;
   }
@@ -132,7 +148,10 @@ public final class ConditionParser {
 
   private void conjunct() {
     if (!seesVariable()) {
-      terms.add(term());
+      Term term = term();
+      if (!terms.add(term)) {
+        repeated.add(term);
+      }
       return;
     }
     int start = cursor.position();

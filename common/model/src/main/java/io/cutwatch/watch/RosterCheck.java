@@ -3,7 +3,10 @@ package io.cutwatch.watch;
 import io.cutwatch.model.BadInputException;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a watch that could never be decided on a roster. */
@@ -45,6 +48,35 @@ public final class RosterCheck {
       }
     }
     condition.restrictions().forEach(restriction -> check(restriction.glob()));
+  }
+
+  /**
+   * Why the watch can never hold, if it counts more processes than a run had. Only a finished run
+   * shows that, since a name may come to have several.
+   *
+   * @param processes a name for each process, so a shared name comes more than once
+   */
+  public static Optional<String> impossibleCount(Condition condition, List<String> processes) {
+    for (Term term : condition.terms()) {
+      if (term.process() instanceof AtLeast some) {
+        long found = processes.stream().filter(some.glob()::matches).limit(some.count()).count();
+        if (found < some.count()) {
+          return Optional.of(
+              term
+                  + " can never hold: the glob matches only "
+                  + found
+                  + (found == 1 ? " process" : " processes"));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A name for each of these histories, and for each process of the roster that has none. */
+  public static List<String> processes(Collection<String> roster, List<String> histories) {
+    Set<String> seen = new HashSet<>(histories);
+    return Stream.concat(histories.stream(), roster.stream().filter(name -> !seen.contains(name)))
+        .toList();
   }
 
   private String hint(String name) {

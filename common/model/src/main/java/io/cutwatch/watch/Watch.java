@@ -2,6 +2,7 @@ package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ public record Watch(WatchSpec spec, Condition condition, String origin) {
       }
       return new Watch(
           new WatchSpec(Names.normalize(name, "its name"), condition.strip(), null),
-          ConditionParser.parse(condition),
+          ConditionParser.parseNew(condition),
           origin);
     } catch (BadInputException e) {
       throw refusal(origin, name, e.getMessage());
@@ -34,6 +35,15 @@ public record Watch(WatchSpec spec, Condition condition, String origin) {
     } catch (BadInputException e) {
       throw refusal(e.getMessage());
     }
+  }
+
+  /** Refuses a watch that counts more than all the processes of a finished run. */
+  public void checkCounts(List<String> processes) {
+    RosterCheck.impossibleCount(condition, processes)
+        .ifPresent(
+            cause -> {
+              throw refusal(cause);
+            });
   }
 
   public BadInputException refusal(@Nullable String cause) {

@@ -191,4 +191,26 @@ class ConditionParserTest {
     }
     assertThat(parsed).isBetween(1_000, 99_000);
   }
+
+  @Test
+  void aNewWatchMayNotAskOneHolderTwice() {
+    assertThatThrownBy(() -> ConditionParser.parseNew("f[$k]@$a AND f[$k]@$a WHILE ALIVE"))
+        .hasMessageContaining("write f[$k]@$a AND f[$k]@$b");
+    assertThatThrownBy(() -> ConditionParser.parseNew("f@a AND f@a")).hasMessageContaining("twice");
+    assertThat(ConditionParser.parseNew("f@a AND g@b AND f@a").terms()).hasSize(2);
+    assertThat(parse("f[$k]@$a AND f[$k]@$a").terms()).as("a stored watch").hasSize(1);
+  }
+
+  @Test
+  void aCountIsPossibleIfNamesakesMakeItUp() {
+    Condition three = parse("AT LEAST 3 up@db-*");
+    List<String> roster = List.of("db-1", "db-2", "client");
+
+    assertThat(RosterCheck.impossibleCount(three, RosterCheck.processes(roster, List.of("db-1"))))
+        .contains("AT LEAST 3 up@db-* can never hold: the glob matches only 2 processes");
+    assertThat(
+            RosterCheck.impossibleCount(
+                three, RosterCheck.processes(roster, List.of("db-1", "db-1"))))
+        .isEmpty();
+  }
 }

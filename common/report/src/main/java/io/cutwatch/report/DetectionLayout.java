@@ -3,6 +3,7 @@ package io.cutwatch.report;
 import static java.util.stream.Collectors.joining;
 
 import io.cutwatch.api.Reported;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -57,6 +58,11 @@ final class DetectionLayout {
       }
     }
     caveats(detection);
+    caveat(
+        "The hosts' clocks were out of their tolerance at the time, so it may not hold on a true clock: ",
+        reported.breaches(),
+        any -> true,
+        Clocks.Breach::cause);
   }
 
   private void intervals(Detection detection) {
@@ -79,7 +85,7 @@ final class DetectionLayout {
   }
 
   private static String start(CutEntry entry) {
-    if (entry.from() == 0) {
+    if (entry.from() == 0 && entry.startMicros() == null) {
       return "the start";
     }
     return entry.startMicros() == null ? "event " + entry.from() : Units.time(entry.startMicros());

@@ -63,6 +63,7 @@ final class ExplanationLayout {
     layout.terms(watch.terms());
     parts(explanation.parts(), watch.terms().size());
     layout.gaps(watch.gaps());
+    layout.takeovers(watch.takeovers());
   }
 
   private void news(Excerpt excerpt) {

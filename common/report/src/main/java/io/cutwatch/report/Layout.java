@@ -54,7 +54,17 @@ final class Layout {
     title(watch);
     detections(watch);
     gaps(watch.gaps());
+    takeovers(watch.takeovers());
     terms(watch.terms());
+  }
+
+  void takeovers(long count) {
+    if (count > 0) {
+      page.heading(Units.count(count, "takeover") + " assumed");
+      page.sentence(
+          "An interval began too close to another process's end to tell which came first, and"
+              + " counts as coming after it.");
+    }
   }
 
   void title(WatchReport watch) {

@@ -159,6 +159,8 @@ class ReportsTest {
             Verdict.DETECTED,
             List.of(),
             List.of(),
+            0,
+            List.of(),
             1_000_000,
             List.of(new Reported(4, detection)));
     WatchReport incomplete =
@@ -169,6 +171,8 @@ class ReportsTest {
             Verdict.INCOMPLETE,
             List.of(Gap.late("worker-7", "history not finished")),
             List.of(new TermCount("leadr@east", 0, "leader")),
+            0,
+            List.of(),
             0,
             List.of());
     return new Report("nightly", true, true, 4, List.of(detected, incomplete), List.of());

@@ -27,6 +27,9 @@ public final class DetectionCodec {
   /** Added if some {@link CutEntry#intervalIsBound}. Each entry then has that field. */
   private static final int BOUND_NUMBERS = 2;
 
+  /** Added for a detection that is {@link Detection#exitsCounted}. */
+  private static final int EXITS_COUNTED = 4;
+
   private static final int NEW_NAME = 0;
 
   private DetectionCodec() {}
@@ -36,7 +39,8 @@ public final class DetectionCodec {
     var names = new WrittenNames();
     boolean bounds = detection.cut().stream().anyMatch(CutEntry::intervalIsBound);
     boolean allAlive = Boolean.TRUE.equals(detection.allAlive());
-    out.number(PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0));
+    int exits = Boolean.TRUE.equals(detection.exitsCounted()) ? EXITS_COUNTED : 0;
+    out.number(PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0) + exits);
     out.text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
     out.number(detection.cut().size());
@@ -64,7 +68,7 @@ public final class DetectionCodec {
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
     long added = in.number() - PLAIN;
-    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS) {
+    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED) {
       throw new UncheckedIOException(
           new IOException("not a version of a detection's format that this program knows"));
     }
@@ -99,6 +103,7 @@ public final class DetectionCodec {
         join,
         overlapped,
         (added & ALL_ALIVE) != 0 ? true : null,
+        (added & EXITS_COUNTED) != 0 ? true : null,
         gaps);
   }
 

@@ -10,9 +10,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DetectionCodecTest {
   @ParameterizedTest
-  @CsvSource({",1", "true,2"})
-  void onlyADetectionWithAllAliveNeedsTheSecondFormat(Boolean allAlive, byte format) {
-    var detection = new Detection("w", "0", Map.of(), List.of(), null, true, allAlive, List.of());
+  @CsvSource({",,1", "true,,2", "true,true,6"})
+  void onlyADetectionUnderWhileAliveNeedsALaterFormat(
+      Boolean allAlive, Boolean exitsCounted, byte format) {
+    var detection =
+        new Detection("w", "0", Map.of(), List.of(), null, true, allAlive, exitsCounted, List.of());
     byte[] stored = DetectionCodec.encode(detection);
     assertThat(stored[0]).isEqualTo(format);
     assertThat(DetectionCodec.decode("0", stored)).isEqualTo(detection);

@@ -23,6 +23,7 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.ScratchFile;
 import io.cutwatch.checker.scratch.Snapshot;
 import io.cutwatch.checker.scratch.SpareMemory;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Pieces;
@@ -206,8 +207,13 @@ public final class Checker {
     run.grew(history, confirmedLength, aliveMicros);
   }
 
+  /** If the clocks have changed, the watches that go by them are checked again from their base. */
   public void factsChanged(RunFacts facts) {
+    Clocks before = run.clocks();
     run.setFacts(facts);
+    if (!before.equals(facts.clocks())) {
+      watches.restartThoseOnWallClock();
+    }
   }
 
   /**

@@ -83,7 +83,8 @@ final class SharedWatch {
             all.gaps(),
             all.terms(),
             assignment.share(),
-            assignment.shares());
+            assignment.shares(),
+            shares.stream().flatMap(share -> share.takeovers().stream()).distinct().count());
     if (!latest.equals(conclusion)) {
       conclusion = latest;
       findings.concluded(latest);

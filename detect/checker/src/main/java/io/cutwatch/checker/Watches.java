@@ -5,6 +5,7 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Pager;
@@ -181,6 +182,14 @@ final class Watches {
         .filter(watch -> !watch.shares.stream().allMatch(share -> share.hasPassed(trimmed)))
         .map(watch -> watch.assignment)
         .toList();
+  }
+
+  void restartThoseOnWallClock() {
+    restart(
+        all()
+            .filter(w -> w.shares.stream().anyMatch(WatchChecker::dependsOnClocks))
+            .map(w -> w.assignment)
+            .toList());
   }
 
   void restart(List<Assignment> stragglers) {

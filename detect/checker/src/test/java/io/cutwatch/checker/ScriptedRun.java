@@ -62,8 +62,20 @@ final class ScriptedRun implements Findings {
   }
 
   ScriptedProbe openLive(String process, String host) {
+    return openLive(process, host, 0);
+  }
+
+  ScriptedProbe openLive(String process, String host, long wallMicros) {
     names.add(process);
-    return ScriptedProbe.openLive("run", process, host, names.size(), StampKind.DIRECT, 0);
+    return ScriptedProbe.openLive("run", process, host, names.size(), StampKind.DIRECT, wallMicros);
+  }
+
+  /** Tells the checker these, and that the processes opened so far are the roster. */
+  void goBy(Clocks given) {
+    clocks = given;
+    List<String> roster = names.stream().distinct().toList();
+    checker.factsChanged(
+        new RunFacts(++factsVersion, roster, false, List.of(), List.of(), List.of(), clocks));
   }
 
   /** Ships the histories, and says that their processes were alive at this time. */

@@ -70,9 +70,19 @@ class WhileAliveTest {
   @Test
   void itClosedItsProbeAndWasStartedAgain() {
     owner.probe().close();
+    owner.setWall(2 * TAKEN_OVER);
     owner.restart();
-    owner.seal();
     finish(List.of(), owner, successor);
+
+    assertThat(run.detections).isEmpty();
+    assertThat(run.conclusions).allMatch(conclusion -> conclusion.gaps().isEmpty());
+  }
+
+  @Test
+  void itClosedItsProbeOnlyAfterTheTakeover() {
+    owner.setWall(TAKEN_OVER);
+    finish(List.of(), owner, successor);
+
     assertThat(run.detections).hasSameSizeAs(CONDITIONS);
   }
 

@@ -67,7 +67,10 @@ final class ClockCheck {
     Map<String, Long> clock = new LinkedHashMap<>();
     for (StoredInterval interval : cut) {
       long position =
-          histories.apply(interval.history).at(past.reached(interval.history)).leastPosition;
+          histories
+              .apply(interval.history)
+              .at(interval.heardAtMost(past.reached(interval.history)))
+              .leastPosition;
       if (position > 0) {
         clock.put(interval.entry.process(), position);
       }
@@ -102,7 +105,7 @@ final class ClockCheck {
     for (StoredInterval interval : cut) {
       String process = interval.entry.process();
       Moments history = histories.apply(interval.history);
-      long time = past.reached(interval.history);
+      long time = interval.heardAtMost(past.reached(interval.history));
       Moment known = history.at(time);
       long least = known.leastPosition;
       long most =

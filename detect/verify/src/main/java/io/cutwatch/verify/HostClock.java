@@ -3,6 +3,7 @@ package io.cutwatch.verify;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static io.cutwatch.history.HistoryFormat.OPEN_SCRIPTED;
 
+import io.cutwatch.history.Origin;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 
@@ -11,17 +12,30 @@ import io.cutwatch.model.Clocks.Distance;
  *
  * @param checked false for a trace or a log, and for a history of which nothing is stored
  */
-record HostClock(String host, boolean checked, Clocks clocks) {
+record HostClock(Origin origin, boolean checked, Clocks clocks) {
   static HostClock of(HistoryBytes tape) {
     var opening = new HistoryCursor(tape, null);
     return opening.hasRecord()
         ? new HostClock(
-            opening.record.host(), (opening.record.argument() & OPEN_SCRIPTED) == 0, tape.clocks)
-        : new HostClock("", false, tape.clocks);
+            opening.record.origin(), (opening.record.argument() & OPEN_SCRIPTED) == 0, tape.clocks)
+        : new HostClock(Origin.named(""), false, tape.clocks);
   }
 
   Distance distanceTo(HostClock other) {
-    return host.equals(other.host) ? Distance.SAME_HOST : Distance.APART;
+    if (origin.isSameHost(other.origin)) {
+      return Distance.SAME_HOST;
+    }
+    return origin.sharesClock(other.origin) ? Distance.SAME_MACHINE : Distance.APART;
+  }
+
+  /** The least that this clock may have shown, so long after that time. */
+  long earliest(WallTime time, long laterByMicros) {
+    return clocks.earliest(time.micros(), laterByMicros, distanceTo(time.clock()));
+  }
+
+  /** The most that it may have shown. */
+  long latest(WallTime time, long laterByMicros) {
+    return clocks.latest(time.micros(), laterByMicros, distanceTo(time.clock()));
   }
 
   /** Whether this clock showed one time before the other clock showed another, in real time. */

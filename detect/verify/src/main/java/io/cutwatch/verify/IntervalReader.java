@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds any number of {@link StoredInterval}s of one history, in one pass. */
@@ -49,6 +50,9 @@ final class IntervalReader {
   /** Those that ended by themselves, and whose process has yet to be seen to live long enough. */
   private final Queue<StoredInterval> surviving =
       new PriorityQueue<>(Comparator.comparingLong(interval -> interval.livesUntil));
+
+  /** Those whose part does not hold at their position, but would once the process had died. */
+  private final List<StoredInterval> dying = new ArrayList<>();
 
   private final Map<Set<Need>, Followed> parts = new HashMap<>();
   private final Map<FlagId, List<Followed>> partsByFlag = new HashMap<>();
@@ -89,6 +93,7 @@ final class IntervalReader {
       walk(cursor);
       parts.values().forEach(part -> finish(part, cursor));
       endLife(cursor);
+      waiting.addAll(dying);
       waiting.forEach(
           left -> left.giveUp(Objection.unproven(problem.formatted(left.entry.process()))));
     } catch (CorruptHistoryException e) {
@@ -99,7 +104,6 @@ final class IntervalReader {
   private void walk(HistoryCursor cursor) {
     HistoryDecoder record = cursor.record;
     String process = record.text();
-    long openedWall = record.wall();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     if ((record.argument() & OPEN_UNBORN) != 0) {
       parts.values().forEach(part -> part.state.awaitBirth());
@@ -109,45 +113,69 @@ final class IntervalReader {
         continue;
       }
       apply(cursor);
+      LongFunction<StoredInterval.Start> here =
+          time ->
+              new StoredInterval.Start(
+                  process,
+                  record.direct(),
+                  scripted,
+                  tainted,
+                  afterGap,
+                  time,
+                  record.position(),
+                  record.wall());
       while (!waiting.isEmpty() && waiting.element().entry.from() <= record.position()) {
-        begin(
-            waiting.remove(),
-            new StoredInterval.Start(
-                process,
-                record.direct(),
-                scripted,
-                tainted,
-                afterGap,
-                record.time(),
-                record.position(),
-                record.wall(),
-                openedWall));
+        begin(waiting.remove(), here.apply(record.time()));
       }
       wallBefore = record.wall();
       boolean ends = cursor.type() == MARK && record.argument() != MARK_ALIVE;
       ended = ends ? new Death(record.wall(), record.deadBy()) : null;
-      boolean closes = ends && record.argument() == MARK_CLOSED;
-      while (!surviving.isEmpty() && (closes || surviving.element().livesUntil <= record.wall())) {
+      if (!dying.isEmpty()) {
+        // With vector stamps, what a seal records was heard after the last event.
+        meetDeath(cursor, here.apply(record.time() + (record.direct() ? 0 : 1)));
+      }
+      if (ends && record.argument() == MARK_CLOSED) {
+        surviving.removeIf(interval -> interval.excusesClose);
+      }
+      while (!surviving.isEmpty() && surviving.element().livesUntil <= record.wall()) {
         surviving.remove();
       }
     }
   }
 
+  /** Those that a death may start must see it before any further event. */
+  private void meetDeath(HistoryCursor cursor, StoredInterval.Start start) {
+    for (StoredInterval interval : List.copyOf(dying)) {
+      PartState state = requireNonNull(parts.get(interval.part)).state;
+      if (start.position() > interval.entry.from()) {
+        dying.remove(interval);
+        interval.begin(start, state);
+      } else if (ended != null) {
+        dying.remove(interval);
+        interval.beginAtDeath(start, state, cursor, ended);
+      }
+    }
+  }
+
   private boolean wantsMore() {
-    return running > 0 || !waiting.isEmpty() || !surviving.isEmpty();
+    return running > 0 || !waiting.isEmpty() || !surviving.isEmpty() || !dying.isEmpty();
   }
 
   /** If the cursor is at a death, it came too soon for all that are still surviving. */
   private void endLife(HistoryCursor cursor) {
     Death death = deathAt(cursor);
     if (death != null) {
-      surviving.forEach(interval -> interval.killed(cursor, death));
+      surviving.forEach(interval -> interval.died(cursor, death));
       surviving.clear();
     }
   }
 
   private void begin(StoredInterval interval, StoredInterval.Start start) {
     Followed part = requireNonNull(parts.get(interval.part));
+    if (interval.mayStartAtDeath() && !part.state.holds()) {
+      dying.add(interval);
+      return;
+    }
     interval.begin(start, part.state);
     if (interval.objection() == null) {
       part.running.add(interval);

@@ -26,6 +26,7 @@ final class Moments {
   final HistoryBytes tape;
   private final List<Bookmark> bookmarks = new ArrayList<>();
   private @Nullable HostClock clock;
+  private @Nullable String process;
   private long bookmarksMade;
   private long nextBookmarkOffset = MIN_SPACING_BYTES;
 
@@ -36,6 +37,15 @@ final class Moments {
   HostClock clock() {
     clock = clock == null ? HostClock.of(tape) : clock;
     return clock;
+  }
+
+  /** Empty if nothing of the history is stored. */
+  String process() {
+    if (process == null) {
+      var opening = new HistoryCursor(tape, null);
+      process = opening.hasRecord() ? opening.record.text() : "";
+    }
+    return process;
   }
 
   Moment at(long time) {

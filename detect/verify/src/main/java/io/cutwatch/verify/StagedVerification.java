@@ -1,6 +1,7 @@
 package io.cutwatch.verify;
 
 import io.cutwatch.history.CorruptHistoryException;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
@@ -28,6 +29,7 @@ final class StagedVerification {
   private final WatchSpec watch;
   private final Condition condition;
   private final Detection detection;
+  private final StoredRun run;
   private final Trimmed trimmed;
   private final Map<Role, StoredInterval> intervals = new HashMap<>();
   private final List<TermAssignment> readings = new ArrayList<>();
@@ -39,6 +41,7 @@ final class StagedVerification {
     this.watch = watch;
     this.condition = condition;
     this.detection = detection;
+    this.run = run;
     trimmed = new Trimmed(run);
     attempt(
         0,
@@ -64,7 +67,13 @@ final class StagedVerification {
               (i, part) ->
                   intervals.computeIfAbsent(
                       new Role(i, part),
-                      role -> new StoredInterval(entries.get(i), part, livesUntil)));
+                      role ->
+                          new StoredInterval(
+                              entries.get(i),
+                              part,
+                              livesUntil,
+                              detection.exitsCounted() == null,
+                              condition.findsOutages())));
       if (reading.choose(any -> true).isPresent()) {
         readings.add(reading);
       }
@@ -83,6 +92,7 @@ final class StagedVerification {
         .map(CutEntry::startMicros)
         .filter(Objects::nonNull)
         .max(Long::compare)
+        .map(start -> run.clocks().latest(start, 0, Clocks.Distance.APART))
         .orElse(Long.MIN_VALUE);
   }
 
@@ -124,7 +134,7 @@ final class StagedVerification {
     List<StoredInterval> first = cut();
     var walls = new WallTimes(histories, first);
     Function<StoredInterval, Optional<Objection>> judge =
-        walls.judge(condition, watch.sinceMicros());
+        walls.judge(condition, watch.sinceMicros(), run.lengths().keySet());
     return choose(interval -> interval.objection() == null && judge.apply(interval).isEmpty())
         .orElseThrow(
             () ->

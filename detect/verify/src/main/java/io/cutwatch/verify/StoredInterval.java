@@ -30,8 +30,7 @@ final class StoredInterval {
       boolean afterGap,
       long time,
       long position,
-      long wall,
-      long openedWall) {}
+      long wall) {}
 
   /**
    * The ending event or, while there is none, the last record.
@@ -49,21 +48,36 @@ final class StoredInterval {
       boolean byItself,
       long aliveMicros,
       long heldMicros,
-      @Nullable Death death) {}
+      @Nullable Death death) {
+    /** The same ending event, for an interval that held on while its process was down. */
+    End lasting(long wallMicros) {
+      return new End(time, until, open, never, byItself, wallMicros, heldMicros, null);
+    }
+  }
 
   final CutEntry entry;
   final long history;
   final Set<Need> part;
 
-  /** The wall time until which its process must have lived, unless it closed its probe. */
+  /** The wall time until which its process must be seen alive, if its life has ended. */
   final long livesUntil;
 
+  /** As earlier releases had it: a process that closed its probe need not have lived so long. */
+  final boolean excusesClose;
+
+  /** Under FOR, a part of NOT terms alone does. */
+  final boolean holdsWhileDown;
+
+  private boolean startsAtDeath;
   private @Nullable Start start;
   private @Nullable End end;
-  private @Nullable End killedTooSoon;
+  private @Nullable End diedTooSoon;
   private @Nullable Objection objection;
 
-  StoredInterval(CutEntry entry, Set<Need> part, long livesUntil) {
+  StoredInterval(
+      CutEntry entry, Set<Need> part, long livesUntil, boolean excusesClose, boolean findsOutages) {
+    this.excusesClose = excusesClose;
+    holdsWhileDown = findsOutages && part.stream().noneMatch(Need::value);
     this.livesUntil = livesUntil;
     this.entry = entry;
     this.part = part;
@@ -93,12 +107,40 @@ final class StoredInterval {
     start = found;
     require(found.process.equals(Parts.nameOf(entry)), "is in the history of " + found.process);
     require(found.position == entry.from() && state.holds(), "starts where the part does not hold");
-    require(Objects.equals(startMicros(), entry.startMicros()), "starts at another wall time");
+    require(
+        holdsWhileDown || Objects.equals(startMicros(), entry.startMicros()),
+        "starts at another wall time");
     // How many intervals a gap hides, and where the present one began, is unknown.
     if (!found.afterGap) {
       require(state.startedAt() == entry.from(), "starts at position " + state.startedAt());
       require(state.intervalNumber() == entry.interval(), "is number " + state.intervalNumber());
     }
+  }
+
+  /** Whether the entry would fit an outage that a death began just after its position. */
+  boolean mayStartAtDeath() {
+    return holdsWhileDown && entry.open() && entry.exited() && entry.until() == entry.from() + 1;
+  }
+
+  boolean startsAtDeath() {
+    return startsAtDeath;
+  }
+
+  /** The part does not hold as the history ends, which the cursor's record says. */
+  void beginAtDeath(Start found, PartState state, HistoryCursor cursor, Death death) {
+    startsAtDeath = true;
+    start = found;
+    long seen = death.lastSeenMicros();
+    long held = Objects.requireNonNullElse(entry.endMicros(), seen);
+    end = new End(cursor.record.time(), entry.until(), true, false, false, seen, held, death);
+    require(found.process.equals(Parts.nameOf(entry)), "is in the history of " + found.process);
+    long number = state.intervalNumber() + 1;
+    require(found.afterGap || number == entry.interval(), "is number " + number);
+  }
+
+  /** The latest time of its own history that a start can follow. */
+  long heardAtMost(long time) {
+    return startsAtDeath ? Math.min(time, end().time) : time;
   }
 
   /** The cursor is on the ending event, or past the last record. */
@@ -126,16 +168,16 @@ final class StoredInterval {
         "does not end at position " + entry.until());
   }
 
-  /** The end of its process's life, if that was killed and last seen before {@link #livesUntil}. */
-  @Nullable End killedTooSoon() {
-    return killedTooSoon;
+  /** The end of its process's life, if that was last seen before {@link #livesUntil}. */
+  @Nullable End diedTooSoon() {
+    return diedTooSoon;
   }
 
   /** The cursor is on the restart after the death, or past the last record. */
-  void killed(HistoryCursor cursor, Death death) {
+  void died(HistoryCursor cursor, Death death) {
     boolean last = !cursor.hasRecord();
     long until = cursor.record.position() + (last ? 1 : 0);
-    killedTooSoon =
+    diedTooSoon =
         new End(
             cursor.record.time(),
             until,

@@ -3,23 +3,66 @@ package io.cutwatch.verify;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 
 import io.cutwatch.history.Death;
+import io.cutwatch.history.Origin;
+import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WallOverlap;
 import io.cutwatch.watch.Condition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** How long the intervals of one cut lasted on the wall clock. */
 final class WallTimes {
+  private static final Comparator<WallTime> BY_TIME = Comparator.comparingLong(WallTime::micros);
+
+  /**
+   * So long after each of some times, or after any one of them.
+   *
+   * @param times the one that matters most comes first
+   */
+  private record Deadline(List<WallTime> times, long laterByMicros, boolean anyWillDo) {
+    /** Where it may lie on the clock of the time that matters most. */
+    WallTime bound(ToLongBiFunction<HostClock, WallTime> onClock) {
+      HostClock clock = times.get(0).clock();
+      LongStream all = times.stream().mapToLong(time -> onClock.applyAsLong(clock, time));
+      return new WallTime(clock, (anyWillDo ? all.min() : all.max()).orElseThrow());
+    }
+
+    Deadline plus(long micros) {
+      return new Deadline(times, laterByMicros + micros, anyWillDo);
+    }
+
+    boolean isSurelyReachedBy(List<WallTime> lived) {
+      return holdsFor(
+          time ->
+              lived.stream().anyMatch(at -> at.micros() >= at.clock().latest(time, laterByMicros)));
+    }
+
+    boolean mayBeReachedBy(WallTime end) {
+      return holdsFor(time -> end.micros() >= end.clock().earliest(time, laterByMicros));
+    }
+
+    private boolean holdsFor(Predicate<WallTime> test) {
+      return anyWillDo ? times.stream().anyMatch(test) : times.stream().allMatch(test);
+    }
+  }
+
   private final LongFunction<Moments> histories;
   private final List<StoredInterval> cut;
 
@@ -28,39 +71,54 @@ final class WallTimes {
     this.cut = cut;
   }
 
-  /** For an interval at an entry of the cut, why it did not last long enough for the watch. */
+  /**
+   * For an interval at an entry of the cut, why it did not surely last long enough for the watch.
+   *
+   * @param all the run's histories
+   */
   Function<StoredInterval, Optional<Objection>> judge(
-      Condition condition, @Nullable Long sinceMicros) {
-    StoredInterval last = Collections.max(cut, Comparator.comparingLong(WallTimes::startOf));
-    long start = startOf(last);
-    long opened = cut.stream().mapToLong(each -> each.start().openedWall()).min().orElseThrow();
+      Condition condition, @Nullable Long sinceMicros, Collection<Long> all) {
+    if (condition.wallKeyword() == null && sinceMicros == null) {
+      return any -> Optional.empty();
+    }
+    Downtime downtime = condition.findsOutages() ? new Downtime(histories, all, cut) : null;
+    Deadline start = latestStart(downtime);
+    boolean allMayBeDown = cut.stream().allMatch(interval -> interval.holdsWhileDown);
     Long within = condition.withinMicros();
     Long lasting = condition.forMicros();
+    long blackout =
+        downtime != null && lasting != null && allMayBeDown
+            ? blackout(downtime, start, lasting)
+            : 0;
+    Deadline armed = sinceMicros == null ? null : onNodesClock(sinceMicros);
     return interval -> {
-      String own = "the interval of " + interval.entry.process();
-      String other = "the interval of " + last.entry.process();
+      String process = interval.entry.process();
+      String own = "the interval of " + process;
+      StoredInterval.End end = interval.end();
       try {
-        if (sinceMicros != null) {
-          require(interval, sinceMicros, own + " ends before the watch applies");
+        if (downtime != null && interval.holdsWhileDown) {
+          end = withDowntime(interval, downtime, sinceMicros);
         }
-        if (within != null) {
-          String end = " starts too long after the end at " + interval.entry.process();
-          require(interval, start - within, other + end);
+        if (armed != null) {
+          require(interval, end, armed, own + " ends before the watch applies");
         }
         if (lasting != null) {
-          require(interval, Math.max(start, opened) + lasting, own + " ends too soon for FOR");
+          require(interval, end, start.plus(lasting + blackout), own + " ends too soon for FOR");
         }
-        if (condition.whileAlive() && !interval.end().byItself()) {
-          String death = " starts after " + interval.entry.process() + " was last alive";
-          require(interval, start, other + death);
+        if (start.anyWillDo) {
+          return Optional.empty();
         }
-        StoredInterval.End killed = interval.killedTooSoon();
-        if (killed != null) {
+        if (within != null) {
+          String late = "an interval starts too long after the end at " + process;
+          require(interval, end, start.plus(-within), late);
+        }
+        if (condition.whileAlive() && !end.byItself()) {
+          require(interval, end, start, "an interval starts after " + process + " was last alive");
+        }
+        StoredInterval.End life = interval.diedTooSoon();
+        if (life != null) {
           require(
-              interval,
-              killed,
-              start,
-              other + " starts after " + interval.entry.process() + " was killed");
+              interval, life, start, "an interval starts after the life of " + process + " ended");
         }
         return Optional.empty();
       } catch (Objection objection) {
@@ -69,24 +127,105 @@ final class WallTimes {
     };
   }
 
-  private static long startOf(StoredInterval interval) {
-    Long start = interval.startMicros();
-    return start == null ? NO_WALL : start;
+  /** Wherever the start lies among the hosts' clocks. */
+  private static long blackout(Downtime downtime, Deadline start, long lastingMicros) {
+    WallTime earliest = start.bound((clock, time) -> clock.earliest(time, 0));
+    WallTime latest = start.bound((clock, time) -> clock.latest(time, 0));
+    return downtime.blackout(earliest, lastingMicros + latest.micros() - earliest.micros());
   }
 
-  private void require(StoredInterval interval, long wallMicros, String otherwise) {
-    require(interval, interval.end(), wallMicros, otherwise);
+  /** If no interval has a start, it is the first opening. */
+  private Deadline latestStart(@Nullable Downtime downtime) {
+    List<Downtime.Start> starts = cut.stream().map(each -> startOf(each, downtime)).toList();
+    boolean opening = starts.stream().allMatch(Downtime.Start::opening);
+    Comparator<WallTime> order = opening ? BY_TIME.reversed() : BY_TIME;
+    Map<List<Long>, WallTime> byHost = new LinkedHashMap<>();
+    for (Downtime.Start start : starts) {
+      Origin host = start.time().clock().origin();
+      if (start.opening() == opening) {
+        byHost.merge(
+            List.of(host.machine(), host.spool()), start.time(), BinaryOperator.maxBy(order));
+      }
+    }
+    return new Deadline(byHost.values().stream().sorted(order.reversed()).toList(), 0, opening);
+  }
+
+  private Downtime.Start startOf(StoredInterval interval, @Nullable Downtime downtime) {
+    return downtime != null && interval.holdsWhileDown
+        ? downtime.startOf(interval)
+        : new Downtime.Start(
+            new WallTime(clockOf(interval), interval.start().wall()), interval.entry.from() == 0);
+  }
+
+  /** A node's time needs the tolerance only if the cut's own times do. */
+  private Deadline onNodesClock(long micros) {
+    HostClock first = clockOf(cut.get(0));
+    Origin host = first.origin();
+    boolean apart =
+        cut.stream().anyMatch(each -> clockOf(each).distanceTo(first) == Distance.APART);
+    // No history has these origins, unless it is a trace's.
+    Origin node =
+        apart
+            ? Origin.named("a node")
+            : new Origin(host.machine(), ~host.spool(), host.bootMicros());
+    HostClock clock = first.checked() ? new HostClock(node, true, first.clocks()) : first;
+    return new Deadline(List.of(new WallTime(clock, micros)), 0, false);
+  }
+
+  /** Also checks the start that the entry gives. Release 0.3.0 gave that of the starting event. */
+  private static StoredInterval.End withDowntime(
+      StoredInterval interval, Downtime downtime, @Nullable Long sinceMicros) {
+    Long claimed = interval.entry.startMicros();
+    Downtime.Start start = downtime.startOf(interval);
+    boolean untimed = start.opening() || start.time().micros() == NO_WALL;
+    if (!downtime.hasNamesake(interval)
+        && !Objects.equals(claimed, untimed ? null : start.time().micros())
+        && !Objects.equals(claimed, interval.startMicros())) {
+      throw Objection.refuted(
+          "the outage of " + interval.entry.process() + " starts at another wall time");
+    }
+    StoredInterval.End end = interval.end();
+    boolean down =
+        end.death() != null && (sinceMicros == null || downtime.runLastsUntil(sinceMicros));
+    return down ? end.lasting(downtime.downUntil(interval)) : end;
   }
 
   private void require(
-      StoredInterval interval, StoredInterval.End end, long wallMicros, String otherwise) {
-    if (end.aliveMicros() >= wallMicros || aliveMicros(interval, end) >= wallMicros) {
+      StoredInterval interval, StoredInterval.End end, Deadline needed, String otherwise) {
+    HostClock clock = clockOf(interval);
+    if (needed.isSurelyReachedBy(List.of(new WallTime(clock, end.aliveMicros())))) {
       return;
     }
     Death death = end.death();
-    throw death != null && death.deadByMicros() >= wallMicros
-        ? Objection.unproven(otherwise + ", unless that process lived on unseen")
-        : Objection.refuted(otherwise);
+    long atMost = Math.max(end.aliveMicros(), death == null ? NO_WALL : death.deadByMicros());
+    if (!needed.mayBeReachedBy(new WallTime(clock, atMost))) {
+      // An outage is measured from the last moment at which a live process may have died.
+      boolean exact = !clock.checked() || cut.stream().noneMatch(each -> each.holdsWhileDown);
+      throw exact ? Objection.refuted(otherwise) : Objection.unproven(otherwise);
+    }
+    if (!needed.isSurelyReachedBy(timesLived(interval, end))) {
+      throw Objection.unproven(
+          otherwise
+              + (needed.mayBeReachedBy(new WallTime(clock, end.aliveMicros()))
+                  ? ", for all that the hosts' clocks show"
+                  : ", unless that process lived on unseen"));
+    }
+  }
+
+  /** When it was last seen, and the times of the last events that it had heard of. */
+  private List<WallTime> timesLived(StoredInterval interval, StoredInterval.End end) {
+    List<WallTime> times =
+        new ArrayList<>(List.of(new WallTime(clockOf(interval), end.aliveMicros())));
+    // With vector stamps, what a seal records was heard after the last event.
+    var past = new Past(histories, Map.of(interval.history, end.time() + (end.open() ? 1 : 0)));
+    past.readFor(cut.stream().map(member -> member.history).toList());
+    for (StoredInterval other : cut) {
+      long heard = other.history == interval.history ? 0 : past.reached(other.history);
+      if (heard > 0) {
+        times.add(new WallTime(clockOf(other), histories.apply(other.history).at(heard).wall));
+      }
+    }
+    return times;
   }
 
   /** A process was alive at each event that it heard of, though not after it was found dead. */
@@ -95,18 +234,12 @@ final class WallTimes {
     if (death == null || death.deadByMicros() <= end.aliveMicros()) {
       return end.aliveMicros();
     }
-    // With vector stamps, what a seal records was heard after the last event.
-    var past = new Past(histories, Map.of(interval.history, end.time() + (end.open() ? 1 : 0)));
-    past.readFor(cut.stream().map(member -> member.history).toList());
-    long alive = end.aliveMicros();
-    for (StoredInterval other : cut) {
-      long heard = other.history == interval.history ? 0 : past.reached(other.history);
-      if (heard > 0) {
-        long wall = histories.apply(other.history).at(heard).wall;
-        alive = Math.max(alive, Math.min(wall, death.deadByMicros()));
-      }
-    }
-    return alive;
+    return Math.min(
+        death.deadByMicros(), Collections.max(timesLived(interval, end), BY_TIME).micros());
+  }
+
+  private HostClock clockOf(StoredInterval interval) {
+    return histories.apply(interval.history).clock();
   }
 
   /** Gives its {@link WallOverlap#unsettled} entries their ends. Only those must have been read. */
@@ -130,6 +263,7 @@ final class WallTimes {
         detection.join(),
         WallOverlap.of(entries, e -> mayHaveLivedUntil.getOrDefault(e.history(), Long.MIN_VALUE)),
         detection.allAlive(),
+        detection.exitsCounted(),
         detection.afterGaps());
   }
 

@@ -182,7 +182,7 @@ class VerifierTest {
   }
 
   @Test
-  void aKillRefutesAnIntervalThatHadEndedUnlessAnEarlierReleaseDetectedIt() {
+  void theEndOfALifeRefutesAnIntervalThatHadEndedUnlessAnEarlierReleaseDetectedIt() {
     kind = StampKind.DIRECT;
     List<String> early = List.of("killed", "restarted", "closed", "survived", "running");
     early.forEach(process -> set(process, true, false));
@@ -196,15 +196,23 @@ class VerifierTest {
     CutEntry b =
         new CutEntry(
             "b", history("b"), 1, 1, 2, Map.of("b", 1L), false, true, false, 50L, 50L, null, 0);
+    List<Outcome> killsOnly = new ArrayList<>();
     List<Outcome> outcomes = new ArrayList<>();
     for (String process : early) {
       WatchSpec watch = watch("up@b AND up@" + process + " WHILE ALIVE");
       Detection old = detection(Map.of(), b, entry(process, 1, 1, 2, Map.of(process, 1L)));
       assertThat(verify(watch, old)).isEqualTo(VERIFIED);
+      killsOnly.add(
+          verify(
+              watch,
+              new Detection("w", "0", Map.of(), old.cut(), null, null, true, null, List.of())));
       outcomes.add(
-          verify(watch, new Detection("w", "0", Map.of(), old.cut(), null, null, true, List.of())));
+          verify(
+              watch,
+              new Detection("w", "0", Map.of(), old.cut(), null, null, true, true, List.of())));
     }
-    assertThat(outcomes).containsExactly(REFUTED, REFUTED, VERIFIED, VERIFIED, VERIFIED);
+    assertThat(killsOnly).containsExactly(REFUTED, REFUTED, VERIFIED, VERIFIED, VERIFIED);
+    assertThat(outcomes).containsExactly(REFUTED, REFUTED, REFUTED, VERIFIED, VERIFIED);
   }
 
   @Test

@@ -13,13 +13,21 @@ import java.util.stream.Collectors;
 
 /** The right answer to one watch, and the judge of what a debugger reports for it. */
 public final class Answer {
+  /** The intervals of a part that count for the watch, in an instance over these processes. */
+  interface Candidates {
+    List<Interval> of(Set<Fact> part, Set<String> processes);
+  }
+
+  private final Candidates candidates;
   private final Execution execution;
   private final Watch watch;
   private final List<Match> matches;
   private final boolean whole;
   private final Map<Map<String, String>, Match> byBinding = new HashMap<>();
 
-  Answer(Execution execution, Watch watch, List<Match> matches, boolean whole) {
+  Answer(
+      Execution execution, Watch watch, List<Match> matches, boolean whole, Candidates candidates) {
+    this.candidates = candidates;
     this.execution = execution;
     this.watch = watch;
     this.matches = matches;
@@ -37,6 +45,11 @@ public final class Answer {
 
   public List<Match> matches() {
     return matches;
+  }
+
+  /** The intervals that count on one process of a match's instance. */
+  public List<Interval> candidates(Match match, String process) {
+    return candidates.of(match.part(process), match.cut().keySet());
   }
 
   /** The verdict once all of the scenario has been checked. */

@@ -20,7 +20,7 @@ public record ClockSearch(Execution execution) implements Search {
       boolean dropped = false;
       for (int i = 0; i < next.length; i++) {
         Interval head = heads.get(i);
-        if (head.endsTooSoonAfterOpening(heads, watch)
+        if (head.endsTooSoonIn(heads, watch)
             || heads.stream().anyMatch(other -> execution.precedes(head, other, watch))) {
           next[i]++;
           dropped = true;

@@ -55,7 +55,7 @@ final class CutSearch implements Search {
             .forEach(current::add);
       }
       if (current.size() == candidates.size()
-          && current.stream().noneMatch(a -> a.endsTooSoonAfterOpening(current, watch))
+          && current.stream().noneMatch(a -> a.endsTooSoonIn(current, watch))
           && current.stream()
               .noneMatch(a -> current.stream().anyMatch(b -> a.endsTooLongBefore(b, watch)))) {
         matches.add(current);

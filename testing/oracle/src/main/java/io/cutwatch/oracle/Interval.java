@@ -1,6 +1,7 @@
 package io.cutwatch.oracle;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedByItself its ending event is a change of a flag
  * @param life that of its process in which it lies
  * @param openedMicros the time of its process's first step, unless that is a restart
+ * @param uptime null unless the interval holds while its process is down
  */
 public record Interval(
     String process,
@@ -28,19 +30,21 @@ public record Interval(
     @Nullable Long aliveMicros,
     boolean endedByItself,
     Life life,
-    @Nullable Long openedMicros) {
+    @Nullable Long openedMicros,
+    @Nullable Uptime uptime) {
+
   /**
    * A process's steps up to a restart, or to its last.
    *
    * @param restartStep the index of that restart, or {@link Integer#MAX_VALUE}
-   * @param killed it died without closing its probe
+   * @param over it has died, or closed its probe
    * @param aliveMicros its latest time
    * @param takeoverMicros a start after this time is a takeover, which follows the death
    */
   public record Life(
-      int restartStep, boolean killed, @Nullable Long aliveMicros, long takeoverMicros) {
-    Life(int restartStep, boolean killed, @Nullable Long aliveMicros) {
-      this(restartStep, killed, aliveMicros, Long.MAX_VALUE);
+      int restartStep, boolean over, @Nullable Long aliveMicros, long takeoverMicros) {
+    Life(int restartStep, boolean over, @Nullable Long aliveMicros) {
+      this(restartStep, over, aliveMicros, Long.MAX_VALUE);
     }
 
     boolean endsBefore(long micros) {
@@ -71,7 +75,26 @@ public record Interval(
         endedByItself ? aliveMicros : Long.valueOf(micros),
         endedByItself,
         new Life(life.restartStep, true, micros, takeoverMicros),
-        openedMicros);
+        openedMicros,
+        uptime);
+  }
+
+  /** The same events, over another stretch of the wall clock. */
+  Interval lasting(@Nullable Long start, long end, long opened, Uptime counted) {
+    return new Interval(
+        process,
+        number,
+        from,
+        until,
+        startStep,
+        endStep,
+        start,
+        endMicros,
+        end,
+        endedByItself,
+        life,
+        opened,
+        counted);
   }
 
   /** Whether the watch's limits on the wall clock keep this interval from matching the other. */
@@ -81,7 +104,7 @@ public record Interval(
         && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
             || (watch.forMicros() != null && endsBefore(start + watch.forMicros()))
             || (watch.whileAlive() && !endedByItself && endsBefore(start))
-            || (watch.whileAlive() && life.killed && life.endsBefore(start))
+            || (watch.whileAlive() && life.over && life.endsBefore(start))
             || (start > life.takeoverMicros && needsLifeAtStart(watch)));
   }
 
@@ -90,14 +113,35 @@ public record Interval(
     return watch.whileAlive() || (noSlack && !endedByItself);
   }
 
-  /** Where no interval of a cut has a start, FOR counts from when its first process opened. */
-  boolean endsTooSoonAfterOpening(List<Interval> cut, Watch watch) {
+  /**
+   * Where no interval of a cut has a start, FOR counts from when its first process opened. Where
+   * all hold while their processes are down, it counts only while some process is alive.
+   */
+  boolean endsTooSoonIn(List<Interval> cut, Watch watch) {
     Long lasting = watch.forMicros();
-    return lasting != null
-        && (aliveMicros == null
-            ? lasting > 0
-            : cut.stream()
-                .allMatch(i -> i.openedMicros != null && endsBefore(i.openedMicros + lasting)));
+    if (lasting == null || aliveMicros == null) {
+      return lasting != null && lasting > 0;
+    }
+    if (cut.stream()
+        .allMatch(i -> i.openedMicros != null && endsBefore(i.openedMicros + lasting))) {
+      return true;
+    }
+    if (uptime == null || cut.stream().anyMatch(i -> i.uptime == null)) {
+      return false;
+    }
+    long start =
+        cut.stream()
+            .map(Interval::startMicros)
+            .filter(Objects::nonNull)
+            .max(Long::compare)
+            .orElseGet(
+                () ->
+                    cut.stream()
+                        .map(Interval::openedMicros)
+                        .filter(Objects::nonNull)
+                        .min(Long::compare)
+                        .orElseThrow());
+    return uptime.between(start, aliveMicros) < lasting;
   }
 
   private boolean endsBefore(long micros) {

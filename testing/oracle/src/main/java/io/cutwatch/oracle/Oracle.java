@@ -1,12 +1,15 @@
 package io.cutwatch.oracle;
 
+import io.cutwatch.oracle.Downtime.Deaths;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The right answers to a scenario's watches, by name. */
 public final class Oracle {
@@ -19,67 +22,94 @@ public final class Oracle {
 
   /** By full vector clocks. */
   public static Map<String, Answer> answers(Scenario scenario) {
+    return answers(scenario, UnaryOperator.identity());
+  }
+
+  /** The same where some processes share a name, though the watches tell them apart. */
+  public static Map<String, Answer> answers(Scenario scenario, UnaryOperator<String> nameOf) {
     Execution execution = new Execution(scenario);
-    return answers(scenario, execution, new ClockSearch(execution), (interval, cut) -> interval);
+    var downtime = new Downtime(scenario, execution, nameOf, Deaths.EXACT);
+    return answers(
+        scenario, execution, new ClockSearch(execution), (interval, cut) -> interval, downtime);
   }
 
   /** For a live run whose processes are all {@link Kills killed}, by what is known of them. */
   public static Map<String, Answer> certainAnswers(Scenario scenario) {
     Execution execution = new Execution(scenario);
     Kills kills = new Kills(scenario, execution);
-    return answers(scenario, execution, new ClockSearch(execution), kills::asKnown);
+    var downtime = new Downtime(scenario, execution, UnaryOperator.identity(), Deaths.AGAINST);
+    return answers(scenario, execution, new ClockSearch(execution), kills::asKnown, downtime);
   }
 
   /** The same, had each process that died unseen lived on as long as it may have. */
   public static Map<String, Answer> possibleAnswers(Scenario scenario) {
     Execution execution = new Execution(scenario);
     Kills kills = new Kills(scenario, execution);
-    return answers(scenario, execution, new ClockSearch(execution), kills::atMost);
+    var downtime = new Downtime(scenario, execution, UnaryOperator.identity(), Deaths.IN_FAVOUR);
+    return answers(scenario, execution, new ClockSearch(execution), kills::atMost, downtime);
   }
 
   /** The intervals of a certain match, had their processes lived on as long as they may have. */
   public static List<Interval> atLongest(Scenario scenario, Execution execution, Match match) {
     Kills kills = new Kills(scenario, execution);
-    return match.cut().values().stream().map(i -> kills.atMost(i, match.cut().keySet())).toList();
+    return match.cut().values().stream()
+        .map(i -> i.uptime() == null ? kills.atMost(i, match.cut().keySet()) : i)
+        .toList();
   }
 
   /** By visiting every consistent cut, for scenarios of the {@link Shape#TINY} shape. */
   public static Map<String, Answer> answersByBruteForce(Scenario scenario) {
+    Execution execution = new Execution(scenario);
+    var downtime = new Downtime(scenario, execution, UnaryOperator.identity(), Deaths.EXACT);
     return answers(
-        scenario, new Execution(scenario), new CutSearch(scenario), (interval, cut) -> interval);
+        scenario, execution, new CutSearch(scenario), (interval, cut) -> interval, downtime);
   }
 
   private static Map<String, Answer> answers(
-      Scenario scenario, Execution execution, Search search, Duration duration) {
+      Scenario scenario, Execution execution, Search search, Duration duration, Downtime downtime) {
     boolean whole = scenario.unfinished().isEmpty();
     Map<String, Answer> answers = new LinkedHashMap<>();
     for (Watch watch : scenario.watches()) {
       List<Match> matches = new ArrayList<>();
+      Answer.Candidates candidates =
+          (part, processes) ->
+              candidates(
+                  execution,
+                  watch,
+                  part,
+                  interval -> duration.of(interval, processes),
+                  downtime,
+                  processes);
       Instances.of(execution, watch)
           .forEach(
               (facts, bindings) ->
                   search
-                      .earliest(candidates(execution, watch, facts, duration), watch)
+                      .earliest(ofEachPart(facts, candidates), watch)
                       .ifPresent(cut -> matches.add(new Match(facts, bindings, byProcess(cut)))));
-      answers.put(watch.name(), new Answer(execution, watch, matches, whole));
+      answers.put(watch.name(), new Answer(execution, watch, matches, whole, candidates));
     }
     return answers;
   }
 
-  private static List<List<Interval>> candidates(
-      Execution execution, Watch watch, Set<Fact> facts, Duration duration) {
-    Set<String> processes = facts.stream().map(Fact::process).collect(Collectors.toSet());
-    return facts.stream()
-        .collect(Collectors.groupingBy(Fact::process, Collectors.toSet()))
-        .values()
-        .stream()
-        .map(
-            part ->
-                execution.intervals(part).stream()
-                    .map(i -> duration.of(i, processes))
-                    .filter(i -> i.countsFor(watch))
-                    .toList())
-        .toList();
+  private static List<List<Interval>> ofEachPart(Set<Fact> facts, Answer.Candidates candidates) {
+    Map<String, Set<Fact>> parts =
+        facts.stream().collect(Collectors.groupingBy(Fact::process, Collectors.toSet()));
+    return parts.values().stream().map(part -> candidates.of(part, parts.keySet())).toList();
+  }
+
+  private static List<Interval> candidates(
+      Execution execution,
+      Watch watch,
+      Set<Fact> part,
+      UnaryOperator<Interval> duration,
+      Downtime downtime,
+      Set<String> processes) {
+    Stream<Interval> all =
+        Downtime.applies(watch, part)
+            ? downtime.intervals(part, processes).stream()
+                .filter(any -> downtime.runLastsUntil(watch.sinceMicros()))
+            : execution.intervals(part).stream().map(duration);
+    return all.filter(interval -> interval.countsFor(watch)).toList();
   }
 
   private static Map<String, Interval> byProcess(List<Interval> cut) {

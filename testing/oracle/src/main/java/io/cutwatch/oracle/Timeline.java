@@ -23,6 +23,7 @@ final class Timeline {
   private @Nullable Long latestMicros;
   private @Nullable Long openedMicros;
   private boolean opened;
+  private boolean closed;
 
   Timeline(String process) {
     this.process = process;
@@ -33,6 +34,7 @@ final class Timeline {
     Long wall = step.wallMicros();
     openedMicros = opened || step.op() instanceof Step.Restart ? openedMicros : wall;
     opened = true;
+    closed = step.op() instanceof Step.End;
     if (wall != null && (latestMicros == null || wall > latestMicros)) {
       latestMicros = wall;
     }
@@ -112,7 +114,8 @@ final class Timeline {
         end == null ? latestMicros : end.aliveMicros(),
         end != null && end.op() instanceof Step.SetFlag,
         lifeAfter(from),
-        openedMicros);
+        openedMicros,
+        null);
   }
 
   private Interval.Life lifeAfter(int position) {
@@ -121,6 +124,6 @@ final class Timeline {
         .findFirst()
         .map(restart -> events.get(restart - 1))
         .map(restart -> new Interval.Life(restart.step(), true, restart.aliveMicros()))
-        .orElse(new Interval.Life(Integer.MAX_VALUE, false, latestMicros));
+        .orElse(new Interval.Life(Integer.MAX_VALUE, closed, latestMicros));
   }
 }

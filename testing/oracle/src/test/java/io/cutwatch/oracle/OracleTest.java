@@ -81,7 +81,19 @@ class OracleTest {
     assertThat(execution.intervals(Set.of(new Fact("a", new FlagId("up", null), false))))
         .containsExactly(
             new Interval(
-                "a", 1, 0, 1, -1, 1, null, 10L, 0L, false, new Interval.Life(1, true, 0L), 0L),
+                "a",
+                1,
+                0,
+                1,
+                -1,
+                1,
+                null,
+                10L,
+                0L,
+                false,
+                new Interval.Life(1, true, 0L),
+                0L,
+                null),
             new Interval(
                 "a",
                 2,
@@ -94,7 +106,8 @@ class OracleTest {
                 20L,
                 true,
                 new Interval.Life(Integer.MAX_VALUE, false, 20L),
-                0L));
+                0L,
+                null));
   }
 
   @Test

@@ -62,6 +62,11 @@ public interface Faults {
     return new byte[0];
   }
 
+  /** The machine on which a live process runs. */
+  default String hostOf(String process) {
+    return "host";
+  }
+
   /** The name under which the process opens its probe, which another may share. */
   default String nameOf(String process) {
     return process;

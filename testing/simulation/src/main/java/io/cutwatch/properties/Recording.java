@@ -95,7 +95,7 @@ public final class Recording {
       long opened = openingOf(process, scenario);
       ScriptedProbe scripted =
           live
-              ? ScriptedProbe.openLive(RUN, name, "host", id, kind, opened)
+              ? ScriptedProbe.openLive(RUN, name, faults.hostOf(process), id, kind, opened)
               : ScriptedProbe.open(RUN, name, id, kind, opened);
       flagNames.forEach(scripted.probe()::flag);
       recorders.put(process, new Recorder(scripted));
@@ -112,7 +112,16 @@ public final class Recording {
       followsFault.set(i, recorder.followsFault);
       lengths.add(recorder.scripted.length());
     }
+    recorders.values().stream().filter(each -> live && each.ended).forEach(this::lookAtEnded);
     recorders.forEach((process, recorder) -> keep(process, faults.nameOf(process), recorder));
+  }
+
+  /** A shipper goes on saying of an ended history that it has not grown. */
+  private void lookAtEnded(Recorder ended) {
+    long last = recorders.values().stream().mapToLong(each -> each.latestMicros).max().orElse(0);
+    if (ended.scripted.length() <= ended.cutOffAt) {
+      ended.sightings.put(ended.scripted.length(), last);
+    }
   }
 
   private static long openingOf(String process, Scenario scenario) {

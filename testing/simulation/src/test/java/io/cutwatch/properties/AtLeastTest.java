@@ -44,19 +44,31 @@ class AtLeastTest {
   @ParameterizedTest
   @EnumSource
   void everyCheckerReportsTheSameMatchWhichNoOtherPrecedes(StampKind kind) {
-    check(
-        Function.identity(),
-        (scenario, seed) -> {
-          var recording = Recording.of(scenario, kind);
-          var trial = new Trial(scenario, recording, Oracle::answers);
-          Random random = Seeds.random(seed);
-          trial.play(random, 1, trial::requireFirst);
-          trial.requireAll();
-          trial.play(random, 1 + random.nextInt(2), trial::requireFirst);
-          trial.requireAll();
-          trial.trim(random, trial::requireFirst);
-          trial.requireAll();
-        });
+    check(Function.identity(), (scenario, seed) -> requireFirstEachTime(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soTheyDoWithOutages(StampKind kind) {
+    for (Shape shape : List.of(Shape.TINY, Shape.SMALL)) {
+      Seeds.check(
+          200,
+          seed -> WithOutages.of(Scenarios.generateCounting(seed, shape), seed),
+          (scenario, seed) -> requireFirstEachTime(scenario, kind, seed));
+    }
+    assertThat(detections.sum()).isGreaterThan(300);
+    assertThat(neverHeld.sum()).isGreaterThan(100);
+  }
+
+  private void requireFirstEachTime(Scenario scenario, StampKind kind, long seed) {
+    var trial = new Trial(scenario, Recording.of(scenario, kind), Oracle::answers);
+    Random random = Seeds.random(seed);
+    trial.play(random, 1, trial::requireFirst);
+    trial.requireAll();
+    trial.play(random, 1 + random.nextInt(2), trial::requireFirst);
+    trial.requireAll();
+    trial.trim(random, trial::requireFirst);
+    trial.requireAll();
   }
 
   @ParameterizedTest
@@ -200,9 +212,21 @@ class AtLeastTest {
     void requireAll() {
       for (Conclusion conclusion : conclusions) {
         requireAll(conclusion.watch());
-        assertThat(conclusion.gaps().stream().map(Gap::process).collect(Collectors.toSet()))
-            .as("gaps of %s", conclusion)
-            .isEqualTo(scenario.unfinished());
+        Map<Boolean, Set<String>> gaps =
+            conclusion.gaps().stream()
+                .collect(
+                    Collectors.partitioningBy(
+                        Runs::isOfImpossibleCount,
+                        Collectors.mapping(Gap::process, Collectors.toSet())));
+        assertThat(gaps.get(false)).as("gaps of %s", conclusion).isEqualTo(scenario.unfinished());
+        assertThat(gaps.get(true).isEmpty())
+            .as("whether the count of %s is possible", conclusion)
+            .isEqualTo(
+                scenario.watches().stream()
+                    .noneMatch(
+                        w ->
+                            w.name().equals(conclusion.watch())
+                                && Runs.countsTooMany(w, scenario)));
       }
     }
 

@@ -14,6 +14,7 @@ import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
@@ -79,6 +80,30 @@ class DeathsTest {
         200,
         seed -> generate(seed, Shape.SMALL),
         (scenario, seed) -> new Trial(scenario, kind).runAndAddAgain(seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOutageIsCertainOrAGap(StampKind kind) {
+    for (Shape shape : List.of(Shape.TINY, Shape.SMALL)) {
+      Seeds.check(
+          250,
+          seed -> withOutages(seed, shape),
+          (scenario, seed) -> {
+            new Trial(scenario, kind).run(seed);
+            new Trial(scenario, kind).runTrimmed(seed);
+          });
+    }
+    assertThat(gaps.sum()).isGreaterThan(20);
+  }
+
+  /** Every process ends, so only an unseen death leaves it open how long one lived. */
+  private static Scenario withOutages(long seed, Shape shape) {
+    Scenario plain = WithOutages.withShortLives(Scenarios.generate(seed, shape), seed);
+    List<Step> steps = new ArrayList<>(plain.steps());
+    plain.unfinished().forEach(process -> steps.add(new Step(process, new Step.End(), null)));
+    Scenario killed = withKills(Timed.of(new Scenario(steps, plain.watches())), seed, shape);
+    return WithOutages.watching(killed, seed, 125_000);
   }
 
   private static void check(Seeds.Property property) {

@@ -332,6 +332,7 @@ class DoubtsTest {
       return conclusions.stream()
           .filter(conclusion -> conclusion.watch().equals(watch.name()))
           .flatMap(conclusion -> conclusion.gaps().stream())
+          .filter(gap -> !(Runs.isOfImpossibleCount(gap) && Runs.countsTooMany(watch, scenario)))
           .toList();
     }
   }

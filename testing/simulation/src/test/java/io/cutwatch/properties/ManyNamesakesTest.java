@@ -89,7 +89,9 @@ class ManyNamesakesTest {
 
     for (Watch watch : watches) {
       Collection<Answer> answers =
-          Oracle.answers(new Scenario(scenario.steps(), combinations(watch, processes))).values();
+          Oracle.answers(
+                  new Scenario(scenario.steps(), combinations(watch, processes)), faults::nameOf)
+              .values();
       Set<Map<String, String>> expected = new HashSet<>();
       answers.forEach(all -> all.matches().forEach(match -> expected.addAll(match.bindings())));
       assertThat(judged(found, watch, answers, recording)).isEqualTo(expected);

@@ -7,6 +7,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
 import java.util.List;
@@ -38,6 +39,16 @@ class RearmingTest {
     }
     assertThat(foundLate.sum()).isGreaterThan(100);
     assertThat(leftOut.sum()).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soItDoesWithOutages(StampKind kind) {
+    Seeds.check(
+        150,
+        seed -> WithOutages.of(Scenarios.generate(seed, Shape.SMALL), seed),
+        (scenario, seed) -> new Trial(scenario, Seeds.random(seed)).run(kind, seed));
+    assertThat(foundLate.sum()).isGreaterThan(20);
   }
 
   private final class Trial {
@@ -95,7 +106,11 @@ class RearmingTest {
             .noneMatch(
                 match ->
                     match.cut().values().stream()
-                        .map(i -> i.from() == 0 ? i.openedMicros() : i.startMicros())
+                        .map(
+                            i ->
+                                i.from() == 0
+                                    ? i.openedMicros()
+                                    : scenario.steps().get(i.startStep()).wallMicros())
                         .allMatch(this::wasArmed));
         leftOut.add(judge.missed(watch.name()).size());
       }

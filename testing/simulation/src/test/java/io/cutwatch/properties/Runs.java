@@ -2,6 +2,7 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
@@ -11,10 +12,12 @@ import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Watch;
 import io.cutwatch.properties.Recording.History;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
+import io.cutwatch.watch.ConditionParser;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -62,6 +65,10 @@ final class Runs {
   }
 
   static Verifier verifier(Recording recording) {
+    return verifier(recording, Clocks.EXACT);
+  }
+
+  static Verifier verifier(Recording recording, Clocks clocks) {
     return new Verifier(
         new StoredRun(
             roster(recording),
@@ -70,7 +77,9 @@ final class Runs {
                 .collect(Collectors.toMap(History::id, history -> (long) history.bytes().length)),
             (id, offset, length) ->
                 Arrays.copyOfRange(
-                    recording.history(id).bytes(), (int) offset, (int) offset + length)));
+                    recording.history(id).bytes(), (int) offset, (int) offset + length),
+            Map.of(),
+            clocks));
   }
 
   /** Holds the verifier to accepting the first few detections of each watch. */
@@ -101,7 +110,21 @@ final class Runs {
         && cut.stream()
             .filter(interval -> scenario.unfinished().contains(interval.process()))
             .map(Interval::life)
-            .anyMatch(life -> !life.killed() && life.aliveMicros() < latestStart);
+            .anyMatch(life -> !life.over() && life.aliveMicros() < latestStart);
+  }
+
+  /** Until every history has been heard from, one may yet show that a name was not down. */
+  static boolean findsOutages(Watch watch) {
+    return ConditionParser.parse(watch.condition()).findsOutages();
+  }
+
+  static boolean countsTooMany(Watch watch, Scenario scenario) {
+    return watch.terms().stream()
+        .anyMatch(t -> t.atLeast() > t.processesIn(scenario.roster()).size());
+  }
+
+  static boolean isOfImpossibleCount(Gap gap) {
+    return gap.reason().contains("can never hold");
   }
 
   static WatchSpec spec(Scenario scenario, Detection detection) {

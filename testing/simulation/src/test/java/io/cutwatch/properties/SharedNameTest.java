@@ -6,6 +6,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
@@ -46,6 +47,17 @@ class SharedNameTest {
       Seeds.check(
           200,
           seed -> Timed.generate(seed, shape),
+          (scenario, seed) -> check(scenario, kind, seed));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNameIsDownOnlyWhileNeitherLives(StampKind kind) {
+    for (Shape shape : List.of(Shape.TINY, Shape.SMALL)) {
+      Seeds.check(
+          300,
+          seed -> WithOutages.of(Scenarios.generate(seed, shape), seed),
           (scenario, seed) -> check(scenario, kind, seed));
     }
   }
@@ -129,7 +141,8 @@ class SharedNameTest {
         }
         Watch reading = watch.withTerms(terms);
         answers.add(
-            Oracle.answers(new Scenario(scenario.steps(), List.of(reading))).get(watch.name()));
+            Oracle.answers(new Scenario(scenario.steps(), List.of(reading)), SHARED_NAME::nameOf)
+                .get(watch.name()));
       }
     }
     return answers;

@@ -46,10 +46,8 @@ final class Timed {
         return Optional.empty();
       }
       candidates.add(
-          answer.execution().intervals(earliest.part(process)).stream()
-              .filter(
-                  interval ->
-                      interval.countsFor(answer.watch()) && covers(interval, entry.startMicros()))
+          answer.candidates(earliest, process).stream()
+              .filter(interval -> covers(interval, entry.startMicros()))
               .toList());
     }
     return candidates.size() == earliest.cut().size()
@@ -59,9 +57,9 @@ final class Timed {
 
   private static boolean covers(Interval interval, Long micros) {
     if (micros == null) {
-      return interval.from() == 0;
+      return interval.startMicros() == null;
     }
-    return (interval.from() == 0 || interval.startMicros() <= micros)
+    return (interval.startMicros() == null || interval.startMicros() <= micros)
         && (interval.isOpen() || micros <= interval.endMicros());
   }
 }

@@ -206,10 +206,14 @@ final class TrimmingHost implements Findings {
             });
   }
 
-  /** Which of the matches that depend on doubts are named depends on where a checker started. */
+  /**
+   * Which of the matches that depend on doubts or clocks are named depends on where a checker
+   * started.
+   */
   private static Set<Gap> gaps(Conclusion conclusion) {
     return conclusion.gaps().stream()
         .map(gap -> gap.hasADoubt() ? Gap.FURTHER_DOUBTS : gap)
+        .map(gap -> gap.blamesClocks() ? Gap.late(Gap.WHOLE_RUN, "clocks") : gap)
         .collect(Collectors.toSet());
   }
 

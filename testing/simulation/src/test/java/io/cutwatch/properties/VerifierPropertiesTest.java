@@ -11,6 +11,7 @@ import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.verify.Verification.Outcome;
@@ -31,6 +32,15 @@ class VerifierPropertiesTest {
     Seeds.check(Shape.SMALL, 500, (scenario, seed) -> check(scenario, kind, new Random(seed)));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soItDoesWithOutages(StampKind kind) {
+    Seeds.check(
+        500,
+        seed -> WithOutages.of(Scenarios.generate(seed, Shape.SMALL), seed),
+        (scenario, seed) -> check(scenario, kind, new Random(seed)));
+  }
+
   private static void check(Scenario scenario, StampKind kind, Random random) {
     Recording recording = Recording.of(scenario, kind);
     Verifier verifier = Runs.verifier(recording);
@@ -38,7 +48,11 @@ class VerifierPropertiesTest {
       for (Match earliest : answer.matches()) {
         List<Interval> other = new ArrayList<>();
         for (String process : earliest.cut().keySet()) {
-          List<Interval> intervals = answer.execution().intervals(earliest.part(process));
+          boolean mayBeDown = earliest.cut().get(process).uptime() != null;
+          List<Interval> intervals =
+              mayBeDown
+                  ? answer.candidates(earliest, process)
+                  : answer.execution().intervals(earliest.part(process));
           other.add(intervals.get(random.nextInt(intervals.size())));
         }
         for (List<Interval> cut : List.of(List.copyOf(earliest.cut().values()), other)) {
@@ -80,7 +94,7 @@ class VerifierPropertiesTest {
               clock,
               false,
               interval.isOpen(),
-              false,
+              interval.isOpen() && interval.life().over(),
               interval.startMicros(),
               interval.endMicros(),
               null,
@@ -93,6 +107,7 @@ class VerifierPropertiesTest {
         entries,
         null,
         null,
+        answer.watch().whileAlive() ? true : null,
         answer.watch().whileAlive() ? true : null,
         List.of());
   }

@@ -9,6 +9,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
@@ -40,6 +41,17 @@ class WholeHistoryTest {
   @EnumSource
   void mediumScenarios(StampKind kind) {
     Seeds.check(Shape.MEDIUM, 40, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void outages(StampKind kind) {
+    for (Shape shape : List.of(Shape.TINY, Shape.SMALL)) {
+      Seeds.check(
+          300,
+          seed -> WithOutages.of(Scenarios.generate(seed, shape), seed),
+          (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+    }
   }
 
   @ParameterizedTest
@@ -194,10 +206,11 @@ class WholeHistoryTest {
       }
     }
 
-    /** No match waits for the finish, and only one with ALL waits for the roster. */
+    /** Only an outage waits for the finish, and only a match with ALL for the roster. */
     private void requireAllMatches(boolean rosterKnown) {
       for (Watch watch : scenario.watches()) {
-        if (rosterKnown || watch.terms().stream().noneMatch(Watch.Term::all)) {
+        if (!Runs.findsOutages(watch)
+            && (rosterKnown || watch.terms().stream().noneMatch(Watch.Term::all))) {
           assertThat(judge.missed(watch.name())).as("missed by %s", watch.name()).isEmpty();
         }
       }

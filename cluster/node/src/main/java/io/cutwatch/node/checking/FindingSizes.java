@@ -75,12 +75,6 @@ final class FindingSizes {
     boolean lost = omitted.stream().allMatch(Gap::lost);
     gaps.add(new Gap(Gap.WHOLE_RUN, omitted.size() + " further gaps", lost, null, null, null));
     gaps.addAll(all.subList(tail, all.size()));
-    return new Conclusion(
-        whole.watch(),
-        whole.factsVersion(),
-        GapList.join(all, head, gaps),
-        whole.terms(),
-        whole.share(),
-        whole.shares());
+    return whole.withGaps(GapList.join(all, head, gaps));
   }
 }

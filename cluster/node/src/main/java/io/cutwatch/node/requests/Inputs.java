@@ -3,6 +3,7 @@ package io.cutwatch.node.requests;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Names;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +33,20 @@ public final class Inputs {
     if (watches.stream().anyMatch(watch -> watch.name() == null || watch.condition() == null)) {
       throw new BadInputException("a watch needs a name and a condition");
     }
+    watches.forEach(Inputs::checkCondition);
     return watches.stream()
         .map(
             watch -> new WatchSpec(watchName(watch.name()), watch.condition(), watch.sinceMicros()))
         .toList();
+  }
+
+  /** The ledger must go on taking what earlier releases did, so it refuses less. */
+  private static void checkCondition(WatchSpec watch) {
+    try {
+      ConditionParser.parseNew(watch.condition());
+    } catch (BadInputException e) {
+      throw new BadInputException("watch " + Names.excerpt(watch.name()) + ": " + e.getMessage());
+    }
   }
 
   static String watchName(String name) {

@@ -21,6 +21,7 @@ import static io.cutwatch.history.HistoryFormat.TAINT;
 import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
 import static io.cutwatch.history.HistoryFormat.VERSION;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
@@ -41,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
  * its last fall; the last word of each process that has ended; the receives that brought news of
- * {@link LossesHeard}; and the rare records of restarts and gaps, and a doubt or two. A SKIP with
- * no GAP before it leads from each to the next.
+ * {@link LossesHeard}; and the rare records of deaths, restarts and gaps, and a doubt or two. A
+ * SKIP with no GAP before it leads from each to the next.
  */
 final class Prelude {
   /**
@@ -54,8 +55,35 @@ final class Prelude {
   record Wanted(Set<FlagKind> watched, Set<FlagKind> negated, Set<Long> silent) {}
 
   /** The last changes of one flag's keys. A key is a Long if it is a number, and else its text. */
-  private record Changes(
-      boolean watched, boolean keepsFalls, Map<Object, Kept> rises, Map<Object, Kept> falls) {}
+  private static final class Changes {
+    final boolean watched;
+    final boolean keepsFalls;
+    final Map<Object, Kept> rises = new HashMap<>();
+    final Map<Object, Kept> falls = new HashMap<>();
+
+    /** Of the keys that have not risen since a restart. An outage may go back to one of these. */
+    final Map<Object, List<Kept>> inFormerLives = new HashMap<>();
+
+    Changes(boolean watched, boolean keepsFalls) {
+      this.watched = watched;
+      this.keepsFalls = keepsFalls;
+    }
+
+    void clear(boolean byRestart) {
+      if (byRestart && keepsFalls) {
+        rises.forEach((key, rise) -> inFormerLives.put(key, new ArrayList<>(List.of(rise))));
+        falls.forEach((key, fall) -> requireNonNull(inFormerLives.get(key)).add(fall));
+      }
+      rises.clear();
+      falls.clear();
+    }
+
+    void addTo(List<Kept> all) {
+      all.addAll(rises.values());
+      all.addAll(falls.values());
+      inFormerLives.values().forEach(all::addAll);
+    }
+  }
 
   /** A record, with the reader's numbers after it. {@code number} is a key, or a time heard. */
   private record Kept(
@@ -85,6 +113,7 @@ final class Prelude {
   private long endMark = MARK_ALIVE;
   private long unstamped;
   private long lastEvent;
+  private long wallBefore;
 
   // What a reader of the bytes written so far would have.
   private long time;
@@ -99,9 +128,7 @@ final class Prelude {
             flag ->
                 new Changes(
                     wanted.watched().contains(flag),
-                    !flag.keyed() || wanted.negated().contains(flag),
-                    new HashMap<>(),
-                    new HashMap<>()));
+                    !flag.keyed() || wanted.negated().contains(flag)));
   }
 
   /** Takes the record that the replay has just read. */
@@ -140,6 +167,7 @@ final class Prelude {
         // The replay has the flags' names.
       }
     }
+    wallBefore = record.wall();
   }
 
   /** Has the replay pass over the receives that come next, as far as it has no use for them. */
@@ -165,6 +193,7 @@ final class Prelude {
     Object key = replay.keyNumber() == HistoryDecoder.TEXT_KEY ? replay.key() : replay.keyNumber();
     lastEvent = flag.watched ? replay.record.time() : lastEvent;
     if (replay.raises()) {
+      flag.inFormerLives.remove(key);
       if (flag.keepsFalls && flag.falls.remove(key) != null) {
         flag.rises.put(key, keep(type));
       } else {
@@ -190,12 +219,19 @@ final class Prelude {
   }
 
   private void split(int type) {
+    if (type == RESTART) {
+      HistoryDecoder restart = replay.record;
+      long timeBefore = restart.time() - 1;
+      long positionBefore = restart.position() - 1;
+      long offset = replay.offset() - 1;
+      rare.add(
+          new Kept(offset, MARK, endMark, 0, "", null, timeBefore, positionBefore, wallBefore));
+    }
     rare.add(keep(type));
     endMark = MARK_ALIVE;
     inHole = type == GAP;
     if (type != RESUME) {
-      changes.all().forEach(flag -> flag.rises.clear());
-      changes.all().forEach(flag -> flag.falls.clear());
+      changes.all().forEach(flag -> flag.clear(type == RESTART));
     }
   }
 
@@ -220,7 +256,7 @@ final class Prelude {
   }
 
   private static boolean isEvent(int type) {
-    return type != SKIP && type != TAINT && type != HEARD;
+    return type != SKIP && type != TAINT && type != HEARD && type != MARK;
   }
 
   String process() {
@@ -236,8 +272,7 @@ final class Prelude {
     replay.peers.forEachOrderedLong(peer -> head(PEER, 0).fixed(peer, ID_BYTES));
     replay.flags.forEach(name -> head(FLAG, 0).text(name));
     List<Kept> all = new ArrayList<>(rare);
-    changes.all().forEach(flag -> all.addAll(flag.rises.values()));
-    changes.all().forEach(flag -> all.addAll(flag.falls.values()));
+    changes.all().forEach(flag -> flag.addTo(all));
     all.addAll(lastWords.values());
     if (lastDoubt != null) {
       all.add(lastDoubt);
@@ -274,7 +309,7 @@ final class Prelude {
     if (kept.type() != SKIP) {
       head(kept.type(), kept.argument());
     }
-    if (events > 0) {
+    if (events > 0 || kept.type() == MARK) {
       out.number(kept.wall() - wall);
       wall = kept.wall();
     }

@@ -14,6 +14,7 @@ import io.cutwatch.model.Excerpt.Event;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Insight;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -114,6 +115,10 @@ public final class CutInquiry extends Inquiry {
     }
 
     boolean advance() {
+      if (entry.open() && entry.exited() && isOutage()) {
+        // It may have begun with the death, where the part's own events do not show it.
+        return add(entry, KeptInterval.OPEN);
+      }
       if (!entry.open() || part.terms().isEmpty()) {
         return add(entry, entry.open() ? KeptInterval.OPEN : timeline.timeAfter(entry.until() - 1));
       }
@@ -141,6 +146,12 @@ public final class CutInquiry extends Inquiry {
         }
       }
       return true;
+    }
+
+    private boolean isOutage() {
+      return condition != null
+          && condition.findsOutages()
+          && part.terms().stream().allMatch(Term::negated);
     }
 
     private CutEntry changed(long until, boolean open, boolean exited, long endWall) {
@@ -280,6 +291,7 @@ public final class CutInquiry extends Inquiry {
         joined ? join : null,
         Proof.overlapOnWallClock(run, cut),
         detection.allAlive(),
+        detection.exitsCounted(),
         detection.afterGaps());
   }
 }

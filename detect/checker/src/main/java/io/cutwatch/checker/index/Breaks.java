@@ -31,7 +31,7 @@ public final class Breaks {
   /** The restarts of a process that was found dead after it was last seen: time, and when found. */
   private final Marks deaths;
 
-  /** The restarts: time, and 1 if the life before had closed its probe. */
+  /** The restarts: time, and nothing more. */
   private final Marks restarts;
 
   private long taintedAfter = NEVER;
@@ -90,18 +90,14 @@ public final class Breaks {
     }
   }
 
-  void restarted(long time, boolean hadClosed) {
-    restarts.add(time, hadClosed ? 1 : 0);
+  void restarted(long time) {
+    restarts.add(time, 0);
   }
 
   /** The time of the first restart after this time. */
   long nextRestart(long time) {
     long count = restarts.countBy(time);
     return count == restarts.size() ? NEVER : restarts.time(count);
-  }
-
-  boolean hadClosedBefore(long restartTime) {
-    return restarts.value(restarts.countBy(restartTime) - 1) != 0;
   }
 
   void died(long restartTime, long deadByWall) {

@@ -5,7 +5,6 @@ import static io.cutwatch.history.HistoryFormat.FLAG;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.MARK;
 import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
-import static io.cutwatch.history.HistoryFormat.MARK_CLOSED;
 import static io.cutwatch.history.HistoryFormat.NOTE;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static io.cutwatch.history.HistoryFormat.OPEN;
@@ -22,14 +21,16 @@ import static io.cutwatch.history.HistoryFormat.TAINT;
 import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
 
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.index.Life.Fate;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.Origin;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.HistoryIds;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +44,9 @@ public final class Timeline extends IndexedRecords {
   private final Breaks breaks;
 
   private String process = "";
-  private String host = "";
+  private Origin origin = Origin.named("");
   private boolean scripted;
   private boolean ended;
-
-  /** While the history has ended: its process closed it. */
-  private boolean closed;
 
   /** While the history has ended: the index's age when the end of its last real life was read. */
   private long endedAtNanos;
@@ -103,7 +101,6 @@ public final class Timeline extends IndexedRecords {
           if (breaks.lastSplit(record.time()) == 0 || !breaks.isUnborn(record.time())) {
             endedAtNanos = run.ageNanos();
           }
-          closed = record.argument() == MARK_CLOSED;
         }
       }
       case UNSTAMPED -> unstamped += record.argument();
@@ -114,7 +111,7 @@ public final class Timeline extends IndexedRecords {
 
   private void open(HistoryDecoder record, long endOffset) {
     process = record.text();
-    host = record.host();
+    origin = record.origin();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     if ((record.argument() & OPEN_UNBORN) != 0) {
       breaks.markForked();
@@ -137,7 +134,7 @@ public final class Timeline extends IndexedRecords {
     if (type == RESTART) {
       endedAtNanos = ended ? endedAtNanos : run.ageNanos();
       noteDeath(record);
-      breaks.restarted(record.time(), ended && closed);
+      breaks.restarted(record.time());
     }
     breaks.split(record.time(), type, record.argument());
     run.noteHole(breaks.firstHole());
@@ -227,7 +224,15 @@ public final class Timeline extends IndexedRecords {
 
   /** How far the other history's wall clock is from this one's. Both must have been opened. */
   public Distance distanceTo(Timeline other) {
-    return host.equals(other.host) ? Distance.SAME_HOST : Distance.APART;
+    if (origin.isSameHost(other.origin)) {
+      return Distance.SAME_HOST;
+    }
+    return origin.sharesClock(other.origin) ? Distance.SAME_MACHINE : Distance.APART;
+  }
+
+  /** Equal for the histories of one host. */
+  public List<Long> host() {
+    return List.of(origin.machine(), origin.spool());
   }
 
   public String describe() {
@@ -291,6 +296,17 @@ public final class Timeline extends IndexedRecords {
     return ended || scripted ? latestWall() : Math.max(latestWall(), readProgress().lastSighting());
   }
 
+  /**
+   * The last time at which its shipper saw that the process lived or, once it has ended, that it
+   * had not restarted. A shipper that has listed an ended history looks at it no more.
+   */
+  public long lastLookWall() {
+    if (!ended) {
+      return lastAliveWall();
+    }
+    return isWholeAsListed() ? Clocks.FOREVER - 1 : Math.max(deadBy, readProgress().lastSighting());
+  }
+
   public long unstamped() {
     return unstamped;
   }
@@ -320,12 +336,9 @@ public final class Timeline extends IndexedRecords {
   public Life lifeAfter(long time) {
     long restart = breaks.nextRestart(time);
     if (restart != Breaks.NEVER) {
-      Fate fate = breaks.hadClosedBefore(restart) ? Fate.CLOSED : Fate.KILLED;
-      return new Life(restart, fate, lastAliveBefore(restart), deathBefore(restart));
+      return new Life(restart, true, lastAliveBefore(restart), deathBefore(restart));
     }
-    Fate last = closed ? Fate.CLOSED : Fate.KILLED;
-    return new Life(
-        known() + 1, ended ? last : Fate.NOT_YET, lastAliveWall(), deathBefore(known() + 1));
+    return new Life(known() + 1, ended, lastAliveWall(), deathBefore(known() + 1));
   }
 
   /** All of a trace has been read, so a process that has not ended in it never died. */
@@ -343,10 +356,11 @@ public final class Timeline extends IndexedRecords {
   void save(Saver out) {
     super.save(out);
     out.put(process)
-        .put(host)
+        .put(origin.machine())
+        .put(origin.spool())
+        .put(origin.bootMicros())
         .put(scripted)
         .put(ended)
-        .put(closed)
         .put(endedAtNanos)
         .put(unstamped)
         .put(deadBy);
@@ -359,10 +373,9 @@ public final class Timeline extends IndexedRecords {
   void load(Loader in) {
     super.load(in);
     process = in.nextText();
-    host = in.nextText();
+    origin = new Origin(in.nextLong(), in.nextLong(), in.nextLong());
     scripted = in.nextBoolean();
     setEnded(in.nextBoolean());
-    closed = in.nextBoolean();
     endedAtNanos = in.nextLong();
     unstamped = in.nextLong();
     deadBy = in.nextLong();

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
@@ -9,6 +10,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.HistoryChoices;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
+import io.cutwatch.checker.match.elimination.Reading;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
@@ -28,6 +30,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
@@ -45,6 +48,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +95,7 @@ public final class WatchChecker {
     condition = ConditionParser.parse(assignment.spec().condition());
     origin = new Origin(run, shard.handoffs(), assignment.arming(), condition, base);
     Long since = origin.since(assignment.spec().sinceMicros());
-    WallLimits limits = new WallLimits(condition, since, origin);
+    WallLimits limits = new WallLimits(run, condition, since, origin);
     context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming's first part does for all.
     boolean counts = assignment.arming().untilMicros() == null && assignment.part() == 0;
@@ -357,10 +362,47 @@ public final class WatchChecker {
   public List<Gap> gaps(RunGaps runGaps) {
     List<Gap> gaps = new ArrayList<>(recast().gaps(runGaps));
     gaps.addAll(origin.gaps());
+    gaps.addAll(breachesInTrimmed());
     context.gaps().stream()
         .filter(gap -> !gaps.contains(gap) && !runGaps.contains(gap))
         .forEachOrdered(gaps::add);
     return GapList.join(runGaps.all(), gaps);
+  }
+
+  /** The ends of lives that a start was only taken to follow. */
+  public Set<Reading> takeovers() {
+    return context.wallGaps().takeovers();
+  }
+
+  /** Whether other clocks could change its findings. They can also excuse a doubt or a loss. */
+  public boolean dependsOnClocks() {
+    return context.usesWallClock()
+        || context.hasSkipped()
+        || context.gaps().stream().anyMatch(Gap::hasADoubt);
+  }
+
+  /** What the clocks ruled out before the base cannot be checked again. */
+  private List<Gap> breachesInTrimmed() {
+    Clocks clocks = run.clocks();
+    WallLimits limits = context.limits();
+    if (clocks.breaches().isEmpty() || origin.base().isEmpty() || !context.usesWallClock()) {
+      return List.of();
+    }
+    boolean armed = context.hasEnded() || assignment.spec().sinceMicros() != null;
+    if (!armed && run.opened().stream().map(Timeline::host).distinct().count() <= 1) {
+      return List.of();
+    }
+    long cut = origin.base().cutoffs().stream().mapToLong(Cutoff::wall).max().orElseThrow();
+    long reach =
+        clocks.toleranceMicros() + (limits.hasSlack() ? Math.max(0, limits.slackMicros()) : 0);
+    long since = Objects.requireNonNullElse(assignment.spec().sinceMicros(), Long.MIN_VALUE);
+    return clocks.breachesIn(since, cut + reach).stream()
+        .map(
+            breach ->
+                Gap.trimmed(
+                    Gap.WHOLE_RUN, Gap.reasonOfClocks(clocks.toleranceMicros(), breach), null))
+        .distinct()
+        .toList();
   }
 
   private List<TermCount> counts(Suggestions suggestions) {

@@ -47,7 +47,8 @@ class ScorecardTest {
   }
 
   private static WatchReport watch(String name, Verdict verdict, Gap... gaps) {
-    return new WatchReport(name, "", null, verdict, List.of(gaps), List.of(), 0, List.of());
+    return new WatchReport(
+        name, "", null, verdict, List.of(gaps), List.of(), 0, List.of(), 0, List.of());
   }
 
   private Answers finish(WatchReport... watches) {

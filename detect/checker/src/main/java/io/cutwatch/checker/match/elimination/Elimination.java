@@ -56,7 +56,7 @@ public final class Elimination {
   private @Nullable Intervals starved;
   private @Nullable Timeline awaited;
   private @Nullable Obstacle obstacle;
-  private Deaths.@Nullable Sighting unseen;
+  private @Nullable Reading unseen;
   private @Nullable Intervals diedTooSoon;
 
   public Elimination(WatchContext watch) {
@@ -68,6 +68,9 @@ public final class Elimination {
         List.of(new MissingRecords(watch), new TrimmedLosses(watch), new MissingStamps(watch));
     hazards.add(new Lifetimes(watch));
     hazards.addAll(ofOrder);
+    if (limits.findsOutages()) {
+      hazards.add(new LastWords());
+    }
   }
 
   /** Drops what it can from parts that it has not seen before, until one has no interval left. */
@@ -77,14 +80,13 @@ public final class Elimination {
     return eliminate(parts, 0, true);
   }
 
-  /** Null if these very heads match. Each part must have one, and may lose it. */
+  /** Null if these very heads match. A part may lose its head. */
   public @Nullable Obstacle judge(List<? extends Intervals> parts) {
     starts.clear(parts.size());
     latestStartWall = HistoryFormat.NO_WALL;
     parts.forEach(this::findHead);
-    latestStartWall = limits.orOpening(latestStartWall, parts);
     for (Intervals part : parts) {
-      if (!part.isOpen() && isRuledOut(part)) {
+      if (!part.findHead() || (!part.isOpen() && isRuledOut(part))) {
         return Obstacle.ruledOut(part);
       }
     }
@@ -111,7 +113,6 @@ public final class Elimination {
       changed = false;
       paused = false;
       parts.forEach(this::findHead);
-      latestStartWall = limits.orOpening(latestStartWall, parts);
       // Mostly some head plainly goes, which spares a long search for one that stays.
       boolean quickly = starts.areFew();
       dropEnded(parts, keepUpThrough, quickly);
@@ -181,7 +182,7 @@ public final class Elimination {
   }
 
   /** After UNDECIDED, or an obstacle: a sighting that the heads need. */
-  public Deaths.@Nullable Sighting unseen() {
+  public @Nullable Reading unseen() {
     return unseen;
   }
 
@@ -277,10 +278,12 @@ public final class Elimination {
     unseen = null;
     diedTooSoon = null;
     obstacle = null;
-    if (watch.endedBefore(parts)) {
+    Intervals tooLate = watch.firstTooLate(parts);
+    if (tooLate != null) {
+      obstacle = Obstacle.ruledOut(tooLate);
       return false;
     }
-    var heads = new Hazard.Heads(parts, starts, latestStartWall);
+    var heads = new Hazard.Heads(parts, starts);
     List<Obstacle> undecidable = new ArrayList<>();
     for (Hazard hazard : hazards) {
       if (obstacle != null && !hazard.isUrgent()) {
@@ -335,7 +338,7 @@ public final class Elimination {
     Starts least = new Starts(watch.handoffs());
     least.clear(parts.size());
     parts.forEach(part -> least.add(part.timeline(), part.leastStart()));
-    var heads = new Hazard.Heads(parts, least, HistoryFormat.NO_WALL);
+    var heads = new Hazard.Heads(parts, least);
     boolean unprovable =
         ofOrder.stream()
             .flatMap(hazard -> hazard.examine(heads).stream())

@@ -6,12 +6,8 @@ import java.util.List;
 
 /** One way in which something unknown could undo a match that the records show. */
 interface Hazard {
-  /**
-   * One interval for each part, none of which is known to have ended too soon.
-   *
-   * @param latestStartWall as {@link WallLimits} has it, and so only if the watch compares clocks
-   */
-  record Heads(List<? extends Intervals> parts, Starts starts, long latestStartWall) {
+  /** One interval for each part, none of which is known to have ended too soon. */
+  record Heads(List<? extends Intervals> parts, Starts starts) {
     List<TimedPoint> timedStarts() {
       return parts.stream().map(Intervals::timedStart).toList();
     }

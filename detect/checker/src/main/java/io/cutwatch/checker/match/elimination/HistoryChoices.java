@@ -8,10 +8,12 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -36,6 +38,7 @@ public final class HistoryChoices {
   private final boolean lacksProcess;
   private final String waitingFor;
   private final RunIndex run;
+  private final Condition condition;
   private int processCount;
   private final int flagCount;
   private final long factsVersion;
@@ -69,6 +72,7 @@ public final class HistoryChoices {
           .forEach(glob -> addGap("the roster has no process for " + glob));
     }
     named = Set.copyOf(names);
+    this.condition = condition;
     lacksProcess = !unmatched.isEmpty();
     absent = names.stream().filter(name -> run.named(name).isEmpty()).toList();
     awaitsProcess = undeclared.isEmpty() && !absent.isEmpty();
@@ -154,6 +158,26 @@ public final class HistoryChoices {
 
   /** What keeps this watch, though not the run as a whole, from ending never held. */
   public List<Gap> gaps(RunGaps runGaps) {
+    List<Gap> all = new ArrayList<>(ofNames(runGaps));
+    impossibleCount().ifPresent(reason -> all.add(Gap.late(Gap.WHOLE_RUN, reason)));
+    return all;
+  }
+
+  /** Until every history is here, another may turn out to be a namesake's. */
+  private Optional<String> impossibleCount() {
+    Set<String> roster = run.roster();
+    if (roster == null
+        || !gaps.isEmpty()
+        || !run.hasEveryList()
+        || run.opened().size() < run.all().size()
+        || condition.terms().stream().noneMatch(term -> term.process() instanceof AtLeast)) {
+      return Optional.empty();
+    }
+    List<String> histories = run.opened().stream().map(Timeline::process).toList();
+    return RosterCheck.impossibleCount(condition, RosterCheck.processes(roster, histories));
+  }
+
+  private List<Gap> ofNames(RunGaps runGaps) {
     // With all history lost, nothing is known of any flag, and the run's gaps say why.
     if (flagsUndeclared.isEmpty() || (runGaps.someAreLost() && run.opened().isEmpty())) {
       return gaps;

@@ -22,6 +22,28 @@ public interface Intervals {
   /** The time of the head's starting event, or 0 if it held from the start. */
   long start();
 
+  /**
+   * Whether the head is one of the {@link Outages} that began with the death which ends its
+   * history. It is then open, and its {@link #start} is the history's last time.
+   */
+  boolean startsAtDeath();
+
+  /** The least wall time of what started the head. */
+  default long startWall() {
+    return startsAtDeath() ? timeline().latestWall() : timeline().wallAt(start());
+  }
+
+  /**
+   * When a flag of the part last fell in one life, of this process or of a namesake. That is {@code
+   * end} if one was up as the life ended, and no later than {@code birth} if none was ever up.
+   */
+  long lastFall(Timeline process, long birth, long end);
+
+  /** Whether {@link #lastFall} knows all that has been read of the namesake. */
+  default boolean isIndexed(Timeline namesake) {
+    return true;
+  }
+
   /** The time of the head's ending event; if it is open, the least that this can be. */
   long end();
 

@@ -6,25 +6,23 @@ import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How long a process is known to have lived. The process was alive when it was last seen, and at
- * each event that it heard of, though not after it was found dead. Only the events of an instance's
- * own processes count, since the watch compares no other clocks.
+ * How long a process is known to have gone on: until it was last seen, and until each event that it
+ * heard of. Only the events of an instance's own processes count, since the watch compares no other
+ * clocks.
  *
- * @param mayBeLater NO, unless history that is LATE or LOST could show that it lived longer
+ * @param mayBeLater NO, unless history that is LATE or LOST could show that it went on longer
  */
-public record KnownLifetime(long aliveMicros, Answer mayBeLater) {
+public record KnownLifetime(List<Reading> times, Answer mayBeLater) {
 
-  /**
-   * For a process of an instance that died before the restart at this time, or at its history's
-   * end.
-   */
+  /** For a process of an instance, up to the event at this time or to its history's end. */
   public static KnownLifetime of(
-      Timeline dead, long end, Death death, List<? extends Intervals> parts, Cones cones) {
+      Timeline dead, long end, long seenMicros, List<? extends Intervals> parts, Cones cones) {
     Cone past = cones.of(dead, Math.min(end, dead.known()));
-    long aliveMicros = death.lastSeenMicros();
+    List<Reading> times = new ArrayList<>(List.of(new Reading(dead, seenMicros)));
     Answer mayBeLater = Answer.NO;
     for (Intervals part : parts) {
       Timeline other = part.timeline();
@@ -40,15 +38,21 @@ public record KnownLifetime(long aliveMicros, Answer mayBeLater) {
         further = other.isSpent() ? Answer.LOST : Answer.LATE;
       }
       if (heard > 0 && other.isOpened()) {
-        aliveMicros = Math.max(aliveMicros, other.wallAt(Math.min(heard, other.known())));
+        times.add(new Reading(other, other.wallAt(Math.min(heard, other.known()))));
       }
       mayBeLater = further == Answer.NO || mayBeLater == Answer.LATE ? mayBeLater : further;
     }
-    return new KnownLifetime(Math.min(aliveMicros, death.deadByMicros()), mayBeLater);
+    return new KnownLifetime(times, mayBeLater);
+  }
+
+  /** As if all clocks agreed. It was not alive after it was found dead. */
+  public long aliveMicros(Death death) {
+    long latest = times.stream().mapToLong(Reading::micros).max().orElseThrow();
+    return Math.min(latest, death.deadByMicros());
   }
 
   /** With vector stamps, the entries that a seal records are in the past of no event. */
-  private static long heardAfterLastEvent(Timeline dead, Timeline sender) {
+  public static long heardAfterLastEvent(Timeline dead, Timeline sender) {
     long[] latest = {0};
     if (!dead.isDirect()) {
       dead.forEachReceive(

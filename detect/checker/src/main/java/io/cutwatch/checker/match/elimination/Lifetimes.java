@@ -1,24 +1,37 @@
 package io.cutwatch.checker.match.elimination;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.Gap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The hazard that a head, or its process, did not last until the others began. */
-final class Lifetimes implements Hazard {
+/** The hazard that a head, or its process, did not last long enough on the wall clock. */
+public final class Lifetimes implements Hazard {
   private final WatchContext watch;
 
-  Lifetimes(WatchContext watch) {
+  public Lifetimes(WatchContext watch) {
     this.watch = watch;
   }
 
   @Override
   public List<Obstacle> examine(Heads heads) {
+    List<? extends Intervals> parts = heads.parts();
+    List<Lasted> all =
+        watch.usesWallClock()
+            ? new Durations(watch, parts).judgeAll()
+            : parts.stream().map(any -> Lasted.YES).toList();
+    if (!all.contains(Lasted.NO)) {
+      all.stream().map(Lasted::takeover).filter(Objects::nonNull).forEach(watch.wallGaps()::assume);
+    }
     List<Obstacle> found = new ArrayList<>();
-    for (Intervals head : heads.parts()) {
-      Obstacle obstacle = examine(head, heads);
-      if (obstacle != null && obstacle.tooSoon() == Answer.YES && !head.isOpen()) {
+    for (int i = 0; i < all.size(); i++) {
+      Obstacle obstacle = obstacleOf(parts.get(i), all.get(i));
+      if (obstacle != null && obstacle.tooSoon() == Answer.YES && !parts.get(i).isOpen()) {
         return List.of(obstacle);
       } else if (obstacle != null) {
         found.add(obstacle);
@@ -27,27 +40,62 @@ final class Lifetimes implements Hazard {
     return found;
   }
 
-  private @Nullable Obstacle examine(Intervals head, Heads heads) {
-    long startWall = heads.latestStartWall();
-    Answer lasted = watch.deaths().lasted(head, heads.parts(), startWall);
+  private @Nullable Obstacle obstacleOf(Intervals head, Lasted lasted) {
     // A prelude leaves events out, so it says what holds only at its end.
-    boolean inPrelude = head.isOpen() && head.through() < watch.origin().floor(head.timeline());
-    if (lasted == Answer.NO && !inPrelude && (!head.isOpen() || isOver(head))) {
-      return Obstacle.ruledOut(head);
+    if (head.isOpen() && head.through() < watch.origin().floor(head.timeline())) {
+      return Obstacle.late(head, head.timeline(), null);
     }
-    if (lasted == Answer.NO || lasted == Answer.LATE || inPrelude) {
-      return Obstacle.late(head, head.timeline(), watch.deaths().awaited(head, startWall));
-    }
-    return lasted == Answer.LOST ? Obstacle.undecidable(head, () -> name(head, startWall)) : null;
+    return switch (lasted.answer()) {
+      case YES -> null;
+      case NO -> Obstacle.ruledOut(head);
+      case LATE -> Obstacle.late(head, requireNonNull(lasted.awaited()), lasted.sighting());
+      case LOST -> Obstacle.undecidable(head, () -> name(head, lasted.gap()));
+    };
   }
 
-  private static boolean isOver(Intervals open) {
-    return open.isSearchedWhole() && (open.timeline().hasEnded() || open.timeline().isSpent());
-  }
-
-  private void name(Intervals head, long startWall) {
-    if (!watch.deaths().leftUndecided(head, startWall)) {
+  private void name(Intervals head, @Nullable Gap gap) {
+    if (gap == null) {
       watch.skippedCandidate();
+    } else {
+      watch.wallGaps().add(head, gap);
     }
+  }
+
+  /**
+   * Of these parts, those with an open head that can give neither a match nor a new gap as things
+   * stand.
+   */
+  public List<Intervals> exhausted(List<? extends Intervals> heads) {
+    if (!watch.usesWallClock()) {
+      return List.of();
+    }
+    var durations = new Durations(watch, heads);
+    return heads.stream()
+        .filter(head -> head.findHead() && head.isOpen() && isFinal(head, durations.judge(head)))
+        .map(Intervals.class::cast)
+        .toList();
+  }
+
+  /** Whether a head may match only by what its process heard, which a base would not keep. */
+  public boolean needReceives(List<? extends Intervals> heads) {
+    if (!watch.usesWallClock()) {
+      return false;
+    }
+    var durations = new Durations(watch, heads);
+    return heads.stream()
+        .anyMatch(
+            head -> durations.turnsOnWhatItHeard(head) && !isFinal(head, durations.judge(head)));
+  }
+
+  private boolean isFinal(Intervals head, Lasted lasted) {
+    Gap gap = lasted.gap();
+    return lasted.answer() == Answer.NO || (gap != null && watch.wallGaps().has(head, gap));
+  }
+
+  /** The process whose start asks the most of this head, or null if none has a start. */
+  public @Nullable Timeline hardestStartFor(Intervals head, List<? extends Intervals> parts) {
+    return parts.stream().allMatch(Intervals::findHead)
+        ? new Durations(watch, parts).hardestStartFor(head)
+        : null;
   }
 }

@@ -63,6 +63,6 @@ final class MissingStamps implements Hazard {
     }
     long needed = own.hasEnded() ? NO_WALL : realTime.firstWallAfter(doubt, own);
     boolean unseen = needed != NO_WALL && needed > own.lastAliveWall();
-    return Obstacle.late(head, own, unseen ? new Deaths.Sighting(own, needed) : null);
+    return Obstacle.late(head, own, unseen ? new Reading(own, needed) : null);
   }
 }

@@ -18,14 +18,14 @@ public record Obstacle(
     Intervals head,
     Answer tooSoon,
     @Nullable Timeline awaited,
-    Deaths.@Nullable Sighting sighting,
+    @Nullable Reading sighting,
     @Nullable Runnable gap) {
 
   static Obstacle ruledOut(Intervals head) {
     return new Obstacle(head, Answer.YES, null, null, null);
   }
 
-  static Obstacle late(Intervals head, Timeline awaited, Deaths.@Nullable Sighting sighting) {
+  static Obstacle late(Intervals head, Timeline awaited, @Nullable Reading sighting) {
     return new Obstacle(head, Answer.LATE, awaited, sighting, null);
   }
 

@@ -1,10 +1,13 @@
 package io.cutwatch.checker.match.elimination;
 
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+
+import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Life;
+import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.retention.Origin;
-import io.cutwatch.history.Death;
-import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.watch.Condition;
 import java.util.List;
 import java.util.Objects;
@@ -13,24 +16,46 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a watch asks of the wall clocks: WITHIN, FOR, WHILE ALIVE, and a time by which nothing may
  * have ended. Nor may anything have ended before its origin.
+ *
+ * <p>This class rules out only what fails on any two hosts' clocks, so that its callers can prune
+ * by a single time. {@link Durations} judges the rest.
  */
 public final class WallLimits {
   private static final long UNLIMITED = Long.MAX_VALUE;
+
+  private final RunIndex run;
 
   /** How long before the latest start an interval may end. */
   private final long slackMicros;
 
   private final boolean hasFor;
   private final boolean whileAlive;
-  private final long sinceMicros;
+  private final boolean findsOutages;
+  private final @Nullable Long sinceMicros;
   private final Origin origin;
 
-  public WallLimits(Condition condition, @Nullable Long sinceMicros, Origin origin) {
+  public WallLimits(RunIndex run, Condition condition, @Nullable Long sinceMicros, Origin origin) {
+    this.run = run;
     slackMicros = Objects.requireNonNullElse(condition.slackMicros(), UNLIMITED);
     hasFor = condition.forMicros() != null;
     whileAlive = condition.whileAlive();
-    this.sinceMicros = Objects.requireNonNullElse(sinceMicros, Long.MIN_VALUE);
+    findsOutages = condition.findsOutages();
+    this.sinceMicros = sinceMicros;
     this.origin = origin;
+  }
+
+  /**
+   * How far a time of a node, such as a re-arming's, is taken to be from these parts' clocks. It
+   * needs the tolerance only if they do among themselves.
+   */
+  static Distance distanceToNode(List<? extends Intervals> parts) {
+    Timeline first = parts.get(0).timeline();
+    if (first.isScripted()) {
+      return Distance.SAME_HOST;
+    }
+    return parts.stream().anyMatch(part -> part.timeline().distanceTo(first) == Distance.APART)
+        ? Distance.APART
+        : Distance.SAME_MACHINE;
   }
 
   Origin origin() {
@@ -39,7 +64,7 @@ public final class WallLimits {
 
   /** Whether the wall clock can rule out an interval that ended by itself. */
   public boolean any() {
-    return hasSlack() || sinceMicros != Long.MIN_VALUE;
+    return hasSlack() || sinceMicros != null;
   }
 
   /** Whether the watch has WITHIN or FOR. */
@@ -47,8 +72,25 @@ public final class WallLimits {
     return slackMicros != UNLIMITED;
   }
 
+  public long slackMicros() {
+    return slackMicros;
+  }
+
+  boolean hasFor() {
+    return hasFor;
+  }
+
   public boolean whileAlive() {
     return whileAlive;
+  }
+
+  /** See {@link Outages}. */
+  public boolean findsOutages() {
+    return findsOutages;
+  }
+
+  @Nullable Long sinceMicros() {
+    return sinceMicros;
   }
 
   /** Whether a death at any moment before the latest start rules out the interval that it ends. */
@@ -56,74 +98,79 @@ public final class WallLimits {
     return whileAlive || slackMicros <= 0;
   }
 
-  /** The wall time of a point, if it matters to these limits. */
+  /** The least wall time of a start at this point, if it matters to these limits. */
   public long wallAt(Timeline timeline, long time) {
-    return (hasSlack() || whileAlive) && time > 0 ? timeline.wallAt(time) : HistoryFormat.NO_WALL;
+    if ((!hasSlack() && !whileAlive) || time == 0) {
+      return NO_WALL;
+    }
+    Breaks breaks = timeline.breaks();
+    boolean mayGoBack = findsOutages && (breaks.lastSplit(time) == time || breaks.isUnborn(time));
+    return mayGoBack ? NO_WALL : timeline.wallAt(time);
   }
 
-  /** Where all parts hold from the start, FOR counts from when the first process opened. */
-  public long orOpening(long latestStartWall, List<? extends Intervals> parts) {
-    return hasFor && latestStartWall == HistoryFormat.NO_WALL
-        ? parts.stream().mapToLong(part -> part.timeline().wallAt(0)).min().orElseThrow()
-        : latestStartWall;
+  /** The last moment at which what this event ends may have held. */
+  private long endsBy(Timeline timeline, long end) {
+    return findsOutages ? timeline.wallAt(end) : timeline.endsBy(end);
   }
 
-  /**
-   * Whether every interval that ends with this event, or before, is out, given a start at that wall
-   * time. If not, one that a restart ended has yet to be judged by {@link Deaths}.
-   */
+  /** Whether every interval that ends with this event, or before, is out, given such a start. */
   public boolean excludesEnd(Timeline timeline, long end, long startWall) {
     return end <= origin.floor(timeline)
-        || (any() && excludesAlive(timeline.endsBy(end), startWall));
+        || (any() && excludesAlive(endsBy(timeline, end), startWall));
   }
 
   /** As {@link #excludesEnd} for this one head, which WHILE ALIVE can rule out too. */
   boolean excludesClosed(Intervals head, long startWall) {
     Timeline timeline = head.timeline();
     return excludesEnd(timeline, head.end(), startWall)
-        || (diedIn(timeline, head.end()) && timeline.endsBy(head.end()) < startWall)
-        || killedBy(timeline, head.end() - 1) < startWall;
+        || (diedIn(timeline, head.end()) && isBefore(timeline.endsBy(head.end()), startWall, 0))
+        || isBefore(deadBy(timeline, head.end() - 1), startWall, 0);
   }
 
-  /** The end of a closed head's life, if a kill rules all of that life out; or else its own. */
+  /** The end of a closed head's life, if all of that life is ruled out; or else its own. */
   long excludedThrough(Intervals head, long startWall) {
     Timeline timeline = head.timeline();
-    return killedBy(timeline, head.end() - 1) < startWall
+    return isBefore(deadBy(timeline, head.end() - 1), startWall, 0)
         ? timeline.lifeAfter(head.end() - 1).end()
         : head.end();
   }
 
-  /** As {@link #excludesClosed}, were its process to have died when it was last seen. */
+  /** For an explanation: whether the times alone, as they were seen, rule out an ended interval. */
   public boolean excludesSeenEnd(Timeline timeline, long end, long startWall) {
-    long aliveWall = timeline.lastAliveBefore(end);
+    long aliveWall = findsOutages ? timeline.wallAt(end) : timeline.lastAliveBefore(end);
     return end <= origin.floor(timeline)
-        || excludesAlive(aliveWall, startWall)
+        || (hasSlack() && aliveWall < startWall - slackMicros)
+        || (sinceMicros != null && aliveWall < sinceMicros)
         || (diedIn(timeline, end) && aliveWall < startWall)
-        || (killedBy(timeline, end - 1) != UNLIMITED
+        || (deadBy(timeline, end - 1) != UNLIMITED
             && timeline.lifeAfter(end - 1).aliveMicros() < startWall);
   }
 
   /** Whether any interval that lasts until this wall time is too short. */
   public boolean excludesAlive(long aliveWall, long startWall) {
-    return isTooEarly(aliveWall, startWall) || aliveWall < sinceMicros;
+    return isTooEarly(aliveWall, startWall) || isBeforeSince(aliveWall);
   }
 
   public boolean isTooEarly(long endWall, long startWall) {
-    return hasSlack() && endWall < startWall - slackMicros;
+    return hasSlack() && isBefore(endWall, startWall, -slackMicros);
   }
 
-  /** The wall time until which the head must last, or {@link Long#MIN_VALUE} if any will do. */
-  long neededUntil(Intervals head, long startWall) {
-    long needed = hasSlack() ? Math.max(sinceMicros, startWall - slackMicros) : sinceMicros;
-    return whileAlive && (head.isOpen() || diedIn(head.timeline(), head.end()))
-        ? Math.max(needed, startWall)
-        : needed;
+  public boolean mayBeBeforeSince(long wall) {
+    return sinceMicros != null && wall < run.clocks().latest(sinceMicros, 0, Distance.APART);
+  }
+
+  private boolean isBeforeSince(long wall) {
+    return sinceMicros != null && isBefore(wall, sinceMicros, 0);
+  }
+
+  private boolean isBefore(long wall, long otherWall, long laterByMicros) {
+    return wall < run.clocks().earliest(otherWall, laterByMicros, Distance.APART);
   }
 
   /** Under WHILE ALIVE, no later start matches any interval of the life that follows this time. */
-  private long killedBy(Timeline timeline, long time) {
+  private long deadBy(Timeline timeline, long time) {
     Life life = whileAlive ? timeline.lifeAfter(time) : null;
-    return life != null && life.fate() == Life.Fate.KILLED ? life.deadByMicros() : UNLIMITED;
+    return life != null && life.isOver() ? life.deadByMicros() : UNLIMITED;
   }
 
   /** Whether WHILE ALIVE is about the interval that this event ends. A gap may hide a death. */
@@ -140,23 +187,19 @@ public final class WallLimits {
   public long deadline(Timeline timeline, long end, long through, boolean wholePart) {
     boolean open = end == Span.OPEN;
     if ((!any() && !whileAlive)
-        || (open && !(timeline.hasEnded() && through == timeline.known()))) {
+        || (open && (findsOutages || !timeline.hasEnded() || through != timeline.known()))) {
       return UNLIMITED;
     }
-    Death death = open ? timeline.deathBefore(through + 1) : null;
-    long aliveWall =
-        open
-            ? (death == null ? timeline.lastAliveWall() : death.deadByMicros())
-            : timeline.endsBy(end);
-    if (aliveWall < sinceMicros) {
+    long aliveWall = open ? timeline.lifeAfter(through).deadByMicros() : endsBy(timeline, end);
+    if (isBeforeSince(aliveWall)) {
       return Long.MIN_VALUE;
     }
-    long deadline =
-        Math.min(
-            hasSlack() ? aliveWall + slackMicros : UNLIMITED,
-            killedBy(timeline, open ? through : end - 1));
-    return wholePart && whileAlive && (open || diedIn(timeline, end))
-        ? Math.min(deadline, aliveWall)
-        : deadline;
+    long lifeEnd =
+        wholePart && !open && diedIn(timeline, end)
+            ? aliveWall
+            : deadBy(timeline, open ? through : end - 1);
+    return Math.min(
+        hasSlack() ? run.clocks().latest(aliveWall, slackMicros, Distance.APART) : UNLIMITED,
+        lifeEnd == UNLIMITED ? UNLIMITED : run.clocks().latest(lifeEnd, 0, Distance.APART));
   }
 }

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What the matchers of one watch share: its limits, and the instances that it has reported. */
 public final class WatchContext {
@@ -48,7 +49,8 @@ public final class WatchContext {
   private final WallLimits limits;
   private final Findings findings;
   private final Handoffs handoffs;
-  private final Deaths deaths;
+  private final WallGaps wallGaps;
+  private final Outages outages;
   private final DoubtGaps doubtGaps;
   private HashIndex detected;
   private boolean room;
@@ -66,7 +68,8 @@ public final class WatchContext {
     this.findings = findings;
     handoffs = shard.handoffs();
     detected = new HashIndex(shard.scratch());
-    deaths = new Deaths(run, handoffs.cones(), limits);
+    wallGaps = new WallGaps(run);
+    outages = new Outages(run, limits);
     doubtGaps = new DoubtGaps(this);
     skipped = origin().hadSkipped();
   }
@@ -87,8 +90,17 @@ public final class WatchContext {
     return limits;
   }
 
-  public Deaths deaths() {
-    return deaths;
+  public WallGaps wallGaps() {
+    return wallGaps;
+  }
+
+  public Outages outages() {
+    return outages;
+  }
+
+  /** Whether any answer can depend on a wall clock. */
+  public boolean usesWallClock() {
+    return limits.any() || limits.whileAlive() || hasEnded();
   }
 
   public DoubtGaps doubtGaps() {
@@ -97,7 +109,7 @@ public final class WatchContext {
 
   /** The gaps that only this watch has, and that no later check of the kept history would find. */
   public List<Gap> gaps() {
-    List<Gap> gaps = new ArrayList<>(deaths.gaps());
+    List<Gap> gaps = new ArrayList<>(wallGaps.gaps());
     doubtGaps.all().forEach(gaps::add);
     if (hadOversized) {
       gaps.add(OVERSIZED);
@@ -124,16 +136,25 @@ public final class WatchContext {
 
   /** Whether whatever starts on the process at this time, or later, is too late for the arming. */
   public boolean endedBefore(Timeline process, long time) {
-    return hasEnded() && assignment.arming().endedBefore(process.wallAt(time));
+    return hasEnded() && origin().endedBefore(process.wallAt(time));
   }
 
   /** Whether any match that these parts have left is too late for the arming. */
   public boolean endedBefore(List<? extends Intervals> parts) {
-    return hasEnded()
-        && parts.stream()
-            .anyMatch(
-                part ->
-                    endedBefore(part.timeline(), part.findHead() ? part.start() : part.through()));
+    return firstTooLate(parts) != null;
+  }
+
+  /** A part whose head, and any later one, surely starts after the arming has ended. */
+  @Nullable Intervals firstTooLate(List<? extends Intervals> parts) {
+    Long until = assignment.arming().untilMicros();
+    if (until == null) {
+      return null;
+    }
+    long latest = run.clocks().latest(until, 0, WallLimits.distanceToNode(parts));
+    return parts.stream()
+        .filter(p -> (p.findHead() ? p.startWall() : p.timeline().wallAt(p.through())) > latest)
+        .findFirst()
+        .orElse(null);
   }
 
   public Assignment assignment() {
@@ -204,7 +225,7 @@ public final class WatchContext {
 
   /** The heads must stay as they are until it is reported. */
   public Proof startProof(List<? extends Intervals> heads) {
-    return new Proof(shard, heads);
+    return new Proof(shard, heads, outages);
   }
 
   public void report(Instance instance, Map<String, String> bindings, Proof proof) {
@@ -225,6 +246,7 @@ public final class WatchContext {
             cut,
             join,
             Proof.overlapOnWallClock(run, cut),
+            limits.whileAlive() ? true : null,
             limits.whileAlive() ? true : null,
             gapsBefore(instance, proof.heads(), elsewhere));
     report(instance, origin().amend(found, instance, fromFloor, doubtGaps.all().toList()));
@@ -249,7 +271,7 @@ public final class WatchContext {
       gaps.addAll(Gaps.before(head.timeline(), head.start()));
     }
     for (Intervals head : heads) {
-      deaths.addGapsBefore(head, gaps);
+      wallGaps.addGapsBefore(head, gaps);
     }
     gaps.addAll(elsewhere);
     if (skipped) {
@@ -265,7 +287,7 @@ public final class WatchContext {
 
   public void save(Saver out) {
     detected.save(out.put(skipped).put(hadOversized).put(mergedNamesakes));
-    deaths.save(out);
+    wallGaps.save(out);
     doubtGaps.save(out);
   }
 
@@ -274,7 +296,7 @@ public final class WatchContext {
     hadOversized = in.nextBoolean();
     mergedNamesakes = in.nextBoolean();
     detected.load(in);
-    deaths.load(in);
+    wallGaps.load(in);
     doubtGaps.load(in);
   }
 }

@@ -15,6 +15,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Insight;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads intervals straight from a history, never past the head: the history is the queue. */
 public final class StreamedIntervals implements Intervals {
@@ -40,6 +41,14 @@ public final class StreamedIntervals implements Intervals {
   private long start = NONE;
   private long end = NONE;
 
+  /** With no other head, the time at which the history ended with the part false; or NONE. */
+  private long death = NONE;
+
+  /** When the last of the part's flags fell, by itself or at a split. */
+  private long lastFall;
+
+  private final Falls falls;
+
   /**
    * When the cursor was last at the end: the time, the position, and how many changes of the part's
    * flags had been read. While that count stays, the events of other flags need not be looked at.
@@ -60,6 +69,7 @@ public final class StreamedIntervals implements Intervals {
     timeline = literals[0].process();
     cursor = new EventCursor(timeline, 0);
     raised = new boolean[literals.length];
+    falls = new Falls(part);
     inGap = timeline.breaks().isForked();
     startIfHolding(0);
   }
@@ -72,7 +82,9 @@ public final class StreamedIntervals implements Intervals {
     if (end == NONE && timeline.position() != searchedPosition) {
       search();
     }
-    return start != NONE;
+    boolean down = start == NONE && timeline.hasEnded();
+    death = down && watch.outages().startsAtDeath(literals(), through()) ? through() : NONE;
+    return hasHead();
   }
 
   private void search() {
@@ -128,6 +140,7 @@ public final class StreamedIntervals implements Intervals {
           timeline.breaks().isInGap(time)
               || Arrays.stream(literals).anyMatch(term -> term.isHiddenAt(time));
       if (cursor.clearsFlags()) {
+        lastFall = isAnyRaised() ? time : lastFall;
         Arrays.fill(raised, false);
       }
       return true;
@@ -138,10 +151,15 @@ public final class StreamedIntervals implements Intervals {
           && raised[i] != cursor.raises()
           && keys[i].equals(cursor.key())) {
         raised[i] = !raised[i];
+        lastFall = raised[i] ? lastFall : cursor.time();
         changed = true;
       }
     }
     return changed;
+  }
+
+  private boolean isAnyRaised() {
+    return IntStream.range(0, raised.length).anyMatch(i -> raised[i]);
   }
 
   private boolean holds() {
@@ -181,7 +199,18 @@ public final class StreamedIntervals implements Intervals {
 
   @Override
   public long start() {
-    return start;
+    return startsAtDeath() ? death : start;
+  }
+
+  @Override
+  public boolean startsAtDeath() {
+    return death != NONE;
+  }
+
+  @Override
+  public long lastFall(Timeline process, long birth, long lifeEnd) {
+    long own = startsAtDeath() && isAnyRaised() ? death + 1 : lastFall;
+    return process == timeline && own <= lifeEnd ? own : falls.lastIn(process, birth, lifeEnd);
   }
 
   @Override
@@ -196,7 +225,7 @@ public final class StreamedIntervals implements Intervals {
 
   @Override
   public long number() {
-    return number;
+    return number + (startsAtDeath() ? 1 : 0);
   }
 
   @Override
@@ -205,7 +234,7 @@ public final class StreamedIntervals implements Intervals {
   }
 
   boolean hasHead() {
-    return start != NONE;
+    return start != NONE || startsAtDeath();
   }
 
   List<String> terms() {
@@ -220,14 +249,14 @@ public final class StreamedIntervals implements Intervals {
             && !FlagNames.isKeyed(only.flag())
             && timeline.breaks().holeCount() == 0;
     // The restart that ended the head may have started the next.
-    long started = number + (end != NONE && end > countedThrough && holds() ? 1 : 0);
+    long started = number() + (end != NONE && end > countedThrough && holds() ? 1 : 0);
     long held = counted ? Math.max(started, timeline.totalChanges(only.flag(), true)) : started;
     boolean exact = (counted || isSearchedWhole()) && !watch.origin().isBlind();
     return new Insight.PartCount(terms(), held, exact);
   }
 
   void save(Saver out) {
-    cursor.save(out.put(inGap).put(countedThrough).put(number).put(start).put(end));
+    cursor.save(out.put(inGap).put(countedThrough).put(number).put(start).put(end).put(lastFall));
     for (boolean value : raised) {
       out.put(value);
     }
@@ -239,6 +268,7 @@ public final class StreamedIntervals implements Intervals {
     number = in.nextLong();
     start = in.nextLong();
     end = in.nextLong();
+    lastFall = in.nextLong();
     cursor.load(in);
     for (int i = 0; i < raised.length; i++) {
       raised[i] = in.nextBoolean();

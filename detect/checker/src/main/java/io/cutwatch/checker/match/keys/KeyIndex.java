@@ -5,6 +5,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.elimination.Outages;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.JoinPlan;
@@ -16,6 +17,7 @@ import io.cutwatch.checker.scratch.SemiSpaces;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
@@ -34,6 +36,8 @@ public final class KeyIndex {
   private final Prefetch prefetch;
   private final Prefetch notes;
   private final Origin origin;
+  private final Outages outages;
+  private final ToLongFunction<Timeline> indexedThrough;
   private final KeyCollector collector;
   private final Numbering numbering;
 
@@ -49,7 +53,14 @@ public final class KeyIndex {
   /**
    * {@code negated} are the flags under NOT. {@code gated}: a {@code Gate} needs to see every rise.
    */
-  public KeyIndex(WatchContext watch, JoinPlan plan, BitSet negated, boolean gated) {
+  public KeyIndex(
+      WatchContext watch,
+      JoinPlan plan,
+      BitSet negated,
+      boolean gated,
+      ToLongFunction<Timeline> indexedThrough) {
+    this.indexedThrough = indexedThrough;
+    outages = watch.outages();
     Shard shard = watch.shard();
     origin = watch.origin();
     numbering = new Numbering(shard.effort());
@@ -254,6 +265,15 @@ public final class KeyIndex {
     long group = groups.find(flag, Key.of(key));
     enterInTracks(group);
     return group;
+  }
+
+  /** It has every change of the process up to this time. */
+  long through(Timeline process) {
+    return indexedThrough.applyAsLong(process);
+  }
+
+  Outages outages() {
+    return outages;
   }
 
   /** Intervals that had ended by this time may have been freed. */

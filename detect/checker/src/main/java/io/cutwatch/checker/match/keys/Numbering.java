@@ -67,7 +67,9 @@ public final class Numbering {
     long between = count.between;
     spare.paceBy(effort);
     spare.moveTo(count.reached);
-    for (; spare.findHead() && spare.start() < Math.max(start, mark.time); spare.drop()) {
+    for (;
+        spare.findHead() && !spare.startsAtDeath() && spare.start() < Math.max(start, mark.time);
+        spare.drop()) {
       if (between - count.between >= LEAST_COUNTED && effort.exhausted()) {
         unfinished = new Count(part, start, mark, spare.start(), between);
         return Intervals.UNNUMBERED;

@@ -39,6 +39,7 @@ public final class TrackedIntervals implements Intervals {
   private long from;
   private boolean searched;
   private boolean found;
+  private boolean atDeath;
   private @Nullable Effort pace;
   private boolean paused;
   private long start;
@@ -108,6 +109,7 @@ public final class TrackedIntervals implements Intervals {
   public boolean findHead() {
     if (!searched) {
       searched = true;
+      atDeath = false;
       long held = from;
       long tries = 0;
       do {
@@ -119,7 +121,10 @@ public final class TrackedIntervals implements Intervals {
         }
         held = notBefore(from);
       } while (held != from && held != Breaks.NEVER);
-      found = held == from;
+      atDeath = held != from && index.outages().startsAtDeath(literals, through);
+      found = held == from || atDeath;
+      start = atDeath ? through : start;
+      end = atDeath ? Breaks.NEVER : end;
     }
     return found;
   }
@@ -194,6 +199,29 @@ public final class TrackedIntervals implements Intervals {
   }
 
   @Override
+  public boolean startsAtDeath() {
+    return found && atDeath;
+  }
+
+  @Override
+  public long lastFall(Timeline process, long birth, long lifeEnd) {
+    long last = 0;
+    for (Literal literal : literals) {
+      long track = index.track(process, literal.flag(), literal.key());
+      long passed = tracks.countWhile(track, toggled -> toggled < lifeEnd);
+      if (passed > 0) {
+        last = Math.max(last, passed % 2 == 1 ? lifeEnd : tracks.time(track, passed - 1));
+      }
+    }
+    return last;
+  }
+
+  @Override
+  public boolean isIndexed(Timeline namesake) {
+    return index.through(namesake) == namesake.known();
+  }
+
+  @Override
   public long end() {
     return isOpen() ? through + 1 : end;
   }
@@ -235,7 +263,11 @@ public final class TrackedIntervals implements Intervals {
     }
     return index
         .numbering()
-        .of(literals, floor, start, new TrackedIntervals(literals, index, through));
+        .of(
+            literals,
+            floor,
+            atDeath ? start + 1 : start,
+            new TrackedIntervals(literals, index, through));
   }
 
   @Override

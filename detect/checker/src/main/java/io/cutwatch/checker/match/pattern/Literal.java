@@ -33,6 +33,11 @@ public record Literal(Timeline process, boolean negated, int flag, String flagNa
     return 31 * (31 * process.number() + flag) + key.hashCode();
   }
 
+  /** The same term on another process. */
+  public Literal on(Timeline other) {
+    return new Literal(other, negated, flag, flagName, key);
+  }
+
   /** Whether it cannot be known to hold just after this time, as its key may be true unseen. */
   public boolean isHiddenAt(long time) {
     return negated && FlagNames.isKeyed(flag) && process.breaks().lacksKeys(time);

@@ -84,7 +84,7 @@ final class CandidateSources {
   static boolean seek(TrackedIntervals part, SweepPosition moment) {
     part.resume();
     boolean more = part.findHead();
-    while (more && SweepPosition.of(part.timeline(), part.start()).isBefore(moment)) {
+    while (more && SweepPosition.of(part).isBefore(moment)) {
       more = pass(part);
     }
     return more;
@@ -132,9 +132,13 @@ final class CandidateSources {
         .toList();
   }
 
-  /** Whether no process that has appeared can yet show a start at this wall time or before. */
+  /**
+   * Whether no process that has appeared can yet show a start at this wall time or before. In a
+   * breach, a clock may take any time to get there, so nothing waits for that.
+   */
   boolean isKnownThrough(long wall) {
     return isAllRead()
+        || !watch.run().clocks().breachesIn(wall, wall).isEmpty()
         || (watch.run().all().stream()
                 .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
             && all().allMatch(source -> isKnownThrough(wall, source)));

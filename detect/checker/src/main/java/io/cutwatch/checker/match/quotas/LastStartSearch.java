@@ -3,6 +3,8 @@ package io.cutwatch.checker.match.quotas;
 import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
+import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.Lifetimes;
 import io.cutwatch.checker.match.elimination.Obstacle;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
@@ -10,6 +12,7 @@ import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.model.Clocks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -308,6 +311,7 @@ final class LastStartSearch {
     if (obstacle.isLostHistory()) {
       tools.watch.skippedCandidate();
     }
+    tryWithoutHardestStart(obstacle.head(), chosen, attempt);
     for (Selection.Candidate each : candidates) {
       if (each.span().timeline != obstacle.head().timeline()
           || attempt.banned.contains(each.span())) {
@@ -329,5 +333,32 @@ final class LastStartSearch {
     return chosen.stream()
         .filter(each -> each.span().timeline == span.timeline)
         .allMatch(each -> each.span().mayOverlap(span, shard.handoffs()));
+  }
+
+  /**
+   * Where clocks differ, or an outage goes back, the start that a head is too short for need not be
+   * the last in the sweep's order. The head may then do without that start.
+   */
+  private void tryWithoutHardestStart(
+      Intervals head, List<Selection.Candidate> chosen, Attempt attempt) {
+    WatchContext watch = tools.watch;
+    boolean exact = watch.run().clocks().equals(Clocks.EXACT) && !watch.limits().findsOutages();
+    if (exact || !watch.usesWallClock()) {
+      return;
+    }
+    Timeline hardest = new Lifetimes(watch).hardestStartFor(head, candidateSources.partsOf(chosen));
+    if (hardest == head.timeline()) {
+      return;
+    }
+    Stream<Selection.Candidate> own =
+        chosen.stream().filter(c -> c.span().timeline == head.timeline());
+    var forced = Stream.concat(attempt.forced.stream(), own).distinct().toList();
+    for (Selection.Candidate each : chosen) {
+      if (each.span().timeline == hardest && !forced.contains(each)) {
+        Set<Span> banned = new HashSet<>(attempt.banned);
+        banned.add(each.span());
+        attempts.push(new Attempt(forced, banned));
+      }
+    }
   }
 }

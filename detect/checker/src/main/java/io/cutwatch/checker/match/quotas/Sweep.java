@@ -30,7 +30,7 @@ final class Sweep {
             .thenComparingInt(start -> start.source.demand());
 
     static Start of(CandidateSources.Source source, Intervals head) {
-      return new Start(SweepPosition.of(source.process(), head.start()), source);
+      return new Start(SweepPosition.of(head), source);
     }
 
     @Override

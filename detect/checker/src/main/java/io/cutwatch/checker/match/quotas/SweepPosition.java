@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.quotas;
 
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.history.HistoryFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,12 @@ record SweepPosition(long wall, long time) implements Comparable<SweepPosition> 
 
   static SweepPosition of(Timeline timeline, long time) {
     return time == 0 ? FIRST : new SweepPosition(timeline.wallAt(time), time);
+  }
+
+  static SweepPosition of(Intervals head) {
+    return head.startsAtDeath()
+        ? new SweepPosition(head.startWall(), head.start() + 1)
+        : of(head.timeline(), head.start());
   }
 
   /** Where null is later than any. */

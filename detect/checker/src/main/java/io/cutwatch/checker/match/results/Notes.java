@@ -33,6 +33,7 @@ public final class Notes {
         found.join(),
         found.overlappedOnWallClock(),
         found.allAlive(),
+        found.exitsCounted(),
         found.afterGaps());
   }
 

@@ -12,6 +12,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.KnownLifetime;
+import io.cutwatch.checker.match.elimination.Outages;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.history.Death;
@@ -38,6 +39,7 @@ public final class Proof {
 
   private final Effort effort;
   private final Cones cones;
+  private final Outages outages;
   private final ClockEntries entries;
   private final List<? extends Intervals> heads;
   private final List<Member> members = new ArrayList<>();
@@ -50,7 +52,8 @@ public final class Proof {
   /** Only for a cut that has full clocks, and more of them than there are cones to keep. */
   private final @Nullable ClockSweep sweep;
 
-  public Proof(Shard shard, List<? extends Intervals> heads) {
+  public Proof(Shard shard, List<? extends Intervals> heads, Outages outages) {
+    this.outages = outages;
     cones = shard.handoffs().cones();
     entries = shard.handoffs().clockEntries();
     effort = shard.effort();
@@ -195,7 +198,7 @@ public final class Proof {
   private CutEntry entry(Member member, Map<String, Long> clock) {
     Intervals head = member.head;
     Timeline timeline = head.timeline();
-    boolean started = head.start() > 0;
+    boolean started = head.start() > 0 && !head.startsAtDeath();
     return new CutEntry(
         member.label,
         HistoryIds.format(timeline.history()),
@@ -206,17 +209,21 @@ public final class Proof {
         bound,
         head.isOpen(),
         hadExited(head),
-        started ? Gaps.wall(timeline.wallAt(head.start())) : null,
+        Gaps.wall(outages.startMicros(head, heads)),
         Gaps.wall(endWall(head)),
         started ? timeline.noteAt(head.start()) : null,
         timeline.unstamped());
   }
 
   private long endWall(Intervals head) {
+    if (outages.outlastsItsLife(head)) {
+      return outages.endMicros(head);
+    }
     Death death = head.death();
     return death == null
         ? head.aliveWall()
-        : KnownLifetime.of(head.timeline(), head.end(), death, heads, cones).aliveMicros();
+        : KnownLifetime.of(head.timeline(), head.end(), death.lastSeenMicros(), heads, cones)
+            .aliveMicros(death);
   }
 
   private static boolean hadExited(Intervals head) {
@@ -240,11 +247,24 @@ public final class Proof {
       } else {
         position = tainted ? upperBound(member) : entryOf(starts, past, member);
       }
+      position = Math.max(position, lastWordOf(member, starts));
       if (position > 0) {
         clock.put(member.label, position);
       }
     }
     return clock;
+  }
+
+  /** With vector stamps, what a process heard last is in the past of its death, but of no event. */
+  private static long lastWordOf(Member sender, List<Member> starts) {
+    Timeline process = sender.head.timeline();
+    long heard = 0;
+    for (Member start : starts) {
+      if (start.head.startsAtDeath()) {
+        heard = Math.max(heard, KnownLifetime.heardAfterLastEvent(start.head.timeline(), process));
+      }
+    }
+    return heard == 0 ? 0 : process.positionAt(heard);
   }
 
   private long entryOf(List<Member> starts, Cone past, Member member) {

@@ -22,7 +22,7 @@ import java.util.List;
  */
 public final class DormantMatcher implements Matcher {
   /** A process that has had no event since the arming ended, as far as this time. */
-  private record Quiet(Timeline process, long through) {}
+  private record Quiet(Timeline process, long through, boolean ended) {}
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -39,7 +39,7 @@ public final class DormantMatcher implements Matcher {
     processesSeen = run.opened().size();
     run.opened().stream()
         .filter(process -> !watch.endedBefore(process, process.known()))
-        .forEach(process -> quiet.add(new Quiet(process, process.known())));
+        .forEach(process -> quiet.add(new Quiet(process, process.known(), process.hasEnded())));
   }
 
   /** Whether history of the arming's time has arrived. */
@@ -57,6 +57,13 @@ public final class DormantMatcher implements Matcher {
   private boolean hasEvent(Quiet each) {
     EventCursor next = EventCursor.after(each.process, each.through);
     woken |= next.hasNext() && !watch.endedBefore(each.process, next.time());
+    // A death is no event, but it can begin an outage.
+    woken |=
+        watch.limits().findsOutages()
+            && !each.ended
+            && each.process.hasEnded()
+            && !next.hasNext()
+            && !watch.origin().endedBefore(each.process.latestWall());
     return next.hasNext();
   }
 
@@ -113,7 +120,7 @@ public final class DormantMatcher implements Matcher {
   @Override
   public void save(Saver out) {
     out.put(woken).put(processesSeen).put(quiet.size());
-    quiet.forEach(each -> out.put(each.process.number()).put(each.through));
+    quiet.forEach(each -> out.put(each.process.number()).put(each.through).put(each.ended));
   }
 
   @Override
@@ -122,7 +129,7 @@ public final class DormantMatcher implements Matcher {
     processesSeen = in.nextInt();
     quiet.clear();
     for (int left = in.nextInt(); left > 0; left--) {
-      quiet.add(new Quiet(run.numbered(in.nextInt()), in.nextLong()));
+      quiet.add(new Quiet(run.numbered(in.nextInt()), in.nextLong(), in.nextBoolean()));
     }
   }
 }

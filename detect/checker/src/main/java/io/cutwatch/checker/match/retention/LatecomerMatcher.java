@@ -185,8 +185,8 @@ public final class LatecomerMatcher {
 
     private boolean isDue(Instance instance, FirstHolds.Hold hold) {
       return !watch.isDetected(instance)
-          && !watch.assignment().arming().endedBefore(rise.wall())
-          && !watch.assignment().arming().endedBefore(hold.startWall())
+          && !watch.origin().endedBefore(rise.wall())
+          && !watch.origin().endedBefore(hold.startWall())
           && !watch.yieldsToRival(instance);
     }
 
@@ -234,7 +234,6 @@ public final class LatecomerMatcher {
               cut,
               null,
               Proof.overlapOnWallClock(run, cut),
-              null,
               List.of()));
     }
 

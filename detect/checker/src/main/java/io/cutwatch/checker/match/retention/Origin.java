@@ -124,6 +124,11 @@ public final class Origin {
     return blind + Objects.requireNonNullElse(condition.forMicros(), 0L);
   }
 
+  /** Whether the arming had ended before this wall time, whichever host's clock it is from. */
+  public boolean endedBefore(long wallMicros) {
+    return arming.endedBefore(wallMicros, run.clocks());
+  }
+
   /** Whether the cut has lost records that could carry this end, and that no search may find. */
   public boolean mayHide(long end) {
     return end < base.untraceablyHiddenThrough();
@@ -247,6 +252,7 @@ public final class Origin {
         join,
         Proof.overlapOnWallClock(run, cut),
         found.allAlive(),
+        found.exitsCounted(),
         gaps);
   }
 

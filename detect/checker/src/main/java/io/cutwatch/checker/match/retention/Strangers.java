@@ -175,7 +175,7 @@ final class Strangers {
 
   private void examine(Timeline process) {
     long start = isStranger(process) ? firstStart(process) : NO_START;
-    if (start == NO_START || arming.endedBefore(process.wallAt(start))) {
+    if (start == NO_START || arming.endedBefore(process.wallAt(start), run.clocks())) {
       lookedThrough[process.number()] = process.known();
       return;
     }

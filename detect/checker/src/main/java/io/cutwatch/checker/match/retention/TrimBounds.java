@@ -5,9 +5,11 @@ import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.Lifetimes;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.model.Clocks.Distance;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -88,24 +90,15 @@ public final class TrimBounds {
    */
   public <T extends Intervals> void keepHeads(
       List<T> parts, Predicate<T> hasHead, WatchContext context, @Nullable Timeline other) {
-    long latestStart =
-        parts.stream()
-            .filter(hasHead)
-            .mapToLong(part -> context.limits().wallAt(part.timeline(), part.start()))
-            .max()
-            .orElse(HistoryFormat.NO_WALL);
-    long startWall = context.limits().orOpening(latestStart, parts);
+    var lifetimes = new Lifetimes(context);
+    List<Intervals> exhausted = lifetimes.exhausted(parts);
     for (T part : parts) {
-      boolean lacking =
-          !hasHead.test(part)
-              || (part.isOpen() && context.deaths().isExhausted(part, parts, startWall));
+      boolean lacking = !hasHead.test(part) || exhausted.contains(part);
       if (lacking && part.isSearchedWhole() && isGone(part.timeline())) {
         return;
       }
     }
-    if (parts.stream().allMatch(hasHead)
-        && parts.stream()
-            .anyMatch(part -> context.deaths().needsReceives(part, parts, startWall))) {
+    if (parts.stream().allMatch(hasHead) && lifetimes.needReceives(parts)) {
       keepAll("it has yet to judge what a process heard before it died");
     }
     for (T part : parts) {
@@ -125,10 +118,11 @@ public final class TrimBounds {
             .filter(party -> !party.isScripted() && !isGone(party))
             .min(Comparator.comparingLong(this::lastSeen))
             .orElse(null);
-    long seen = unseen == null ? Long.MAX_VALUE : lastSeen(unseen);
-    if (limits.hasSlack()
-        || limits.whileAlive()
-        || limits.excludesAlive(seen, HistoryFormat.NO_WALL)) {
+    long seen =
+        unseen == null
+            ? Long.MAX_VALUE
+            : run.clocks().earliest(lastSeen(unseen), 0, Distance.APART);
+    if (limits.hasSlack() || limits.whileAlive() || limits.mayBeBeforeSince(seen)) {
       parties.forEach(party -> keepFor(unseen, party, lastTimeBy(party, seen)));
     }
   }

@@ -90,10 +90,9 @@ final class Decider implements Decisions {
     return false;
   }
 
-  /** Its later intervals must not then bring the gap of a death that nobody saw. */
+  /** Its later intervals must not then bring a gap of the wall clock. */
   private boolean matchedInCut(Instance instance) {
-    boolean judgesDeaths = watch.limits().any() || watch.limits().whileAlive();
-    return judgesDeaths && watch.wasDetected(instance);
+    return watch.usesWallClock() && watch.wasDetected(instance);
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.cutwatch.checker.match.variables;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.match.elimination.Deaths;
+import io.cutwatch.checker.match.elimination.Reading;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.scratch.Loader;
@@ -83,12 +83,12 @@ public final class RetryQueues {
   }
 
   /** Call after {@link #park}, with the sighting that it waits for, if any. */
-  public void wakeAt(long pendingInstance, Deaths.@Nullable Sighting awaited) {
+  public void wakeAt(long pendingInstance, @Nullable Reading awaited) {
     if (awaited != null
         && scratch.get(pendingInstance + TRIES) > QUICK_TRIES
-        && scratch.get(pendingInstance + ALARM_WALL) != awaited.wallMicros()) {
-      scratch.set(pendingInstance + ALARM_WALL, awaited.wallMicros());
-      alarms.set(pendingInstance, awaited.process(), awaited.wallMicros());
+        && scratch.get(pendingInstance + ALARM_WALL) != awaited.micros()) {
+      scratch.set(pendingInstance + ALARM_WALL, awaited.micros());
+      alarms.set(pendingInstance, awaited.process(), awaited.micros());
     }
   }
 

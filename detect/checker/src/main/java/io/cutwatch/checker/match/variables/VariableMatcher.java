@@ -17,6 +17,7 @@ import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
@@ -31,7 +32,9 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.watch.Glob;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,7 @@ public final class VariableMatcher implements Matcher {
   private final Effort effort;
   private final Pattern pattern;
   private final BitSet flags = new BitSet();
+  private final BitSet negated = new BitSet();
   private final Share share;
   private final ChangeQueue changes;
   private final KeyIndex index;
@@ -67,6 +71,11 @@ public final class VariableMatcher implements Matcher {
    * By timeline: the last restart or end of a gap that was proposed, if the pattern wants those.
    */
   private long[] splitsSeen = {};
+
+  /**
+   * The last end of each history that was taken, by its time. After a load, each is taken again.
+   */
+  private final Map<Timeline, Long> deathsSeen = new HashMap<>();
 
   /** The only instance, if there are no variables. */
   private @Nullable Instance only;
@@ -90,9 +99,8 @@ public final class VariableMatcher implements Matcher {
     boolean byWall = watch.limits().hasSlack();
     changes = new ChangeQueue(shard, new MergedEvents(shard, flags, share, byWall));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
-    var negated = new BitSet();
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
-    index = new KeyIndex(watch, plan, negated, !gated.isEmpty());
+    index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
 
     var context = new Join.Context(watch, pattern, index, changes::through, this::isKnown);
     decider =
@@ -111,14 +119,14 @@ public final class VariableMatcher implements Matcher {
     if (isDormant() || (needsRoster && run.facts().roster() == null)) {
       return false;
     }
-    if (!proposer.advance() || !takeOpenings() || !takeSplits()) {
+    if (!proposer.advance() || !takeOpenings() || !takeSplits() || !takeDeaths()) {
       return watch.hasRoom();
     }
     if (decider.retry()) {
       return true;
     }
     collectSome();
-    if (!takeChanges(watermark) || !takeSplits()) {
+    if (!takeChanges(watermark) || !takeSplits() || !takeDeaths()) {
       return watch.hasRoom();
     }
     boolean finished = run.facts().finished();
@@ -168,10 +176,11 @@ public final class VariableMatcher implements Matcher {
   private boolean hasProposedAll() {
     return proposer.isIdle()
         && processesSeen == run.opened().size()
+        && untakenDeaths().isEmpty()
         && !(proposer.wantsSplits() && run.opened().stream().anyMatch(p -> nextSplit(p) > 0));
   }
 
-  /** This and the next two return false if they leave a newcomer under way. */
+  /** This and the next three return false if they leave a newcomer under way. */
   private boolean takeOpenings() {
     boolean idle = true;
     while (idle && processesSeen < run.opened().size()) {
@@ -196,6 +205,39 @@ public final class VariableMatcher implements Matcher {
       }
     }
     return true;
+  }
+
+  /** A death lowers no flag, but it can begin an outage. */
+  private boolean takeDeaths() {
+    for (Timeline process : untakenDeaths()) {
+      deathsSeen.put(process, process.known());
+      negated.stream().forEach(flag -> wakeWaiters(process, flag));
+      if (proposer.wantsSplits()) {
+        index.newcomer().arrive(process, process.known());
+        proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
+        if (!proposer.advance()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private List<Timeline> untakenDeaths() {
+    if (!watch.limits().findsOutages()) {
+      return List.of();
+    }
+    return run.opened().stream()
+        .filter(process -> process.hasEnded() && changes.through(process) == process.known())
+        .filter(process -> deathsSeen.getOrDefault(process, -1L) < process.known())
+        .toList();
+  }
+
+  private void wakeWaiters(Timeline process, int flag) {
+    Tracks tracks = index.tracks();
+    for (long up = tracks.firstUp(process, flag); up != NULL; up = tracks.next(up)) {
+      fell.accept(up);
+    }
   }
 
   /** 0 if all that the index has passed were proposed. */

@@ -1,0 +1,79 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Lives.Lived;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Gap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For how long no process of a run was alive, from a start until so much other time had passed.
+ * That is {@link #ENDLESS} if it never had.
+ *
+ * @param death the gap for the death that began it, if the moment of that death is unknown
+ */
+record Blackout(long leastMicros, long mostMicros, @Nullable Gap death) {
+  /** Even from {@code NO_WALL}, it leads past every wall time. */
+  private static final long ENDLESS = 2 * Clocks.FOREVER;
+
+  /** A life on one clock. */
+  private record Cover(long fromMicros, long toMicros) {}
+
+  /** The time in which none lived, and where that began. */
+  private record Dark(long micros, long sinceMicros) {}
+
+  /**
+   * All is measured on one clock. Where the start is not exact on that, the most covers every place
+   * at which it may lie, and the least only what follows them all.
+   */
+  static Blackout after(LatestStart start, long countedMicros, List<Lived> lives, Clocks clocks) {
+    Timeline clock = start.clock();
+    Function<Lived, Cover> surely =
+        life ->
+            new Cover(
+                life.born().latestOn(clock, 0, clocks),
+                life.lastSeen().earliestOn(clock, 0, clocks));
+    Moment late = start.atLatest();
+    long width = late.latestOn(clock) - late.earliestOn(clock);
+    Dark most = measure(late.earliestOn(clock), countedMicros + width, lives.stream().map(surely));
+    if (most.micros == 0) {
+      return new Blackout(0, 0, null);
+    }
+    Function<Lived, Cover> perhaps =
+        life ->
+            new Cover(
+                life.born().earliestOn(clock, 0, clocks), life.deadBy().latestOn(clock, 0, clocks));
+    Moment early = start.atEarliest();
+    long shared = countedMicros - (early.latestOn(clock) - early.earliestOn(clock));
+    Dark least = measure(early.latestOn(clock), shared, lives.stream().map(perhaps));
+    Gap death =
+        lives.stream()
+            .filter(
+                lived -> lived.life().death() != null && lived.deadBy().micros() > most.sinceMicros)
+            .min(Lived.BY_DEATH)
+            .map(Lived::unseenDeath)
+            .orElse(null);
+    return new Blackout(least.micros, most.micros, death);
+  }
+
+  private static Dark measure(long fromMicros, long countedMicros, Stream<Cover> lives) {
+    long left = countedMicros;
+    long now = fromMicros;
+    long since = Long.MAX_VALUE;
+    for (Cover life : lives.sorted(Comparator.comparingLong(Cover::fromMicros)).toList()) {
+      long from = Math.max(now, life.fromMicros);
+      long alive = Math.min(left, life.toMicros - from);
+      if (alive > 0) {
+        since = from > now ? Math.min(since, now) : since;
+        left -= alive;
+        now = from + alive;
+      }
+    }
+    long counted = countedMicros - left;
+    return new Dark(left > 0 ? ENDLESS : now - fromMicros - counted, Math.min(since, now));
+  }
+}

@@ -1,0 +1,310 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.index.Life;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.history.Death;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Distance;
+import io.cutwatch.model.Gap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges one choice of heads by a watch's {@link WallLimits}: whether each lasted long enough, and
+ * under WHILE ALIVE whether its process did. A head passes only if it does so however the hosts'
+ * clocks differ and whenever a process died unseen, and fails only if it does so in every case.
+ */
+final class Durations {
+  /** How the wall clock stands with the end of a head, or of a life. */
+  private enum State {
+    /** It may yet be seen to last longer. */
+    GOING_ON,
+    /** The rest of its history is lost. */
+    CUT_SHORT,
+    ENDED,
+    DIED
+  }
+
+  /** A head, or the rest of its process's life. */
+  private record Stretch(
+      Timeline process, long end, State state, long seenMicros, @Nullable Death death) {
+    long atMostMicros() {
+      return death == null ? seenMicros : death.deadByMicros();
+    }
+  }
+
+  private final WatchContext watch;
+  private final WallLimits limits;
+  private final Outages outages;
+  private final Clocks clocks;
+  private final List<? extends Intervals> parts;
+  private final Map<Timeline, Start> starts = new LinkedHashMap<>();
+  private final LatestStart start;
+  private final Distance toNode;
+
+  /** A history that may yet move the start of an outage. */
+  private @Nullable Timeline unheard;
+
+  private boolean askedWhatItHeard;
+
+  Durations(WatchContext watch, List<? extends Intervals> parts) {
+    this.watch = watch;
+    this.parts = parts;
+    limits = watch.limits();
+    outages = watch.outages();
+    clocks = watch.run().clocks();
+    toNode = WallLimits.distanceToNode(parts);
+    parts.forEach(part -> starts.put(part.timeline(), startOf(part)));
+    start = new LatestStart(starts.values(), clocks);
+  }
+
+  /** A part with no head will start no sooner than its process opened. */
+  private Start startOf(Intervals part) {
+    boolean found = part.findHead();
+    if (found && outages.mayStartSooner(part)) {
+      unheard = unheard == null ? outages.unheardAtStart(part) : unheard;
+      return outages.startOf(part, parts);
+    }
+    long time = found ? part.start() : 0;
+    var reading = new Reading(part.timeline(), part.timeline().wallAt(time));
+    return new Start(reading, reading, time == 0, null);
+  }
+
+  @Nullable Timeline hardestStartFor(Intervals head) {
+    return starts.entrySet().stream()
+        .filter(each -> !each.getValue().opening())
+        .max(
+            Comparator.comparingLong(
+                each -> each.getValue().latest().latestOn(head.timeline(), 0, clocks)))
+        .map(Map.Entry::getKey)
+        .orElse(null);
+  }
+
+  /** In the order of the parts. After a closed head that plainly fails, the rest are left out. */
+  List<Lasted> judgeAll() {
+    List<Lasted> all = new ArrayList<>();
+    for (Intervals head : parts) {
+      Lasted lasted = judge(head);
+      all.add(lasted);
+      if (lasted.equals(Lasted.NO) && !head.isOpen()) {
+        return all;
+      }
+    }
+    boolean mayPass =
+        all.stream().allMatch(each -> each.answer() == Answer.YES || each.answer() == Answer.LOST);
+    if (mayPass && parts.stream().allMatch(outages::holdsWhileDown)) {
+      leaveOutBlackout(all);
+    }
+    return all;
+  }
+
+  /** Time counts only while some process of the run is alive. */
+  private void leaveOutBlackout(List<Lasted> all) {
+    long lasting = -limits.slackMicros();
+    Blackout blackout = outages.blackout(start, lasting);
+    Moment needed = start.plus(lasting + blackout.leastMicros(), lasting + blackout.mostMicros());
+    for (int i = 0; i < all.size() && blackout.mostMicros() > 0; i++) {
+      Intervals head = parts.get(i);
+      Lasted lasted = lastsUntil(head, needed, blackout.death());
+      // A history that is yet to come may show that its process lived meanwhile.
+      Timeline late =
+          lasted.answer() == Answer.YES
+              ? null
+              : outages.unheardOrAbsentBy(head.isOpen() ? Clocks.FOREVER : wallAtEnd(head));
+      all.set(i, all.get(i).and(late == null ? lasted : Lasted.awaiting(late)));
+    }
+  }
+
+  private static long wallAtEnd(Intervals closed) {
+    return closed.timeline().wallAt(closed.end());
+  }
+
+  Lasted judge(Intervals head) {
+    Lasted lasted = startedInTime(head);
+    Long since = limits.sinceMicros();
+    if (since != null) {
+      Moment armed = onNodesClock(since);
+      lasted = lasted.and(lastsUntil(head, armed, null));
+      if (head.isOpen() && outages.outlastsItsLife(head)) {
+        lasted = lasted.and(outages.runLastsUntil(armed));
+      }
+    }
+    if (unheard != null) {
+      return lasted.and(Lasted.awaiting(unheard));
+    }
+    if (limits.hasFor() || (limits.hasSlack() && !start.isOpening())) {
+      lasted = lasted.and(lastsUntil(head, start.plus(-limits.slackMicros()), null));
+    }
+    return limits.whileAlive() && !start.isOpening() ? lasted.and(livesUntilStart(head)) : lasted;
+  }
+
+  /** Whether the times at which its process was seen leave it open if the head passes. */
+  boolean turnsOnWhatItHeard(Intervals head) {
+    askedWhatItHeard = false;
+    judge(head);
+    return askedWhatItHeard;
+  }
+
+  private Moment onNodesClock(long micros) {
+    return new Moment.Between(clocks.earliest(micros, 0, toNode), clocks.latest(micros, 0, toNode));
+  }
+
+  /** One that surely starts after its arming has ended is never judged. */
+  private Lasted startedInTime(Intervals head) {
+    Long until = watch.assignment().arming().untilMicros();
+    if (until == null || head.startWall() <= onNodesClock(until).earliestOn(head.timeline())) {
+      return Lasted.YES;
+    }
+    return Lasted.unknown(WallGaps.ofClocks(clocks, head.timeline(), head.startWall(), until));
+  }
+
+  private Lasted lastsUntil(Intervals head, Moment needed, @Nullable Gap otherDeath) {
+    Stretch stretch = stretchOf(head);
+    Timeline process = head.timeline();
+    if (stretch.seenMicros >= needed.latestOn(process) || !outages.outlastsItsLife(head)) {
+      return reaches(stretch, needed, otherDeath);
+    }
+    Outages.End end = outages.endOf(head);
+    if (end.latestMicros() < needed.earliestOn(process)) {
+      return Lasted.NO;
+    }
+    Timeline late = outages.unheardBy(Math.min(end.latestMicros(), needed.latestOn(process)));
+    if (late != null) {
+      return Lasted.awaiting(late);
+    }
+    if (end.earliestMicros() >= needed.latestOn(process)) {
+      return Lasted.YES;
+    }
+    Gap death = end.earliestMicros() < end.latestMicros() ? end.death() : null;
+    return unknown(process, end.earliestMicros(), needed, death == null ? otherDeath : death);
+  }
+
+  private static Stretch stretchOf(Intervals head) {
+    Timeline process = head.timeline();
+    State state;
+    if (!head.isOpen()) {
+      state = process.breaks().isRestart(head.end()) ? State.DIED : State.ENDED;
+    } else if (head.isSearchedWhole() && process.hasEnded()) {
+      state = State.DIED;
+    } else {
+      state = head.isSearchedWhole() && process.isSpent() ? State.CUT_SHORT : State.GOING_ON;
+    }
+    return new Stretch(process, head.end(), state, head.aliveWall(), head.death());
+  }
+
+  /** A life can end between a flag's fall and the stamp that tells of it, so all of it counts. */
+  private Lasted livesUntilStart(Intervals head) {
+    Timeline process = head.timeline();
+    Moment needed = start.plus(0);
+    // A gap may hide a death.
+    if (head.isOpen() || process.breaks().lastSplit(head.end()) == head.end()) {
+      return reaches(stretchOf(head), needed, null);
+    }
+    Life life = process.lifeAfter(head.end() - 1);
+    if (life.isOver() || !process.isSpent()) {
+      State state = life.isOver() ? State.DIED : State.GOING_ON;
+      var rest = new Stretch(process, life.end(), state, life.aliveMicros(), life.death());
+      return !life.isOver() && process.isWholeTrace() ? Lasted.YES : reaches(rest, needed, null);
+    }
+    if (life.aliveMicros() >= needed.latestOn(process)) {
+      return Lasted.YES;
+    }
+    if (process.isScripted()) {
+      return Lasted.unknown(null);
+    }
+    KnownLifetime known = lifetime(process, life.end(), life.aliveMicros());
+    if (needed.isReachedBy(known.times())) {
+      return Lasted.YES;
+    }
+    return known.mayBeLater() == Answer.LATE ? Lasted.awaiting(process) : Lasted.unknown(null);
+  }
+
+  private Lasted reaches(Stretch stretch, Moment needed, @Nullable Gap otherDeath) {
+    Timeline process = stretch.process;
+    if (stretch.seenMicros >= needed.latestOn(process)) {
+      return Lasted.YES;
+    }
+    if (stretch.state == State.GOING_ON) {
+      return Lasted.awaiting(new Reading(process, needed.latestOn(process)));
+    }
+    if (stretch.state == State.CUT_SHORT || stretch.atMostMicros() < needed.earliestOn(process)) {
+      return Lasted.NO;
+    }
+    KnownLifetime known = lifetime(process, stretch.end, stretch.seenMicros);
+    if (needed.isReachedBy(known.times())) {
+      return Lasted.YES;
+    }
+    if (known.mayBeLater() == Answer.LATE) {
+      return Lasted.awaiting(process);
+    }
+    if (known.mayBeLater() == Answer.NO
+        && isTakeover(stretch, known)
+        && !mayHaveHeardInBase(stretch, needed)) {
+      return Lasted.takenOverAfter(new Reading(process, stretch.seenMicros));
+    }
+    Death death = stretch.death;
+    return death != null && stretch.seenMicros < needed.earliestOn(process)
+        ? Lasted.unknown(WallGaps.ofDeath(process, death))
+        : unknown(process, stretch.seenMicros, needed, otherDeath);
+  }
+
+  private KnownLifetime lifetime(Timeline process, long end, long seenMicros) {
+    askedWhatItHeard = true;
+    return KnownLifetime.of(process, end, seenMicros, parts, watch.handoffs().cones());
+  }
+
+  private Lasted unknown(Timeline process, long endMicros, Moment needed, @Nullable Gap death) {
+    Gap cause = death != null ? death : start.death();
+    if (cause == null && !clocks.equals(Clocks.EXACT)) {
+      long earliest = needed.earliestOn(process);
+      long from = Math.min(endMicros, start.plus(0).earliestOn(process));
+      cause = WallGaps.ofClocks(clocks, process, earliest, Math.min(from, earliest));
+    }
+    return Lasted.unknown(cause);
+  }
+
+  /**
+   * A lock that the system frees at its holder's death is taken over before a shipper finds that
+   * death, and within the clocks' tolerance. So a start that close to the end of a life counts as
+   * coming after it, or no crash test of such a lock could pass. Nothing is assumed in a breach, or
+   * of a long unseen stretch.
+   */
+  private boolean isTakeover(Stretch stretch, KnownLifetime known) {
+    if (stretch.state != State.DIED
+        || !limits.needLifeAtStart()
+        || start.isOpening()
+        || (stretch.death != null && stretch.death.isUncertain())) {
+      return false;
+    }
+    return start.earliestReadings().stream()
+        .anyMatch(each -> !start.isReached(each, 0, known.times()) && !isInBreach(each, stretch));
+  }
+
+  private boolean isInBreach(Reading started, Stretch stretch) {
+    long from = Math.min(started.micros(), stretch.seenMicros);
+    long to = Math.max(started.micros() + clocks.toleranceMicros(), stretch.seenMicros);
+    return started.process().distanceTo(stretch.process) != Distance.SAME_HOST
+        && !clocks.breachesIn(from, to).isEmpty();
+  }
+
+  /**
+   * A base keeps no receives. So its cut stops where any process that it reckons with was last
+   * seen: see {@code TrimBounds.keepSignsOfLife}. If it has the death and the starts, they were
+   * judged before it.
+   */
+  private boolean mayHaveHeardInBase(Stretch stretch, Moment needed) {
+    boolean judged =
+        stretch.process.isAllTrimmed()
+            && parts.stream().allMatch(p -> p.start() <= limits.origin().floor(p.timeline()));
+    return !judged
+        && !parts.stream().allMatch(part -> limits.origin().reckonsWith(part.timeline()))
+        && parts.stream()
+            .map(Intervals::timeline)
+            .anyMatch(p -> watch.run().base().cutoff(p.history()).wall() >= needed.earliestOn(p));
+  }
+}

@@ -1,0 +1,129 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Life;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.history.Death;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Distance;
+import io.cutwatch.model.Gap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The lives of a run's processes, and how far they are all known. */
+final class Lives {
+  /** A shipper that is at work finds a new spool well within this time. */
+  private static final long DISCOVERY_MICROS = 500_000;
+
+  /** A life, which began at this time: at an opening or a restart, or once it had inherited. */
+  record Lived(Timeline process, long birth, long bornMicros, Life life) {
+    static final Comparator<Lived> BY_BIRTH =
+        Comparator.comparingLong(Lived::bornMicros)
+            .thenComparingLong(lived -> lived.process().history())
+            .thenComparingLong(Lived::birth);
+
+    static final Comparator<Lived> BY_DEATH =
+        Comparator.<Lived>comparingLong(lived -> lived.life().aliveMicros())
+            .thenComparing(BY_BIRTH);
+
+    Reading born() {
+      return new Reading(process, bornMicros);
+    }
+
+    Reading lastSeen() {
+      return new Reading(process, life.aliveMicros());
+    }
+
+    /** A trace hides nothing, but a live process may live on unseen. */
+    Reading deadBy() {
+      boolean known = life.isOver() || process.isScripted();
+      return new Reading(process, known ? life.deadByMicros() : Clocks.FOREVER);
+    }
+
+    @Nullable Gap unseenDeath() {
+      Death death = life.death();
+      return death == null ? null : WallGaps.ofDeath(process, death);
+    }
+  }
+
+  private final RunIndex run;
+
+  /** Those that a restart has ended. Finding one may read old history again. */
+  private final Map<Timeline, List<Lived>> former = new HashMap<>();
+
+  private long surveyedVersion = -1;
+  private @Nullable Timeline leastHeard;
+
+  Lives(RunIndex run) {
+    this.run = run;
+  }
+
+  /** Oldest first. */
+  List<Lived> of(Timeline process) {
+    Breaks breaks = process.breaks();
+    List<Lived> over = former.getOrDefault(process, List.of());
+    List<Lived> all = new ArrayList<>(over);
+    long birth = over.isEmpty() ? 0 : over.get(over.size() - 1).life.end();
+    while (birth <= process.known()) {
+      if (breaks.isUnborn(birth)) {
+        birth = breaks.nextSplit(birth);
+        continue;
+      }
+      var lived = new Lived(process, birth, process.wallAt(birth), process.lifeAfter(birth));
+      all.add(lived);
+      birth = lived.life.end();
+      if (birth <= process.known()) {
+        former.computeIfAbsent(process, first -> new ArrayList<>()).add(lived);
+      }
+    }
+    return all;
+  }
+
+  Stream<Lived> named(String name) {
+    return run.named(name).stream().flatMap(process -> of(process).stream());
+  }
+
+  Stream<Lived> all() {
+    return run.opened().stream().flatMap(process -> of(process).stream());
+  }
+
+  /**
+   * A history whose host has yet to show which processes it started by this time, on any host's
+   * clock. Null if there is none.
+   */
+  @Nullable Timeline unheardBy(long wallMicros) {
+    if (surveyedVersion != run.version()) {
+      surveyedVersion = run.version();
+      leastHeard = isAllRead() ? null : findLeastHeard();
+    }
+    long needed = run.clocks().latest(wallMicros, DISCOVERY_MICROS, Distance.APART);
+    return leastHeard != null && heardThrough(leastHeard) < needed ? leastHeard : null;
+  }
+
+  private boolean isAllRead() {
+    return run.hasEveryList()
+        && run.all().stream().noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0);
+  }
+
+  private @Nullable Timeline findLeastHeard() {
+    Timeline least = null;
+    for (Timeline process : run.all()) {
+      least = least == null || heardThrough(process) < heardThrough(least) ? process : least;
+    }
+    return least;
+  }
+
+  /** A trace's processes appear in no order, but the trace soon ends. */
+  private static long heardThrough(Timeline process) {
+    if (process.isSpent() && !process.isScripted()) {
+      return Clocks.FOREVER - 1;
+    }
+    return !process.isOpened() || process.isScripted() ? Long.MIN_VALUE : process.lastLookWall();
+  }
+}

@@ -1,0 +1,128 @@
+package io.cutwatch.checker.match.elimination;
+
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.results.Gaps;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.Death;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the wall clock could not decide for one watch, and the takeovers that it assumed. */
+public final class WallGaps {
+  private static final int MAX_GAPS_NAMED = 64;
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  /** A history has one gap for each death, and for each way in which the clocks left it open. */
+  private record Cause(Timeline process, String reason, String of, @Nullable Long toMicros) {
+    static Cause of(Timeline process, Gap gap) {
+      return new Cause(
+          process, gap.reason(), Objects.requireNonNull(gap.history()), gap.toMicros());
+    }
+  }
+
+  /** A gap, and the end of the first head that it left undecided. */
+  private record Named(Gap gap, long end) {}
+
+  private final RunIndex run;
+  private final Map<Cause, Named> named = new LinkedHashMap<>();
+  private final Set<Reading> takeovers = new LinkedHashSet<>();
+
+  WallGaps(RunIndex run) {
+    this.run = run;
+  }
+
+  static Gap ofDeath(Timeline process, Death death) {
+    return new Gap(
+        process.process(),
+        "it died unseen, and a match depends on when",
+        true,
+        HistoryIds.format(process.history()),
+        Gaps.wall(death.lastSeenMicros()),
+        death.deadByMicros());
+  }
+
+  /** For a comparison that reaches from one of these times to the other. */
+  static Gap ofClocks(Clocks clocks, Timeline process, long micros, long otherMicros) {
+    long from = Math.min(micros, otherMicros);
+    long to = Math.max(micros, otherMicros);
+    List<Clocks.Breach> breaches = clocks.breachesIn(from, to + 2 * clocks.toleranceMicros());
+    Clocks.Breach breach = breaches.isEmpty() ? null : breaches.get(breaches.size() - 1);
+    String reason = Gap.reasonOfClocks(clocks.toleranceMicros(), breach);
+    Long since = to < process.wallAt(0) ? null : to;
+    return new Gap(
+        process.process(), reason, true, HistoryIds.format(process.history()), since, null);
+  }
+
+  /** The heads would match, but for this one. */
+  void add(Intervals head, Gap gap) {
+    named.putIfAbsent(Cause.of(head.timeline(), gap), new Named(gap, head.end()));
+  }
+
+  boolean has(Intervals head, Gap gap) {
+    return named.containsKey(Cause.of(head.timeline(), gap));
+  }
+
+  /** A start was taken to follow the end of the life that was last seen at this time. */
+  void assume(Reading lastSeen) {
+    takeovers.add(lastSeen);
+  }
+
+  List<Gap> gaps() {
+    return named.values().stream().map(Named::gap).distinct().limit(MAX_GAPS_NAMED).toList();
+  }
+
+  public Set<Reading> takeovers() {
+    return takeovers;
+  }
+
+  /** Those in which an earlier match of the head's process may hide. */
+  void addGapsBefore(Intervals head, Set<Gap> gaps) {
+    named.forEach(
+        (cause, first) -> {
+          if (cause.process == head.timeline() && first.end <= head.start()) {
+            gaps.add(first.gap);
+          }
+        });
+  }
+
+  void save(Saver out) {
+    out.put(named.size());
+    named.forEach(
+        (cause, first) -> {
+          Gap gap = first.gap;
+          out.put(cause.process.number()).put(first.end);
+          out.put(gap.process()).put(gap.reason()).put(cause.of);
+          out.put(Objects.requireNonNullElse(gap.fromMicros(), NO_TIME));
+          out.put(Objects.requireNonNullElse(gap.toMicros(), NO_TIME));
+        });
+    out.put(takeovers.size());
+    takeovers.forEach(seen -> out.put(seen.process().number()).put(seen.micros()));
+  }
+
+  void load(Loader in) {
+    for (int left = in.nextInt(); left > 0; left--) {
+      Timeline process = run.numbered(in.nextInt());
+      long end = in.nextLong();
+      var gap = new Gap(in.nextText(), in.nextText(), true, in.nextText(), time(in), time(in));
+      named.put(Cause.of(process, gap), new Named(gap, end));
+    }
+    for (int left = in.nextInt(); left > 0; left--) {
+      takeovers.add(new Reading(run.numbered(in.nextInt()), in.nextLong()));
+    }
+  }
+
+  private static @Nullable Long time(Loader in) {
+    long micros = in.nextLong();
+    return micros == NO_TIME ? null : micros;
+  }
+}

@@ -1,0 +1,227 @@
+package io.cutwatch.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.model.Arming;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Breach;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Processes on hosts whose clocks may differ by 10 ms. */
+class DifferingClocksTest {
+  private static final long MS = 1_000;
+  private static final long FIVE_MINUTES = 300_000 * MS;
+  private static final Clocks SOUND = new Clocks(10 * MS, List.of());
+  private static final Clocks BREACHED =
+      new Clocks(10 * MS, List.of(new Breach(0, Long.MAX_VALUE, "host two is far off")));
+  private static final List<String> FORMS =
+      List.of("up@a AND up@b", "up@$x AND up@$y", "AT LEAST 2 up@*");
+
+  private enum Verdict {
+    DETECTED,
+    NEVER_HELD,
+    GAP,
+    TAKEOVER
+  }
+
+  /** The first interval is from 100 to 200 ms, and its process ends at 300 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "WITHIN 50ms, two, 240, DETECTED",
+    "WITHIN 50ms, two, 241, GAP",
+    "WITHIN 50ms, two, 260, GAP",
+    "WITHIN 50ms, two, 261, NEVER_HELD",
+    "WITHIN 50ms, one, 250, DETECTED",
+    "WITHIN 50ms, one, 251, NEVER_HELD",
+    "FOR 50ms,    two, 140, DETECTED",
+    "FOR 50ms,    two, 150, GAP",
+    "FOR 50ms,    two, 161, NEVER_HELD",
+    "WHILE ALIVE, two, 290, DETECTED",
+    "WHILE ALIVE, two, 291, TAKEOVER",
+    "WHILE ALIVE, two, 310, TAKEOVER",
+    "WHILE ALIVE, two, 311, NEVER_HELD",
+    "WHILE ALIVE, one, 300, DETECTED",
+    "WHILE ALIVE, one, 301, NEVER_HELD",
+  })
+  void aLimitMustBePassedOrFailedByMoreThanTheTolerance(
+      String limit, String host, long startMillis, Verdict expected) {
+    for (String terms : FORMS) {
+      var run = new ScriptedRun(terms + " " + limit);
+      assertThat(play(run, SOUND, host, startMillis * MS)).as(terms).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"189, DETECTED", "191, GAP", "209, GAP", "211, NEVER_HELD"})
+  void soMustSince(long sinceMillis, Verdict expected) {
+    for (String terms : FORMS) {
+      var run = new ScriptedRun();
+      run.checker.addWatch(new WatchSpec("w", terms, sinceMillis * MS));
+
+      assertThat(play(run, SOUND, "two", 150 * MS)).as(terms).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "two, 161, DETECTED",
+    "two, 159, GAP",
+    "two, 141, GAP",
+    "two, 139, NEVER_HELD",
+    "one, 150, DETECTED",
+    "one, 149, NEVER_HELD"
+  })
+  void soMustTheEndOfAnArming(String host, long untilMillis, Verdict expected) {
+    for (String terms : FORMS) {
+      var run = new ScriptedRun();
+      var ended = new Arming(1, new WatchSpec("w", terms, null), untilMillis * MS);
+      run.checker.addWatch(new Assignment(ended, 0, 1));
+
+      assertThat(play(run, SOUND, host, 150 * MS)).as(terms).isEqualTo(expected);
+    }
+  }
+
+  /** Both rise at the same instant. A run in which b really was later has the same histories. */
+  @Test
+  void clocksThatDifferHideNoOverlap() {
+    var run = new ScriptedRun("up@a AND up@b WITHIN 50ms");
+
+    assertThat(play(run, BREACHED, "two", FIVE_MINUTES)).isEqualTo(Verdict.GAP);
+    assertThat(run.conclusions.get(0).gaps())
+        .map(Gap::reason)
+        .allMatch(why -> why.contains("host two"));
+  }
+
+  @Test
+  void noTakeoverIsAssumedInABreachAndOneHostIsNotAffected() {
+    String condition = "up@a AND up@b WHILE ALIVE";
+
+    assertThat(play(new ScriptedRun(condition), BREACHED, "two", FIVE_MINUTES))
+        .isEqualTo(Verdict.GAP);
+    assertThat(play(new ScriptedRun(condition), BREACHED, "one", FIVE_MINUTES))
+        .isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
+  void aBreachThatIsFoundLateReopensWhatTheClocksHadRuledOut() {
+    var run = new ScriptedRun("up@$x AND up@$y WITHIN 50ms");
+    ScriptedProbe a = hold(run.openLive("a", "one", 0), 100 * MS, 200 * MS);
+    ScriptedProbe b = hold(run.openLive("b", "two", 0), FIVE_MINUTES, FIVE_MINUTES);
+    run.goBy(SOUND);
+    run.sight(2 * FIVE_MINUTES, a, b);
+
+    run.goBy(BREACHED);
+
+    assertThat(verdictOf(run, a, b)).isEqualTo(Verdict.GAP);
+  }
+
+  @Test
+  void whatMessagesDecideNeedsNoClock() {
+    for (boolean overlapping : List.of(true, false)) {
+      var run = new ScriptedRun("up@a AND up@b WITHIN 0ms");
+      ScriptedProbe a = run.openLive("a", "one", 0);
+      ScriptedProbe b = run.openLive("b", "two", FIVE_MINUTES);
+      run.goBy(BREACHED);
+      a.probe().flag("up").set(true);
+      a.probe().flag("up").set(overlapping);
+      ScriptedRun.send(a, b);
+      b.probe().flag("up").set(true);
+      ScriptedRun.send(b, a);
+      a.probe().flag("up").set(false);
+
+      assertThat(verdictOf(run, a, b))
+          .isEqualTo(overlapping ? Verdict.DETECTED : Verdict.NEVER_HELD);
+    }
+  }
+
+  /** Whether the kill came 1 ms before the takeover or 20 ms after it, these are the records. */
+  @Test
+  void aStartBetweenTheLastSightingAndTheDeathIsCountedAsATakeover() {
+    var run = new ScriptedRun("up@a AND up@b WHILE ALIVE");
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    a.probe().flag("up").set(true);
+    b.setWall(20 * MS);
+    b.probe().flag("up").set(true);
+    a.seal(100 * MS);
+
+    assertThat(verdictOf(run, a, b)).isEqualTo(Verdict.TAKEOVER);
+  }
+
+  @Test
+  void aSlowClockDelaysNoCountedCut() {
+    var run = new ScriptedRun("AT LEAST 2 up@*");
+    ScriptedProbe slow = run.openLive("slow", "two", 0);
+    slow.probe().flag("up");
+    ScriptedProbe[] holders = {run.openLive("a"), run.openLive("b")};
+    run.goBy(BREACHED);
+    for (ScriptedProbe holder : holders) {
+      holder.setWall(FIVE_MINUTES);
+      holder.probe().flag("up").set(true);
+    }
+
+    run.sight(100 * MS, slow);
+    run.sight(FIVE_MINUTES + 100 * MS, holders);
+
+    assertThat(run.detections).hasSize(1);
+  }
+
+  /** Until b's history comes, the records are those of a run that has no b. */
+  @Test
+  void aCountedCutIsOfTheProcessesThatHadAppeared() {
+    assertThat(countedCut(false)).containsExactly("a", "b");
+    assertThat(countedCut(true)).containsExactly("a", "c");
+  }
+
+  private static List<String> countedCut(boolean secondIsLate) {
+    var run = new ScriptedRun("AT LEAST 2 up@*");
+    ScriptedProbe[] all = {run.openLive("a"), run.openLive("b"), run.openLive("c")};
+    for (int i = 0; i < all.length; i++) {
+      all[i].setWall(1 + i);
+      all[i].probe().flag("up").set(true);
+    }
+    if (secondIsLate) {
+      run.sight(10, all[0], all[2]);
+    }
+    run.sight(20, all);
+    assertThat(run.detections).hasSize(1);
+    return run.detections.get(0).cut().stream().map(CutEntry::process).toList();
+  }
+
+  private static Verdict play(ScriptedRun run, Clocks clocks, String host, long startMicros) {
+    ScriptedProbe a = hold(run.openLive("a", "one", 0), 100 * MS, 200 * MS);
+    a.setWall(300 * MS);
+    ScriptedProbe b = hold(run.openLive("b", host, 0), startMicros, startMicros + 900 * MS);
+    run.goBy(clocks);
+    return verdictOf(run, a, b);
+  }
+
+  private static ScriptedProbe hold(ScriptedProbe process, long fromMicros, long toMicros) {
+    process.setWall(fromMicros);
+    process.probe().flag("up").set(true);
+    process.setWall(toMicros);
+    process.probe().flag("up").set(false);
+    return process;
+  }
+
+  private static Verdict verdictOf(ScriptedRun run, ScriptedProbe... all) {
+    Conclusion end = run.conclude(all);
+    if (!run.detections.isEmpty()) {
+      return Verdict.DETECTED;
+    }
+    if (!end.gaps().isEmpty()) {
+      assertThat(end.gaps()).allMatch(Gap::blamesClocks);
+      return Verdict.GAP;
+    }
+    return end.takeovers() == 1 ? Verdict.TAKEOVER : Verdict.NEVER_HELD;
+  }
+}

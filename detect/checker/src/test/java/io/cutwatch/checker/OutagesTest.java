@@ -1,0 +1,186 @@
+package io.cutwatch.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Gap;
+import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A live primary is killed after 100 s. A standby lives on, and so does a client. */
+class OutagesTest {
+  private static final long SECOND = 1_000_000;
+  private static final long KILLED = 100 * SECOND;
+  private static final List<String> CONDITIONS =
+      List.of(
+          "ALL NOT primary@db-* FOR 30s",
+          "NOT primary@db-1 AND NOT primary@db-2 FOR 30s",
+          "AT LEAST 2 NOT primary@db-* FOR 30s",
+          "waits[$k]@$c AND ALL NOT owns[$k]@db-* FOR 30s");
+
+  private final ScriptedRun run = new ScriptedRun(1 << 20, CONDITIONS.toArray(String[]::new));
+  private final ScriptedProbe primary = run.openLive("db-1");
+  private final ScriptedProbe standby = run.openLive("db-2", "second", 0);
+  private final ScriptedProbe client = run.openLive("client", "third", 0);
+
+  OutagesTest() {
+    run.goBy(new Clocks(10_000, List.of()));
+    lead(primary, SECOND);
+    client.probe().keyedFlag("waits").set("7", true);
+    primary.setWall(KILLED);
+    primary.seal(KILLED + SECOND / 10);
+  }
+
+  @Test
+  void anOutageIsReportedWhileItLasts() {
+    run.sight(KILLED + 29 * SECOND, primary, standby, client);
+    assertThat(run.detections).isEmpty();
+
+    run.sight(KILLED + 31 * SECOND, primary, standby, client);
+
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+    assertThat(entriesOf("db-1"))
+        .allMatch(entry -> entry.interval() == 2 && entry.startMicros() == KILLED + SECOND / 10);
+  }
+
+  @Test
+  void anExplanationKeepsTheOutagesEnd() {
+    run.sight(KILLED + 31 * SECOND, primary, standby, client);
+    var found = run.detections.get(0);
+
+    var inquiry = run.checker.explain(found, found.watch(), List.of());
+    while (inquiry.step()) {
+      run.settle();
+    }
+
+    assertThat(inquiry.answer().detection().cut()).containsAll(entriesOf("db-1").subList(0, 1));
+  }
+
+  @Test
+  void itWaitsForAHostOnWhichTheProcessMayHaveRestarted() {
+    run.ship(primary);
+    run.sight(KILLED + 60 * SECOND, standby, client);
+    assertThat(run.detections).isEmpty();
+
+    primary.setWall(KILLED + 5 * SECOND);
+    primary.restart();
+    lead(primary, KILLED + 6 * SECOND);
+
+    assertNeverHeld(KILLED + 60 * SECOND, primary);
+  }
+
+  @Test
+  void itGoesOnAcrossRestartsThatDoNotLead() {
+    for (long second = 10; second <= 40; second += 10) {
+      primary.setWall(KILLED + second * SECOND);
+      primary.restart();
+      primary.seal();
+    }
+
+    run.sight(KILLED + 41 * SECOND, primary, standby, client);
+
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+    assertThat(entriesOf("db-1")).allMatch(entry -> entry.startMicros() == KILLED + SECOND / 10);
+  }
+
+  @Test
+  void aNamesakeThatLeadsInTimeEndsIt() {
+    ScriptedProbe namesake = run.openLive("db-1", "fourth", KILLED + 20 * SECOND);
+    lead(namesake, KILLED + 25 * SECOND);
+
+    assertNeverHeld(KILLED + 90 * SECOND, namesake);
+  }
+
+  @Test
+  void itGoesOnInANamesakeThatDoesNot() {
+    ScriptedProbe namesake = run.openLive("db-1", "fourth", KILLED + 20 * SECOND);
+    lead(namesake, KILLED + 35 * SECOND);
+
+    run.sight(KILLED + 36 * SECOND, primary, standby, client, namesake);
+
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+  }
+
+  @Test
+  void oneNameThatIsDownCountsOnce() {
+    lead(standby, KILLED);
+    ScriptedProbe namesake = run.openLive("db-1", "fourth", KILLED + 40 * SECOND);
+    lead(namesake, KILLED + 45 * SECOND);
+
+    assertNeverHeld(KILLED + 90 * SECOND, namesake);
+  }
+
+  @Test
+  void timeInWhichNoProcessLivesDoesNotCount() {
+    for (ScriptedProbe other : List.of(standby, client)) {
+      other.setWall(KILLED + 10 * SECOND);
+      other.seal();
+    }
+    standby.setWall(KILLED + 500 * SECOND);
+    standby.restart();
+    run.sight(KILLED + 515 * SECOND, primary, standby, client);
+    assertThat(run.detections).isEmpty();
+
+    run.sight(KILLED + 522 * SECOND, primary, standby, client);
+
+    assertThat(run.detections).as("all but the one with the dead client").hasSize(3);
+  }
+
+  @Test
+  void oneThatDependsOnWhenThePrimaryDiedIsAGap() {
+    lead(standby, KILLED + 30 * SECOND + SECOND / 20);
+
+    finish(KILLED + 90 * SECOND);
+
+    assertThat(run.detections).isEmpty();
+    assertThat(run.conclusions)
+        .allSatisfy(end -> assertThat(end.gaps()).map(Gap::process).containsExactly("db-1"));
+  }
+
+  @Test
+  void whileAliveTurnsItOff() {
+    var alive = new ScriptedRun("NOT primary@a AND NOT primary@b FOR 30s WHILE ALIVE");
+    ScriptedProbe gone = alive.openLive("a");
+    ScriptedProbe staying = alive.openLive("b");
+    gone.probe().flag("primary");
+    staying.setWall(KILLED);
+
+    assertThat(alive.conclude(gone, staying).gaps()).isEmpty();
+    assertThat(alive.detections).isEmpty();
+  }
+
+  private static void lead(ScriptedProbe process, long wallMicros) {
+    process.setWall(wallMicros);
+    process.probe().flag("primary").set(true);
+    process.probe().keyedFlag("owns").set("7", true);
+  }
+
+  private List<CutEntry> entriesOf(String process) {
+    return run.detections.stream()
+        .flatMap(found -> found.cut().stream())
+        .filter(entry -> entry.process().equals(process))
+        .toList();
+  }
+
+  private void assertNeverHeld(long endMicros, ScriptedProbe leader) {
+    run.sight(endMicros, primary, standby, client, leader);
+    finish(endMicros, leader);
+    assertThat(run.detections).isEmpty();
+    assertThat(run.conclusions).allMatch(end -> end.gaps().isEmpty());
+  }
+
+  private void finish(long endMicros, ScriptedProbe... more) {
+    ScriptedProbe[] all =
+        Stream.concat(Stream.of(primary, standby, client), Stream.of(more))
+            .distinct()
+            .toArray(ScriptedProbe[]::new);
+    Stream.of(all).forEach(process -> process.setWall(endMicros));
+    run.finish(List.of(), all);
+    run.ship(all);
+    run.settle();
+    assertThat(run.conclusions).hasSameSizeAs(CONDITIONS);
+  }
+}

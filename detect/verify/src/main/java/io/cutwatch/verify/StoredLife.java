@@ -1,0 +1,120 @@
+package io.cutwatch.verify;
+
+import static io.cutwatch.history.HistoryFormat.GAP;
+import static io.cutwatch.history.HistoryFormat.LOWER;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.MARK;
+import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
+import static io.cutwatch.history.HistoryFormat.OPEN_UNBORN;
+import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
+import static io.cutwatch.history.HistoryFormat.RESTART;
+import static io.cutwatch.history.HistoryFormat.RESTART_UNBORN;
+import static io.cutwatch.history.HistoryFormat.RESUME;
+import static io.cutwatch.history.HistoryFormat.RESUME_KEYS_MISSING;
+
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.verify.Parts.FlagId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One life in a stored history, and when it last had any of some flags up. */
+final class StoredLife {
+  final long history;
+  final HostClock clock;
+
+  /** The position and the wall time at which it began. */
+  final long birth;
+
+  final long bornMicros;
+  long seenMicros;
+  long deadByMicros;
+  boolean over;
+
+  private final Set<FlagId> raised = new HashSet<>();
+  private boolean unknown;
+  private @Nullable Long lastFallMicros;
+
+  private StoredLife(long history, HostClock clock, HistoryDecoder record) {
+    this.history = history;
+    this.clock = clock;
+    birth = record.position();
+    bornMicros = record.wall();
+    seenMicros = bornMicros;
+    deadByMicros = bornMicros;
+  }
+
+  /** All of the history's, oldest first. A life that inherits begins once it has. */
+  static List<StoredLife> read(Moments history, Set<FlagId> flags) {
+    List<StoredLife> lives = new ArrayList<>();
+    var cursor = new HistoryCursor(history.tape, null);
+    HistoryDecoder record = cursor.record;
+    StoredLife life = null;
+    for (boolean first = true; cursor.hasRecord(); cursor.next(), first = false) {
+      int type = cursor.type();
+      if (life != null) {
+        life.take(cursor, flags);
+      }
+      boolean begins =
+          first
+              ? (record.argument() & OPEN_UNBORN) == 0
+              : type == RESTART
+                  ? record.argument() != RESTART_UNBORN
+                  : life == null && type == RESUME;
+      if (begins) {
+        life = new StoredLife(history.tape.history, history.clock(), record);
+        lives.add(life);
+      } else if (type == RESTART) {
+        life = null;
+      }
+    }
+    return lives;
+  }
+
+  private void take(HistoryCursor cursor, Set<FlagId> flags) {
+    HistoryDecoder record = cursor.record;
+    int type = cursor.type();
+    if (type == RESTART) {
+      long found = over ? Math.min(deadByMicros, record.wall()) : record.wall();
+      deadByMicros = clock.checked() ? found : seenMicros;
+      over = true;
+      return;
+    }
+    seenMicros = record.wall();
+    over = type == MARK && record.argument() != MARK_ALIVE;
+    deadByMicros = over ? record.deadBy() : seenMicros;
+    if (type == GAP || type == RESUME) {
+      boolean keyed = flags.stream().anyMatch(flag -> flag.key() != null);
+      unknown = type == GAP || (keyed && record.argument() == RESUME_KEYS_MISSING);
+      lastFallMicros = record.wall();
+      raised.removeIf(any -> type == GAP);
+    } else if (!flags.isEmpty() && (type == RAISE || type == LOWER)) {
+      change(new FlagId(cursor.flag(), null), type == RAISE, flags);
+    } else if (!flags.isEmpty() && (type == RAISE_KEY || type == LOWER_KEY)) {
+      change(new FlagId(cursor.flag(), record.key()), type == RAISE_KEY, flags);
+    }
+  }
+
+  private void change(FlagId flag, boolean value, Set<FlagId> flags) {
+    if (value && flags.contains(flag)) {
+      raised.add(flag);
+    } else if (!value && raised.remove(flag)) {
+      lastFallMicros = seenMicros;
+    }
+  }
+
+  WallTime born() {
+    return new WallTime(clock, bornMicros);
+  }
+
+  /** The last time at which one of the flags may have been up, or null if none ever was. */
+  @Nullable WallTime lastUp() {
+    if (unknown || !raised.isEmpty()) {
+      return new WallTime(clock, deadByMicros);
+    }
+    return lastFallMicros == null ? null : new WallTime(clock, lastFallMicros);
+  }
+}
