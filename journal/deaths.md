@@ -24,7 +24,7 @@ A death is thus two times, last seen and found dead. `FOR` needs the first as a 
 
 `WHILE ALIVE` is `WITHIN 0` for the intervals that a death, or a gap, cut short. Unlike `WITHIN` it rules out no earlier interval of the
 same process, so the index by key cannot prune by it. It later came to rule out
-[every interval of a life that was killed](bugs/kill-of-lock-user-is-false-alarm.md).
+[every interval of a life that was killed](bugs/kill-of-lock-user-is-false-alarm.md), and then [of any life that has ended](outages.md).
 
 ## Judging a head
 

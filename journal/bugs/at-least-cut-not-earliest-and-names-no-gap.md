@@ -17,4 +17,6 @@ Until that history arrives, a checker has the same records as in a run where the
 No other rule of choice helps. If `a`, `b` and `c` all hold the flag, one checker may first have only `a` and `b`, and another only `a` and `c`. Each must report what it has.
 
 **Test.** `TruthfulReportsTest.aCountedCutNamesTheLossOfAProcessThatMayHaveComeFirst` and `aCountedCutWaitsForAHistoryInItsPastToAppear`.
-What is open: `OpenLimitsTest.aCountedCutIsTheSameWhicheverHistoryComesLast`, expected to fail.
+That is a limit. `a` and `c` raise the flag, and have been seen since. In one execution that is all. In the other, `b` raised it between them, on a host whose shipper is away.
+Until that shipper comes, the records are the same, but the first match is `a` with `c` in one and `a` with `b` in the other. Waiting would withhold the first for ever: a count needs no roster, and a process on a roster may never start.
+Either cut is a true match that no other precedes, which `DifferingClocksTest.aCountedCutIsOfTheProcessesThatHadAppeared` asserts.

@@ -1,6 +1,6 @@
 # One slow clock delays every `AT LEAST` detection
 
-Found by the tester of `watches`, a model. **Open.**
+Found by the tester of `watches`, a model. Mended: see "The fix".
 
 **How it showed.** One host's clock was five minutes slow. Its process fitted the glob, and was idle. Two other processes broke `AT LEAST 2`, and no detection came in 30 s.
 It is late, and not lost: it comes when that clock reaches the match's start, or the process ends.
@@ -29,7 +29,10 @@ Both leave the same histories. A checker that does not wait reports `a` and `b` 
 
 Only a clock that never steps, in every event of every probe, would do. That was not built.
 
-**Test.** `OpenLimitsTest.aSlowClockDelaysNoCountedCut`, expected to fail.
+**The fix.** Shippers now check the clocks, so a clock that slow is a [breach](../clock-tolerance.md). In a breach the sweep waits for no sighting, which is the first option above. No other match precedes the one that it reports.
+The two executions show that the choice cannot then be the same on every checker, so the manual says that the first to be stored stands. Outside a breach the wait is at most the tolerance longer.
+
+**Test.** `DifferingClocksTest.aSlowClockDelaysNoCountedCut`.
 
 ## The wait named nobody: mended
 

@@ -7,7 +7,7 @@ Found by the tester of `adapters`, a model.
 **Cause.** A release lowers the flag and then leaves a stamp, which takes two round trips. A kill in between leaves an interval that ended by itself and that nobody
 heard of. `WHILE ALIVE` excused only intervals that were open at the death. No adapter can close that window: in the other order, the stamp would not cover the fall.
 
-**Fix.** Once a process has died without closing its probe, no interval of that life matches one that starts after the death. `Deaths` judges the rest of the life just as it
+**Fix.** Once a process has died without closing its probe, no interval of that life matches one that starts after the death. `Durations` judges the rest of the life just as it
 judges an open interval: by the last sighting and by what the process had heard, with a gap for a long unseen stretch. The verifier, `explain` and the oracle follow.
 A detection is never retracted, so one with an interval that ended before the latest start waits until that process is seen alive or closes its probe.
 A trace's process with no `end` has not died, so it is compared by causality alone once the whole trace has been read.

@@ -1,6 +1,6 @@
 # A match that depends on the last moments of a process is ruled out with no gap
 
-A documented limit. **Mended in part.**
+A documented limit. **Mended, but for takeovers.**
 
 **How it showed.** A shipper looks ten times a second, so a death is known only to lie between two looks. Two processes overlapped for 450 ms that were seen, and one died in the next 100 ms.
 `FOR 500ms` ended `never-held`. So did `WITHIN 2s` for a start 2 s after such a stretch, and `--since` for a time inside it.
@@ -14,7 +14,7 @@ The oracle has the same rule.
 
 **Test.** `LastMomentsTest`, and `DeathsTest` against the oracle.
 
-## A takeover: open
+## A takeover: a limit
 
 A holder is last seen at 0 ms and found dead at 100 ms. Another process starts at 20 ms. These two executions leave the same records:
 
@@ -23,6 +23,6 @@ A holder is last seen at 0 ms and found dead at 100 ms. Another process starts a
 
 A gap for both would fail every crash test of a file lock, a port or a database session, since those are always taken over inside the stretch.
 Being told of the death at once, by a blocking lock, would not separate them: the same exit wakes the shipper and the successor, in either order.
-Nor can any record correct the clocks of hosts that differ: the wall-clock limits are defined by the processes' own clocks.
+Between machines the stretch is wider by [the clocks' tolerance](../clock-tolerance.md#takeovers).
 
-**Test.** `OpenLimitsTest.anOverlapJustBeforeAKillIsNotRuledOut`, expected to fail. `LastMomentsTest.aLockThatTheDeathFreesCanBeTakenOverAtOnce` has the first execution.
+**Test.** `DifferingClocksTest.aStartBetweenTheLastSightingAndTheDeathIsCountedAsATakeover` asserts what is promised: the report counts it. `LastMomentsTest.aLockThatTheDeathFreesCanBeTakenOverAtOnce` has the first execution.

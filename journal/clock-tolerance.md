@@ -1,0 +1,46 @@
+# Judging by clocks that differ
+
+## The problem
+
+`WITHIN`, `FOR`, `WHILE ALIVE`, `--since` and re-arming compared two hosts' times as if they were exact. With one clock five minutes fast, an overlap at the same instant ended `never-held`.
+
+## Where the tolerance goes
+
+The index by key, the spans of `AT LEAST` and the trimming all prune by one latest start on one axis. A tolerance that depends on the pair of hosts does not fit that.
+
+| option | outcome |
+| --- | --- |
+| Carry hosts through every fast path | Rejected. `Succession` retires a holder for all later newcomers, whose hosts it cannot know |
+| Use the tolerance for every pair | Rejected. On one machine, every quick handover under `WITHIN 0ms` would be a gap |
+| Prune by the widest margin, and judge what is left pair by pair | Chosen. `WallLimits` prunes and `Durations` judges. The cost is that intervals within 10 ms of a limit reach the elimination, on one machine too. That cost has not been measured |
+
+With `AT LEAST`, a head that fails was simply left out of the next selection. That was complete only because the start that it failed against was the last one. Now it may be another, so the search also tries the head without that start.
+
+## A breach
+
+A time in a breach could have been taken to say nothing at all. But then no pruning is monotone: an end in a breach is not "too early" though later ends are. A breach covers every reading that any clock gave meanwhile, so a time in it still lies between its two ends.
+Rounding an end up and a start down to those keeps every search monotone, and keeps answers about intervals that are far from the breach.
+
+A breach is found after the checker has passed it, and perhaps dropped intervals by it.
+
+| option | outcome |
+| --- | --- |
+| A gap for each watch that compares clocks | Rejected for kept history. A program whose handovers are all stamped would be `incomplete` for no reason |
+| Remember what the clocks ruled out | Rejected. Whether the clock or a message ruled first differs between checkers, and asking both is what the pruning avoids |
+| Check those watches again from their base | Chosen. The answer is then a function of the histories and the facts. It costs a pass over the run when a breach opens, and another when it closes |
+
+Trimmed history cannot be checked again, so there the first option stands.
+
+## Takeovers
+
+A successor that starts within the tolerance of a death cannot be told from an overlap. As a gap, that would fail every crash test of a quick lock between two machines. So the exception for a short unseen stretch is widened by the tolerance, and the report counts its uses.
+It does not apply in a breach, where the error has no bound.
+
+## The node's clock
+
+A re-arming is timed on a node. With the tolerance always applied, a test on one machine that re-arms right after a match would get a gap. So it applies only to a match whose own processes span machines.
+
+## Tests
+
+`ClocksTest` shows the checker skewed times, and the oracle the true ones. Every detection must be true, every true match must be reported or be a gap or a counted takeover, and a watch that is loosened by twice the tolerance and still has no match must have no gap.
+`DifferingClocksTest` has each boundary, to the millisecond, for all three kinds of matcher.

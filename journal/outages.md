@@ -1,0 +1,47 @@
+# Outages, and clean exits
+
+## The problem
+
+Two verdicts misled, and both came from what the end of a life meant.
+
+- The manual's own `ALL NOT primary@db-* FOR 30s` ended `never-held` after the primary had exited and nobody took over for ten minutes. Time spent dead never counted, so the one watch for an outage could not see the commonest outage.
+- `WHILE ALIVE` excused a kill, but not a clean exit. One correct redeployment gave 80 false alarms.
+
+The second was a matter of deleting a distinction: a life is over or it is not. A detection now says that it was made under that rule, so `verify` still holds older ones to theirs.
+
+## What an outage is made of
+
+| option | outcome |
+| --- | --- |
+| Make a death an event in the index | Rejected. It shifts every position, for all watches, and a history that has ended may still go on |
+| Merge the intervals on both sides of a restart | Rejected. Numbers would differ between `FOR` and other watches, and a base counts intervals by the shape of a part, not by a watch's clauses |
+| Let each interval last only until the restart | Rejected. A process that crashes every ten seconds and never leads would hide an outage of any length |
+| Keep the intervals, and stretch only their wall times | Chosen. An interval that begins a life goes back to when its name last had the flag up. One that ends a life lasts until the name lives again |
+
+Starts and ends still rise along a history, so the elimination needs no change. The one new interval is that of a final death with the flag up. It starts at the history's last position, and a later restart's interval takes its number.
+
+Going back also settles namesakes. A replacement on another host has an interval "from the start". Taken literally, that covers all the time in which its predecessor led, and is a false alarm. It now starts where the predecessor's flag fell.
+If both are in one cut, as `AT LEAST 2 NOT` allows, the later one starts at its own opening, or one name would count twice.
+
+A base had forgotten both things that this needs: the last change of a flag before a restart, and when each earlier life ended. A prelude now keeps them.
+
+## When a live outage is certain
+
+An outage rests on absence: no restart, and no namesake. The first idea was to count time by the sightings of the processes that live. But a primary that restarts while its own shipper is away would then be a false alarm, and those are never retracted.
+So a shipper now says twice a second of each ended history that it has not grown, and an outage waits until every history has been heard of half a second past it, which covers the finding of a new spool.
+A history that its host has listed as ended is not waited for, or a host that had left in good order would hold up every outage.
+
+What remains is a host that has never shipped anything for the run. These two leave the same records for as long as it stays away:
+
+1. The primary dies, and nobody takes over.
+2. The primary dies, and a process of its name leads on a new host, whose shipper has yet to start.
+
+## Time in which nothing lives
+
+That is measured on one clock, over the lives of the whole run. The first version measured from the latest that the start could be, while each head was judged from its own host's view of the start.
+The property test with skewed hosts found a false alarm in four steps: the dark time lay between the two. The measure now covers every place at which the start may lie.
+
+## Tests
+
+The oracle has its own `Downtime`, and so has `verify`. `WithOutages` gives the existing properties scenarios with short lives and watches with `NOT` and `FOR`: whole histories, kills, trimming, re-arming, `AT LEAST`, shared names, and random cuts for `verify`.
+`OutagesTest` has the live cases, one for each row of the manual's table.
