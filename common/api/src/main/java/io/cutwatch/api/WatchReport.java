@@ -1,5 +1,7 @@
 package io.cutwatch.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.TermCount;
@@ -25,7 +27,7 @@ public record WatchReport(
     List<Gap> gaps,
     List<TermCount> terms,
     long takeovers,
-    List<Breach> breaches,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Breach> breaches,
     long detectionCount,
     List<Reported> detections) {
   WatchReport withGapsUpTo(int limit) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.stream.Stream;
@@ -70,6 +71,34 @@ class OutagesTest {
     lead(primary, KILLED + 6 * SECOND);
 
     assertNeverHeld(KILLED + 60 * SECOND, primary);
+  }
+
+  @Test
+  void aHostThatWasAbandonedIsNotWaitedFor() {
+    ScriptedProbe away = run.openLive("other", "fourth", 0);
+    run.sight(KILLED, away);
+    run.sight(KILLED + 31 * SECOND, primary, standby, client);
+    assertThat(run.detections).as("a namesake may lead there").isEmpty();
+
+    var loss = new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned");
+    List<String> roster = List.of("db-1", "db-2", "client", "other");
+    run.checker.factsChanged(
+        new RunFacts(2, roster, false, List.of(), List.of(), List.of(loss), run.clocks));
+    run.settle();
+
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+  }
+
+  @Test
+  void aDoubtAfterTheDeathDoesNotHoldItUp() {
+    lead(standby, KILLED + SECOND);
+    standby.probe().acceptLost();
+    standby.probe().flag("primary").set(false);
+    standby.probe().keyedFlag("owns").set("7", false);
+
+    run.sight(KILLED + 32 * SECOND, primary, standby, client);
+
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
   }
 
   @Test

@@ -158,7 +158,9 @@ final class StoredInterval {
     boolean byItself = !open && cursor.type() != GAP && cursor.type() != RESTART;
     // Only a full spool is recorded as it happens. Other gaps may stand for earlier changes.
     boolean belated = cursor.type() == GAP && record.argument() != GAP_NO_SPACE;
-    long held = Math.max(sighted, belated ? wallBefore : record.wall());
+    long down =
+        holdsWhileDown && open ? Objects.requireNonNullElse(entry.endMicros(), NO_WALL) : NO_WALL;
+    long held = Math.max(Math.max(sighted, down), belated ? wallBefore : record.wall());
     end = new End(record.time(), until, open, cursor.isFinal(), byItself, aliveMicros, held, death);
     require(
         entry.from() < entry.until() && entry.until() <= until,

@@ -85,6 +85,11 @@ final class FakeSpool implements Spools.History {
     return wallMicros <= endedAtMicros && (next == null ? length : next.getValue()) <= maxLength;
   }
 
+  /** Whether so many bytes have the history's end, and that time has come. */
+  boolean wasDown(long wallMicros, long withLength) {
+    return ended && withLength == length && wallMicros <= clock.wallMicros();
+  }
+
   @Override
   public String process() {
     return history.name();

@@ -62,11 +62,18 @@ final class Promises {
     return world.custody.leastQuorum() - damagedNodes.size();
   }
 
-  /** A store tells only of bytes that were written, and of times at which the process lived. */
+  /**
+   * A store tells only of bytes that were written, and of times at which the process lived or, with
+   * all of an ended history, was down.
+   */
   void checkGrowth(long history, long length, long aliveMicros) {
     FakeSpool spool = world.spool(history);
     require(length <= spool.length(), "a store reported bytes that were never written");
-    require(aliveMicros == 0 || spool.wasAlive(aliveMicros, length), "a false sighting");
+    require(
+        aliveMicros == 0
+            || spool.wasAlive(aliveMicros, length)
+            || spool.wasDown(aliveMicros, length),
+        "a false sighting");
     confirmed.merge(history, length, Math::max);
   }
 

@@ -389,7 +389,7 @@ public final class RunIndex {
     return facts.hasEveryList();
   }
 
-  boolean hasLostAHost() {
+  public boolean hasLostAHost() {
     return lostAHost;
   }
 

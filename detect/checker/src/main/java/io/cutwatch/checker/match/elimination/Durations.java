@@ -9,9 +9,11 @@ import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.Gap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +52,7 @@ final class Durations {
   /** A history that may yet move the start of an outage. */
   private @Nullable Timeline unheard;
 
-  private boolean askedWhatItHeard;
+  private final Set<Timeline> asked = new HashSet<>();
 
   Durations(WatchContext watch, List<? extends Intervals> parts) {
     this.watch = watch;
@@ -143,11 +145,9 @@ final class Durations {
     return limits.whileAlive() && !start.isOpening() ? lasted.and(livesUntilStart(head)) : lasted;
   }
 
-  /** Whether the times at which its process was seen leave it open if the head passes. */
-  boolean turnsOnWhatItHeard(Intervals head) {
-    askedWhatItHeard = false;
-    judge(head);
-    return askedWhatItHeard;
+  /** Whether the times at which its process was seen left it open, when the head was judged. */
+  boolean askedWhatItHeard(Intervals head) {
+    return asked.contains(head.timeline());
   }
 
   private Moment onNodesClock(long micros) {
@@ -173,7 +173,8 @@ final class Durations {
     if (end.latestMicros() < needed.earliestOn(process)) {
       return Lasted.NO;
     }
-    Timeline late = outages.unheardBy(Math.min(end.latestMicros(), needed.latestOn(process)));
+    Timeline late =
+        outages.unheardBy(process, Math.min(end.latestMicros(), needed.latestOn(process)));
     if (late != null) {
       return Lasted.awaiting(late);
     }
@@ -254,7 +255,7 @@ final class Durations {
   }
 
   private KnownLifetime lifetime(Timeline process, long end, long seenMicros) {
-    askedWhatItHeard = true;
+    asked.add(process);
     return KnownLifetime.of(process, end, seenMicros, parts, watch.handoffs().cones());
   }
 

@@ -82,9 +82,14 @@ public final class Lifetimes implements Hazard {
       return false;
     }
     var durations = new Durations(watch, heads);
-    return heads.stream()
-        .anyMatch(
-            head -> durations.turnsOnWhatItHeard(head) && !isFinal(head, durations.judge(head)));
+    for (Intervals head : heads) {
+      Lasted lasted = durations.judge(head);
+      boolean isLostHistory = lasted.answer() == Answer.LOST && lasted.gap() == null;
+      if (durations.askedWhatItHeard(head) && !isLostHistory && !isFinal(head, lasted)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isFinal(Intervals head, Lasted lasted) {

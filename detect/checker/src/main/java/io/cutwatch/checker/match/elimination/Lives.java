@@ -100,10 +100,15 @@ final class Lives {
   @Nullable Timeline unheardBy(long wallMicros) {
     if (surveyedVersion != run.version()) {
       surveyedVersion = run.version();
-      leastHeard = isAllRead() ? null : findLeastHeard();
+      leastHeard = isAllRead() ? null : leastHeardOf(run.all());
     }
+    return leastHeard == null ? null : unheardAmong(List.of(leastHeard), wallMicros);
+  }
+
+  @Nullable Timeline unheardAmong(List<Timeline> histories, long wallMicros) {
+    Timeline least = leastHeardOf(histories);
     long needed = run.clocks().latest(wallMicros, DISCOVERY_MICROS, Distance.APART);
-    return leastHeard != null && heardThrough(leastHeard) < needed ? leastHeard : null;
+    return least != null && heardThrough(least) < needed ? least : null;
   }
 
   private boolean isAllRead() {
@@ -111,12 +116,8 @@ final class Lives {
         && run.all().stream().noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0);
   }
 
-  private @Nullable Timeline findLeastHeard() {
-    Timeline least = null;
-    for (Timeline process : run.all()) {
-      least = least == null || heardThrough(process) < heardThrough(least) ? process : least;
-    }
-    return least;
+  private static @Nullable Timeline leastHeardOf(List<Timeline> histories) {
+    return histories.stream().min(Comparator.comparingLong(Lives::heardThrough)).orElse(null);
   }
 
   /** A trace's processes appear in no order, but the trace soon ends. */

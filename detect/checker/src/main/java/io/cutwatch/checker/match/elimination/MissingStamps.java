@@ -32,7 +32,8 @@ final class MissingStamps implements Hazard {
     parts.stream().filter(MissingStamps::isTainted).forEach(p -> hidden.addStart(p.timedStart()));
     List<Obstacle> found = new ArrayList<>();
     for (Intervals head : parts) {
-      Answer answer = head.mayEnd() ? hidden.mayInclude(lastKnown(head)) : Answer.NO;
+      Answer answer =
+          head.mayEnd() && !isLiveOutage(head) ? hidden.mayInclude(lastKnown(head)) : Answer.NO;
       TimedPoint doubt = answer == Answer.LOST ? hidden.culprit() : null;
       if (doubt != null) {
         found.add(obstacleOf(doubt, head, parts));
@@ -41,6 +42,11 @@ final class MissingStamps implements Hazard {
       }
     }
     return found;
+  }
+
+  /** It matches only if its name stayed down until after every start, in real time. */
+  private boolean isLiveOutage(Intervals head) {
+    return head.isOpen() && !head.timeline().isScripted() && watch.outages().outlastsItsLife(head);
   }
 
   private static boolean isTainted(Intervals part) {

@@ -93,14 +93,25 @@ public final class Outages {
         return namesake;
       }
     }
-    return lives.unheardBy(born);
+    return unheardBy(head.timeline(), born);
   }
 
-  @Nullable Timeline unheardBy(long wallMicros) {
-    return lives.unheardBy(wallMicros);
+  /**
+   * A history whose host may yet show that the process's name lived by this time. Which histories
+   * an abandoned host had is not known before the finish, so then only the name's own are waited
+   * for.
+   */
+  @Nullable Timeline unheardBy(Timeline process, long wallMicros) {
+    Timeline any = lives.unheardBy(wallMicros);
+    return any != null && run.hasLostAHost() && !process.isScripted()
+        ? lives.unheardAmong(run.named(process.process()), wallMicros)
+        : any;
   }
 
-  /** The same, or any history at all while a process of the run may have yet to appear. */
+  /**
+   * One whose host may yet show that any process lived by then, or any at all while a process of
+   * the run may have yet to appear.
+   */
   @Nullable Timeline unheardOrAbsentBy(long wallMicros) {
     Set<String> roster = run.roster();
     boolean allHere =
