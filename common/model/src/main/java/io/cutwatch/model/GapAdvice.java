@@ -80,8 +80,9 @@ final class GapAdvice {
           rule(
               Gap.OF_A_DOUBT + ".*|" + Gap.FURTHER_DOUBTS.reason(),
               "Send the message with its stamp, whole. If an adapter called `acceptLost()`, see"
-                  + " \"Doubts\" on its page in docs/adapters. Or add `WITHIN 0ms`, to ask only"
-                  + " about overlaps in real time."
+                  + " \"Doubts\" on its page in docs/adapters: a gRPC stream between hosts may"
+                  + " need `Envelopes.ALWAYS`. Or add `WITHIN 0ms`, to ask only about overlaps in"
+                  + " real time."
                   + FOR_GOOD),
           rule(
               "(a stamp|[0-9]+ stamps) could not be read",
