@@ -1,6 +1,6 @@
 # A host with no registered shipper can hide a history
 
-Admitted by the developers, who are models, when they built [finishing](../finishing.md). **It is open, and no fix is possible within the promises.**
+Admitted by the developers, who are models, when they built [finishing](../finishing.md). **It is a limit: no fix is possible within the promises.**
 
 **How it shows.** A process runs on a machine whose shipper never started, or was forgotten. Its name also has a history elsewhere, and nobody receives its stamps. The run can end `never-held`.
 
@@ -12,5 +12,6 @@ The same pair shows why **one dead shipper holds up every run**: put the second 
 first execution does so in the second. Only a user knows better, and can say so beforehand with `forget`, or with `only_these_hosts` as the run starts.
 
 **What narrows it.** A host now leaves the list only by its own spool's word, or by a user's. A run's `hosts` makes it wait for a machine that has not registered.
+A report with a `never-held` now names the hosts that it covers, so that a user can see that one is missing.
 
-**Tests,** expected to fail: `HostIdentityTest.aSecondHistoryOnAHostWithNoShipperPreventsNeverHeld` and `aDeadShipperOfAnIdleHostHoldsUpNoVerdict`.
+**Tests.** `HostIdentityTest.aVerdictNamesTheHostsThatItCovers` and `aHostWithNoShipperThatTheRunNamesPreventsNeverHeld`. Expected to fail: `aDeadShipperOfAnIdleHostHoldsUpNoVerdict`.

@@ -360,6 +360,11 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
+  public synchronized @Nullable List<String> coveredHosts(String run) {
+    return shown().run(run).coveredHosts();
+  }
+
+  @Override
   public synchronized List<HostId> awaitedHosts(String run) {
     RunRecord record = shown().runs.get(run);
     return record == null ? List.of() : record.awaitedHosts();

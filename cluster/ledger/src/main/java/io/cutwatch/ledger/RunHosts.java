@@ -1,5 +1,7 @@
 package io.cutwatch.ledger;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
 import static io.cutwatch.wire.HostId.UNKNOWN_SPOOL;
 
 import io.cutwatch.model.BadInputException;
@@ -33,6 +35,9 @@ final class RunHosts {
   }
 
   private final Map<String, Map<Long, State>> byName = new TreeMap<>();
+
+  /** The names of those that retired before the finish. A catalog before version 7 has none. */
+  private final TreeSet<String> retired = new TreeSet<>();
 
   /** Takes a host from a catalog before version 6, which knew no spools. */
   void restore(String name, State state) {
@@ -78,6 +83,9 @@ final class RunHosts {
 
   /** Lets a spool go before the finish. */
   void release(HostId host) {
+    if (awaits(host)) {
+      retired.add(host.name());
+    }
     Map<Long, State> spools = spoolsOf(host.name());
     if (spools.remove(host.spool(), State.NAMED) && !spools.containsValue(State.NAMED)) {
       spools.put(UNKNOWN_SPOOL, State.NAMED);
@@ -121,6 +129,13 @@ final class RunHosts {
     return byName.keySet().stream()
         .flatMap(name -> awaitedSpools(name).stream().map(spool -> new HostId(name, spool)))
         .toList();
+  }
+
+  /** The names of those that have said that their spools hold no more. */
+  List<String> covered() {
+    Stream<String> confirmed =
+        byName.keySet().stream().filter(name -> known(name).containsValue(State.CONFIRMED));
+    return Stream.concat(confirmed, retired.stream()).distinct().sorted().toList();
   }
 
   boolean awaitsName(String name) {

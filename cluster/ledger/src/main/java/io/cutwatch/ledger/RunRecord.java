@@ -420,6 +420,10 @@ final class RunRecord {
     watches.values().forEach(WatchRecord::reopenAll);
   }
 
+  @Nullable List<String> coveredHosts() {
+    return onlyNamedHosts ? null : spools.covered();
+  }
+
   List<HostId> awaitedHosts() {
     return spools.awaited();
   }

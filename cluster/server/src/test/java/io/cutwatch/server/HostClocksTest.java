@@ -1,5 +1,6 @@
 package io.cutwatch.server;
 
+import static io.cutwatch.api.Verdict.INCOMPLETE;
 import static io.cutwatch.api.Verdict.NEVER_HELD;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -52,7 +53,7 @@ class HostClocksTest extends HostFixture {
     ship("other", "other");
     finish(RUN);
 
-    finalWatch(RUN);
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(INCOMPLETE);
     assertThat(clocks().toleranceMicros()).isEqualTo(Clocks.DEFAULT_TOLERANCE_MICROS);
     assertThat(clocks().breaches())
         .singleElement()

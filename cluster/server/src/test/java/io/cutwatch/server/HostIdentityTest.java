@@ -1,5 +1,7 @@
 package io.cutwatch.server;
 
+import static io.cutwatch.api.Verdict.INCOMPLETE;
+import io.cutwatch.api.RunFinish;
 import static io.cutwatch.api.Verdict.DETECTED;
 import static io.cutwatch.api.Verdict.NEVER_HELD;
 import static io.cutwatch.node.Patience.PATIENCE;
@@ -210,21 +212,31 @@ class HostIdentityTest extends HostFixture {
     assertThat(cluster.run(RUN).facts().unconfirmedHosts()).containsExactly("h");
   }
 
+  /** A host that never had a shipper leaves no trace in the cluster. */
   @Test
-  @ExpectedToFail(
-      value = "a host that never had a shipper leaves no trace in the cluster",
-      withExceptions = AssertionError.class)
-  void aSecondHistoryOnAHostWithNoShipperPreventsNeverHeld() throws Exception {
+  void aVerdictNamesTheHostsThatItCovers() throws Exception {
     ship("h", "spool");
     start(RUN);
+    assertThat(ship("retired", "retired").retire(PATIENCE)).isTrue();
     liveHarmlessly(RUN, "spool");
     live(RUN, "never-shipped", "b", true);
     finish(RUN);
-    if (!cluster.client.awaitVerdicts(RUN, PATIENCE)) {
-      throw new IllegalStateException("the run has no verdict");
-    }
 
-    assertThat(cluster.client.report(RUN, 0).watches().get(0).verdict()).isNotEqualTo(NEVER_HELD);
+    assertThat(cluster.finalReport(RUN).hosts()).containsExactly("h", "retired");
+  }
+
+  @Test
+  void aHostWithNoShipperThatTheRunNamesPreventsNeverHeld() throws Exception {
+    ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    live(RUN, "late", "b", true);
+    cluster.client.finishRun(RUN, new RunFinish(null, List.of("late")));
+    awaitListsBut(RUN, 1);
+    assertThat(cluster.client.report(RUN, 0).verdict()).isEqualTo(INCOMPLETE);
+
+    ship("late", "late");
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
   }
 
   @Test

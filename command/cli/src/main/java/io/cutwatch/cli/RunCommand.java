@@ -1,5 +1,6 @@
 package io.cutwatch.cli;
 
+import io.cutwatch.cli.options.ClockToleranceOption;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
@@ -64,6 +65,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Mixin RosterOptions rosterOptions;
   @Mixin StampsOption stamps;
+  @Mixin ClockToleranceOption clockTolerance;
   @Mixin ReportOptions report;
 
   private volatile @Nullable Instant signalledAt;
@@ -87,7 +89,7 @@ final class RunCommand implements Callable<Integer> {
                 run,
                 DiskTable::spillingLedger)) {
       node.startRun(
-          run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()));
+          run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()).tolerating(clockTolerance.duration));
       int programStatus = watchProgram(node, run, scratch.resolve("spool"));
       node.finishRun(run, RunFinish.of(roster));
       List<RunError> errors = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.List;
 
@@ -11,6 +12,8 @@ import java.util.List;
  * @param lastSequence the sequence number of the run's latest detection, or 0
  * @param offRoster processes that hosts have listed, though the roster lacks them. Variables bind
  *     them, and {@code ALL} leaves them out
+ * @param hosts those whose shippers have vouched for their spools. No verdict covers a process on
+ *     another machine. Null if the run was limited to some hosts as it started
  */
 public record Report(
     String run,
@@ -18,7 +21,11 @@ public record Report(
     boolean settled,
     long lastSequence,
     List<WatchReport> watches,
-    List<String> offRoster) {
+    List<String> offRoster, @Nullable List<String> hosts) {
+  public Report(String run, boolean finished, boolean settled, long lastSequence, List<WatchReport> watches, List<String> offRoster) {
+    this(run, finished, settled, lastSequence, watches, offRoster, null);
+  }
+
   /** The same with no more than so many gaps for each watch. */
   public Report withGapsUpTo(int limit) {
     return with(watches.stream().map(watch -> watch.withGapsUpTo(limit)).toList());
@@ -26,7 +33,7 @@ public record Report(
 
   /** The same with these watches in place of its own. */
   public Report with(List<WatchReport> shown) {
-    return new Report(run, finished, settled, lastSequence, shown, offRoster);
+    return new Report(run, finished, settled, lastSequence, shown, offRoster, hosts);
   }
 
   /** The most pressing verdict of any watch. */

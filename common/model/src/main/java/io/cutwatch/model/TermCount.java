@@ -13,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  *     added
  * @param suggestion for a term that never held, the nearest flag that the run has, spelled as in a
  *     watch
+ * @param raisedTwice in how many intervals a second thread raised its flag, with any key, while
+ *     that was true. No watch sees such a raise
  */
-public record TermCount(String term, long held, boolean heldIsBound, @Nullable String suggestion) {
+public record TermCount(String term, long held, boolean heldIsBound, @Nullable String suggestion, long raisedTwice) {
   public TermCount(String term, long held, @Nullable String suggestion) {
-    this(term, held, false, suggestion);
+    this(term, held, false, suggestion, 0);
   }
 
   /** Every share of a watch counts all of a term's rises, so the highest count is the latest. */
   static List<TermCount> highest(Stream<TermCount> counts) {
     Map<String, TermCount> terms = new LinkedHashMap<>();
-    counts.forEach(count -> terms.merge(count.term, count, (a, b) -> a.held >= b.held ? a : b));
+    counts.forEach(count -> terms.merge(count.term, count, (a, b) -> a.held + a.raisedTwice >= b.held + b.raisedTwice ? a : b));
     return List.copyOf(terms.values());
   }
 }

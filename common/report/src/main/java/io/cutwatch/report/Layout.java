@@ -12,7 +12,7 @@ import java.util.List;
 
 /** What a report says of each watch, in which order, and how much of a long list it shows. */
 final class Layout {
-  private static final int NAMED_OFF_ROSTER = 3;
+  private static final int MAX_NAMED = 3;
 
   private final Page page;
   private final int maxRows;
@@ -39,15 +39,27 @@ final class Layout {
         + (counts.isEmpty() ? "" : ": " + String.join(", ", counts))
         + "."
         + state
+        + coverage(report)
         + (report.offRoster().isEmpty() ? "" : " " + offRoster(report.offRoster()));
   }
 
+  /** A process on a machine with no shipper leaves no trace, so only the user can miss its host. */
+  private static String coverage(Report report) {
+    List<String> hosts = report.hosts();
+    boolean neverHeld = report.watches().stream().anyMatch(w -> w.verdict() == Verdict.NEVER_HELD);
+    return hosts == null || hosts.isEmpty() || !neverHeld
+        ? ""
+        : " That covers " + Units.count(hosts.size(), "host") + ": " + someOf(hosts);
+  }
+
   static String offRoster(List<String> processes) {
-    List<String> shown = processes.stream().limit(NAMED_OFF_ROSTER).map(SafeText::of).toList();
-    int more = processes.size() - shown.size();
-    return "Not on the roster, so bound by variables but left out of ALL: "
-        + String.join(", ", shown)
-        + (more == 0 ? "." : " and " + Units.number(more) + " more.");
+    return "Not on the roster, so bound by variables but left out of ALL: " + someOf(processes);
+  }
+
+  private static String someOf(List<String> names) {
+    List<String> shown = names.stream().limit(MAX_NAMED).map(SafeText::of).toList();
+    int more = names.size() - shown.size();
+    return String.join(", ", shown) + (more == 0 ? "." : " and " + Units.number(more) + " more.");
   }
 
   void watch(WatchReport watch) {
@@ -129,13 +141,22 @@ final class Layout {
             ? terms
             : terms.stream().sorted(Comparator.comparing(TermCount::held)).limit(maxRows).toList();
     for (TermCount term : shown) {
-      table.add(
-          term.term(),
-          held(term),
-          term.suggestion() == null ? "" : "did you mean " + term.suggestion() + "?");
+      table.add(term.term(), held(term), hint(term));
     }
     page.table(table);
     more(page, terms.size() - maxRows);
+    if (terms.stream().anyMatch(term -> term.raisedTwice() > 0)) {
+      page.sentence(
+          "A flag belongs to its process, so no watch sees two threads of one process overlap."
+              + " If they must not, that count is a bug; a probe for each thread will show it.");
+    }
+  }
+
+  private static String hint(TermCount term) {
+    if (term.raisedTwice() > 0) {
+      return Units.count(term.raisedTwice(), "time") + ", a second thread raised it while true";
+    }
+    return term.suggestion() == null ? "" : "did you mean " + term.suggestion() + "?";
   }
 
   private static String held(TermCount term) {

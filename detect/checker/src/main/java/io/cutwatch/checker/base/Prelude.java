@@ -1,5 +1,7 @@
 package io.cutwatch.checker.base;
 
+import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
+import java.util.TreeMap;
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryFormat.DAMAGE;
 import static io.cutwatch.history.HistoryFormat.FLAG;
@@ -112,6 +114,7 @@ final class Prelude {
   private @Nullable Kept lastDoubt;
   private long endMark = MARK_ALIVE;
   private long unstamped;
+  private final Map<Long, Long> raisedTwiceByFlag = new TreeMap<>();
   private long lastEvent;
   private long wallBefore;
 
@@ -163,6 +166,7 @@ final class Prelude {
       }
       case MARK -> endMark = record.argument() == MARK_ALIVE ? endMark : record.argument();
       case UNSTAMPED -> unstamped += record.argument();
+      case RAISED_TWICE -> raisedTwiceByFlag.merge(record.argument(), record.count(), Long::sum);
       default -> {
         // The replay has the flags' names.
       }
@@ -279,6 +283,7 @@ final class Prelude {
     }
     all.sort(Comparator.comparingLong(Kept::offset));
     all.forEach(this::write);
+    raisedTwiceByFlag.forEach((flag, count) -> out.number(HistoryFormat.extendedHead(RAISED_TWICE)).number(flag).number(count));
     if (unstamped > 0) {
       head(UNSTAMPED, unstamped);
     }

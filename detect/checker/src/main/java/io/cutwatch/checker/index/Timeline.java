@@ -59,6 +59,9 @@ public final class Timeline extends IndexedRecords {
   /** For each flag, how often it was raised, then how often lowered. */
   private long[] changes = {};
 
+  /** For each plain flag, what the records of that name add up to. */
+  private long[] raisedTwice = {};
+
   /** The changes that the prelude which it read left out: see {@link Base#omittedChanges}. */
   private long[] omitted;
 
@@ -104,7 +107,7 @@ public final class Timeline extends IndexedRecords {
         }
       }
       case UNSTAMPED -> unstamped += record.argument();
-      case RAISED_TWICE -> declared.flag(RAISE, record.argument());
+      case RAISED_TWICE -> countRaisedTwice(declared.flag(RAISE, record.argument()), record.count());
       default -> throw new IllegalArgumentException("no record has type " + type);
     }
   }
@@ -162,6 +165,16 @@ public final class Timeline extends IndexedRecords {
       changes = Arrays.copyOf(changes, index + index / 4 + 1);
     }
     changes[index]++;
+  }
+
+  private void countRaisedTwice(int flag, long count) {
+    raisedTwice = flag < raisedTwice.length ? raisedTwice : Arrays.copyOf(raisedTwice, flag + 1);
+    raisedTwice[flag] += count;
+  }
+
+  /** In how many intervals a second thread raised the name of this plain flag, with any key. */
+  public long raisedTwice(int flag) {
+    return flag >= 0 && flag < raisedTwice.length ? raisedTwice[flag] : 0;
   }
 
   public long changeCount(int flag, boolean raised) {
@@ -365,6 +378,7 @@ public final class Timeline extends IndexedRecords {
         .put(unstamped)
         .put(deadBy);
     out.put(changes, changes.length).put(omitted, omitted.length);
+    out.put(raisedTwice, raisedTwice.length);
     breaks.save(out);
     run.frontier().save(out, number);
   }
@@ -383,6 +397,7 @@ public final class Timeline extends IndexedRecords {
     omitted = in.nextLongs();
     omittedByFlag = new long[0];
     IntStream.range(0, declared.flagCount).forEach(this::fileOmitted);
+    raisedTwice = in.nextLongs();
     breaks.load(in);
     run.frontier().load(in, number);
     run.frontier().readThrough(number, known());

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.base;
 
+import io.cutwatch.model.TermCount;
+import io.cutwatch.probe.KeyedFlag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -40,6 +42,30 @@ class AfterABaseTest extends ScriptedBases {
     catchUp();
 
     assertThat(detections).flatMap(Detection::cut).map(CutEntry::interval).containsExactly(301L);
+  }
+
+  @Test
+  void theRaisesOfASecondThreadAreCountedAcrossABase() throws InterruptedException {
+    KeyedFlag lock = open("a").probe().keyedFlag("lock");
+    var watch = new WatchSpec("w", "lock[$k]@$a AND lock[$k]@$b", null);
+    checker.addWatch(watch);
+    holdTwice(lock, 300);
+    checker = checkerAt(makeBase());
+    checker.addWatch(watch);
+    holdTwice(lock, 5);
+    catchUp();
+
+    assertThat(checker.progress("w").terms()).map(TermCount::raisedTwice).containsOnly(305L);
+  }
+
+  private static void holdTwice(KeyedFlag lock, int times) throws InterruptedException {
+    for (int time = 0; time < times; time++) {
+      lock.set(7, true);
+      Thread second = new Thread(() -> lock.set(7, true));
+      second.start();
+      second.join();
+      lock.set(7, false);
+    }
   }
 
   @Test

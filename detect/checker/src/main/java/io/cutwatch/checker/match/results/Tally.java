@@ -41,11 +41,14 @@ public final class Tally {
    */
   public TermCount count(boolean blind, @Nullable String suggestion) {
     long held = uncounted + keys.of(term);
+    long raisedTwice = 0;
+    int name = run.flagNames().find(term.flag(), false);
     for (Timeline process : processes()) {
       held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
       held += term.negated() ? process.breaks().freshStarts() : 0;
+      raisedTwice += process.raisedTwice(name);
     }
-    return new TermCount(term.toString(), held, blind && term.key() instanceof Name, suggestion);
+    return new TermCount(term.toString(), held, blind && term.key() instanceof Name, suggestion, raisedTwice);
   }
 
   /** It compares the name with every other, so it is made again only when there are more. */
