@@ -31,7 +31,7 @@ def start_millis() -> int:
     return start_micros() // 1000
 
 
-def origin(root: Path) -> tuple[int, int, int]:
+def provenance(root: Path) -> tuple[int, int, int]:
     """That of a history which starts now under this spool root."""
     directory = root.stat()
     return _signed_hash(boot_id()), _signed_hash(f"{directory.st_dev} {directory.st_ino}"), start_micros()

@@ -12,7 +12,7 @@ from .atomic import Step
 VERSION = 3
 MARK_CLOSED = 1
 MARK_SEALED = 2
-OPEN_UNBORN, OPEN_ORIGIN = 4, 8
+OPEN_UNBORN, OPEN_PROVENANCE = 4, 8
 DAMAGE_DOUBT = 1
 GAP_NO_SPACE, GAP_UNRECORDED = 0, 1
 
@@ -50,7 +50,7 @@ class Identity(NamedTuple):
     process: str
     host: str
     unborn: bool = False
-    origin: tuple[int, ...] = ()
+    provenance: tuple[int, ...] = ()
     """The machine, the spool root, and the wall clock less the monotonic one."""
 
 
@@ -155,11 +155,11 @@ class Writer:
     def open(self, identity: Identity) -> None:
         self.state.wall = self._wall_micros()
         self.state.unborn = identity.unborn
-        bits = identity.direct + OPEN_UNBORN * identity.unborn + OPEN_ORIGIN * bool(identity.origin)
+        bits = identity.direct + OPEN_UNBORN * identity.unborn + OPEN_PROVENANCE * bool(identity.provenance)
         self.records += Record.OPEN.head(bits) + encoding.varint(VERSION)
         self.records += encoding.history_id(identity.history) + encoding.text(identity.process)
         self.records += encoding.text(identity.host) + b"".join(
-            map(encoding.signed, (self.state.wall, *identity.origin))
+            map(encoding.signed, (self.state.wall, *identity.provenance))
         )
 
     def peer(self, history: int) -> int | None:

@@ -236,7 +236,7 @@ class _Opener:
 
     def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], inherits: bool) -> Recorder:
         host = encoding.storable(os.uname().nodename)
-        identity = Identity(self.direct, history, self.process, host, inherits, boot.origin(self.directory.parent))
+        identity = Identity(self.direct, history, self.process, host, inherits, boot.provenance(self.directory.parent))
         return Recorder(self.run, identity, file, file.state(), file.entries(), wall_micros)
 
     def _check_unfinished(self) -> None:

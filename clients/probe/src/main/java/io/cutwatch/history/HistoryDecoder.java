@@ -73,7 +73,7 @@ public final class HistoryDecoder {
   private int keyOffset;
   private int keyLength;
   private String host = "";
-  private @Nullable Origin origin;
+  private @Nullable Provenance provenance;
 
   /** Goes on from a record boundary at which a decoder had this state. */
   public void resume(boolean direct, long time, long position, long wall) {
@@ -230,8 +230,8 @@ public final class HistoryDecoder {
     text = utf8(varint());
     host = utf8(varint());
     long openedAt = signed();
-    boolean hasOrigin = (argument & HistoryFormat.OPEN_ORIGIN) != 0;
-    origin = hasOrigin ? new Origin(signed(), signed(), signed()) : null;
+    boolean hasProvenance = (argument & HistoryFormat.OPEN_PROVENANCE) != 0;
+    provenance = hasProvenance ? new Provenance(signed(), signed(), signed()) : null;
     if (!cutShort()) {
       resume((argument & OPEN_DIRECT) != 0, 0, 0, openedAt);
     }
@@ -413,8 +413,8 @@ public final class HistoryDecoder {
   }
 
   /** OPEN: where the history was written. */
-  public Origin origin() {
-    return origin == null ? Origin.named(host) : origin;
+  public Provenance provenance() {
+    return provenance == null ? Provenance.named(host) : provenance;
   }
 
   public long keyNumber() {

@@ -22,7 +22,7 @@ package io.cutwatch.history;
  *
  * type       argument     fields                                          event
  * OPEN       OPEN_ bits   version, id, process, host, signed wall;        no
- *                         with OPEN_ORIGIN, the three signed numbers of an {@link Origin}
+ *                         with OPEN_PROVENANCE, the three signed numbers of a {@link Provenance}
  * PEER       0            id; takes the next peer number                  no
  * FLAG       0            name; takes the next flag number                no
  * RAISE      flag         wall                                            yes
@@ -112,8 +112,8 @@ public final class HistoryFormat {
   /** There is no interval until a RESUME, since the process first hears what it inherits. */
   public static final int OPEN_UNBORN = 4;
 
-  /** The record ends with the history's {@link Origin}. */
-  public static final int OPEN_ORIGIN = 8;
+  /** The record ends with the history's {@link Provenance}. */
+  public static final int OPEN_PROVENANCE = 8;
 
   /** A stamp arrived, and made no sense. */
   public static final int DAMAGE_UNREADABLE = 0;

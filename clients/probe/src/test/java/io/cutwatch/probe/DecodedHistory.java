@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryFormat;
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ final class DecodedHistory {
   /** What the latest seal says. */
   Death death;
 
-  Origin origin;
+  Provenance provenance;
 
   private final ByteBuffer in;
   private final List<Long> peers = new ArrayList<>();
@@ -113,8 +113,8 @@ final class DecodedHistory {
     String process = text(varint());
     text(varint());
     wall = signed();
-    if ((bits & HistoryFormat.OPEN_ORIGIN) != 0) {
-      origin = new Origin(signed(), signed(), signed());
+    if ((bits & HistoryFormat.OPEN_PROVENANCE) != 0) {
+      provenance = new Provenance(signed(), signed(), signed());
     }
     return "open " + process;
   }

@@ -1,7 +1,5 @@
 package io.cutwatch.ledger;
 
-import java.util.stream.Stream;
-import java.util.TreeSet;
 import static io.cutwatch.wire.HostId.UNKNOWN_SPOOL;
 
 import io.cutwatch.model.BadInputException;
@@ -11,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The hosts of a run. Each spool under a name stands for itself, since only its own shipper can say

@@ -1,14 +1,14 @@
 package io.cutwatch.server;
 
-import static io.cutwatch.api.Verdict.INCOMPLETE;
-import io.cutwatch.api.RunFinish;
 import static io.cutwatch.api.Verdict.DETECTED;
+import static io.cutwatch.api.Verdict.INCOMPLETE;
 import static io.cutwatch.api.Verdict.NEVER_HELD;
 import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Abandon;
+import io.cutwatch.api.RunFinish;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.spool.Spool;

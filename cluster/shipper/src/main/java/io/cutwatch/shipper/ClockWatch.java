@@ -1,6 +1,6 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
@@ -38,12 +38,12 @@ final class ClockWatch {
   /** As {@link Requests#add(HostRequest, Runnable)}. */
   final BiConsumer<HostRequest, Runnable> requests;
 
-  private final Supplier<@Nullable Origin> source;
+  private final Supplier<@Nullable Provenance> source;
   private final Redialer<TimekeeperLink> timekeepers;
   private final Map<String, RunClock> runs = new LinkedHashMap<>();
 
   /** Null if the histories are not from a clock, and then there is nothing to watch. */
-  private @Nullable Origin latest;
+  private @Nullable Provenance latest;
 
   private long lookedAtWallMicros;
   private String cluster = "";
@@ -54,7 +54,7 @@ final class ClockWatch {
   ClockWatch(
       String host,
       Clock clock,
-      Supplier<@Nullable Origin> source,
+      Supplier<@Nullable Provenance> source,
       Link.Dialer dialer,
       BiConsumer<HostRequest, Runnable> requests) {
     this.host = host;
@@ -139,8 +139,8 @@ final class ClockWatch {
   void lookForStep() {
     long beforeWallMicros = lookedAtWallMicros;
     lookedAtWallMicros = clock.wallMicros();
-    Origin now = Objects.requireNonNull(source.get());
-    if (!now.sharesClock(origin())) {
+    Provenance now = Objects.requireNonNull(source.get());
+    if (!now.sharesClock(provenance())) {
       latest = now;
       runs.values().forEach(run -> run.clockWasSet(beforeWallMicros));
       timekeepers.links().forEach(TimekeeperLink::clockWasSet);
@@ -148,7 +148,7 @@ final class ClockWatch {
   }
 
   /** As of the last look. */
-  Origin origin() {
+  Provenance provenance() {
     return Objects.requireNonNull(latest);
   }
 
@@ -180,7 +180,7 @@ final class ClockWatch {
   }
 
   Message question(@Nullable ClockReading reading, List<String> runNames) {
-    return new Message.ClockQuestion(host, origin().machine(), reading, runNames);
+    return new Message.ClockQuestion(host, provenance().machine(), reading, runNames);
   }
 
   List<String> runsToCompare(TimekeeperLink link) {

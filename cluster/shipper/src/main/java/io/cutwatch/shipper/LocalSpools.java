@@ -2,7 +2,7 @@ package io.cutwatch.shipper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.spool.Host;
 import io.cutwatch.probe.spool.Spool;
@@ -54,8 +54,8 @@ final class LocalSpools implements Spools {
   }
 
   @Override
-  public Origin clock() {
-    return new Origin(machine, 0, Host.bootMicros());
+  public Provenance clock() {
+    return new Provenance(machine, 0, Host.bootMicros());
   }
 
   @Override

@@ -1,6 +1,6 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
@@ -74,7 +74,7 @@ final class RunClock {
     this.name = name;
     this.toleranceMicros = toleranceMicros;
     clock = watch.clock;
-    bootMicros = watch.origin().bootMicros();
+    bootMicros = watch.provenance().bootMicros();
     uncomparedSinceMillis = clock.millis();
     holdBackUntilMillis = clock.millis() + HOLD_BACK_MILLIS;
   }
@@ -89,7 +89,7 @@ final class RunClock {
 
   /** A spool's header gives these too, so a step shows though no shipper ran at the time. */
   void checkStepSince(long sinceWallMicros, long earlierBootMicros) {
-    long step = watch.origin().bootMicros() - earlierBootMicros;
+    long step = watch.provenance().bootMicros() - earlierBootMicros;
     if (Math.abs(step) > Math.max(toleranceMicros, STEP_ERROR_MICROS)) {
       String how = (step > 0 ? " was set forward by " : " was set back by ") + inMillis(step);
       breached(
@@ -105,7 +105,7 @@ final class RunClock {
     comparedBy.retainAll(watch.links());
     soundAtMicros.keySet().retainAll(watch.links());
     comparedBy.add(link);
-    Origin own = watch.origin();
+    Provenance own = watch.provenance();
     bootMicros = own.bootMicros();
     references.add(own.machine() + bootMicros / BOOT_SPAN_MICROS);
     references.add(timekeeper);

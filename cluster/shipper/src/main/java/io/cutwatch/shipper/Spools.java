@@ -1,6 +1,6 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolScan;
 import java.io.IOException;
@@ -54,11 +54,11 @@ public interface Spools {
   default void dropStrayMarks(List<String> runs) throws IOException {}
 
   /** The clock that the probes read, as it is set now. Null if they read none, as in a trace. */
-  default @Nullable Origin clock() {
+  default @Nullable Provenance clock() {
     return null;
   }
 
-  /** The two clocks as a probe read them: see {@link Origin#bootMicros}. */
+  /** The two clocks as a probe read them: see {@link Provenance#bootMicros}. */
   record Creation(long wallMicros, long bootMicros) {}
 
   /** Tells a run from its namesakes on other clusters, and on this one before a restore. */

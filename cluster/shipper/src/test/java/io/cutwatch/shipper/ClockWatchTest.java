@@ -2,7 +2,7 @@ package io.cutwatch.shipper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.store.Timekeeper;
@@ -266,7 +266,7 @@ class ClockWatchTest {
           new ClockWatch(
               name,
               this,
-              () -> new Origin(name.hashCode(), 0, wallMicros() - micros()),
+              () -> new Provenance(name.hashCode(), 0, wallMicros() - micros()),
               ClockWatchTest.this::dial,
               (request, onCommit) -> {
                 reports.add((HostRequest.ReportClock) request);

@@ -1,6 +1,5 @@
 package io.cutwatch.cli;
 
-import io.cutwatch.cli.options.ClockToleranceOption;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
@@ -9,6 +8,7 @@ import io.cutwatch.cli.console.FirstDetection;
 import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
+import io.cutwatch.cli.options.ClockToleranceOption;
 import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.cli.options.StampsOption;
@@ -89,7 +89,9 @@ final class RunCommand implements Callable<Integer> {
                 run,
                 DiskTable::spillingLedger)) {
       node.startRun(
-          run, new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList()).tolerating(clockTolerance.duration));
+          run,
+          new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList())
+              .tolerating(clockTolerance.duration));
       int programStatus = watchProgram(node, run, scratch.resolve("spool"));
       node.finishRun(run, RunFinish.of(roster));
       List<RunError> errors = new ArrayList<>();

@@ -1,8 +1,8 @@
 package io.cutwatch.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a run's watches stand.
@@ -21,8 +21,15 @@ public record Report(
     boolean settled,
     long lastSequence,
     List<WatchReport> watches,
-    List<String> offRoster, @Nullable List<String> hosts) {
-  public Report(String run, boolean finished, boolean settled, long lastSequence, List<WatchReport> watches, List<String> offRoster) {
+    List<String> offRoster,
+    @Nullable List<String> hosts) {
+  public Report(
+      String run,
+      boolean finished,
+      boolean settled,
+      long lastSequence,
+      List<WatchReport> watches,
+      List<String> offRoster) {
     this(run, finished, settled, lastSequence, watches, offRoster, null);
   }
 

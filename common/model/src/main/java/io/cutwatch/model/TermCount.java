@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param raisedTwice in how many intervals a second thread raised its flag, with any key, while
  *     that was true. No watch sees such a raise
  */
-public record TermCount(String term, long held, boolean heldIsBound, @Nullable String suggestion, long raisedTwice) {
+public record TermCount(
+    String term, long held, boolean heldIsBound, @Nullable String suggestion, long raisedTwice) {
   public TermCount(String term, long held, @Nullable String suggestion) {
     this(term, held, false, suggestion, 0);
   }
@@ -24,7 +25,12 @@ public record TermCount(String term, long held, boolean heldIsBound, @Nullable S
   /** Every share of a watch counts all of a term's rises, so the highest count is the latest. */
   static List<TermCount> highest(Stream<TermCount> counts) {
     Map<String, TermCount> terms = new LinkedHashMap<>();
-    counts.forEach(count -> terms.merge(count.term, count, (a, b) -> a.held + a.raisedTwice >= b.held + b.raisedTwice ? a : b));
+    counts.forEach(
+        count ->
+            terms.merge(
+                count.term,
+                count,
+                (a, b) -> a.held + a.raisedTwice >= b.held + b.raisedTwice ? a : b));
     return List.copyOf(terms.values());
   }
 }

@@ -3,7 +3,7 @@ package io.cutwatch.verify;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static io.cutwatch.history.HistoryFormat.OPEN_SCRIPTED;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 
@@ -12,20 +12,22 @@ import io.cutwatch.model.Clocks.Distance;
  *
  * @param checked false for a trace or a log, and for a history of which nothing is stored
  */
-record HostClock(Origin origin, boolean checked, Clocks clocks) {
+record HostClock(Provenance provenance, boolean checked, Clocks clocks) {
   static HostClock of(HistoryBytes tape) {
     var opening = new HistoryCursor(tape, null);
     return opening.hasRecord()
         ? new HostClock(
-            opening.record.origin(), (opening.record.argument() & OPEN_SCRIPTED) == 0, tape.clocks)
-        : new HostClock(Origin.named(""), false, tape.clocks);
+            opening.record.provenance(),
+            (opening.record.argument() & OPEN_SCRIPTED) == 0,
+            tape.clocks)
+        : new HostClock(Provenance.named(""), false, tape.clocks);
   }
 
   Distance distanceTo(HostClock other) {
-    if (origin.isSameHost(other.origin)) {
+    if (provenance.isSameHost(other.provenance)) {
       return Distance.SAME_HOST;
     }
-    return origin.sharesClock(other.origin) ? Distance.SAME_MACHINE : Distance.APART;
+    return provenance.sharesClock(other.provenance) ? Distance.SAME_MACHINE : Distance.APART;
   }
 
   /** The least that this clock may have shown, so long after that time. */

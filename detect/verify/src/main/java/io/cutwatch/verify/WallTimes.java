@@ -3,7 +3,7 @@ package io.cutwatch.verify;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 
 import io.cutwatch.history.Death;
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -141,7 +141,7 @@ final class WallTimes {
     Comparator<WallTime> order = opening ? BY_TIME.reversed() : BY_TIME;
     Map<List<Long>, WallTime> byHost = new LinkedHashMap<>();
     for (Downtime.Start start : starts) {
-      Origin host = start.time().clock().origin();
+      Provenance host = start.time().clock().provenance();
       if (start.opening() == opening) {
         byHost.merge(
             List.of(host.machine(), host.spool()), start.time(), BinaryOperator.maxBy(order));
@@ -160,14 +160,14 @@ final class WallTimes {
   /** A node's time needs the tolerance only if the cut's own times do. */
   private Deadline onNodesClock(long micros) {
     HostClock first = clockOf(cut.get(0));
-    Origin host = first.origin();
+    Provenance host = first.provenance();
     boolean apart =
         cut.stream().anyMatch(each -> clockOf(each).distanceTo(first) == Distance.APART);
     // No history has these origins, unless it is a trace's.
-    Origin node =
+    Provenance node =
         apart
-            ? Origin.named("a node")
-            : new Origin(host.machine(), ~host.spool(), host.bootMicros());
+            ? Provenance.named("a node")
+            : new Provenance(host.machine(), ~host.spool(), host.bootMicros());
     HostClock clock = first.checked() ? new HostClock(node, true, first.clocks()) : first;
     return new Deadline(List.of(new WallTime(clock, micros)), 0, false);
   }

@@ -13,7 +13,7 @@ import static io.cutwatch.history.HistoryFormat.TAINT;
 import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
 
 import io.cutwatch.history.HistoryFormat;
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +58,16 @@ abstract class HistoryWriter extends Tail {
     return wallMicros.getAsLong();
   }
 
-  void writeOpen(int bits, long id, String process, String host, @Nullable Origin origin) {
+  void writeOpen(int bits, long id, String process, String host, @Nullable Provenance provenance) {
     wall = wallMicros.getAsLong();
-    record.clear().head(OPEN, origin == null ? bits : bits | HistoryFormat.OPEN_ORIGIN);
+    record.clear().head(OPEN, provenance == null ? bits : bits | HistoryFormat.OPEN_PROVENANCE);
     record.varint(HistoryFormat.VERSION).id(id).text(process).text(host);
     record.signed(wall);
-    if (origin != null) {
-      record.signed(origin.machine()).signed(origin.spool()).signed(origin.bootMicros());
+    if (provenance != null) {
+      record
+          .signed(provenance.machine())
+          .signed(provenance.spool())
+          .signed(provenance.bootMicros());
     }
     append();
     sink.commit();

@@ -9,7 +9,7 @@ import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
 
 import io.cutwatch.history.HistoryFormat;
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
@@ -105,11 +105,12 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     return null;
   }
 
-  /** Starts a new history. A scripted one has no origin but its host's name. */
-  public final void open(String process, String host, @Nullable Origin origin, int openBits) {
+  /** Starts a new history. A scripted one has no provenance but its host's name. */
+  public final void open(
+      String process, String host, @Nullable Provenance provenance, int openBits) {
     unborn = (openBits & HistoryFormat.OPEN_UNBORN) != 0;
     int kindBit = this instanceof DirectProbe ? OPEN_DIRECT : 0;
-    locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host), origin));
+    locked(() -> writeOpen(openBits | kindBit, id, process, Texts.storable(host), provenance));
   }
 
   /** Ends the wait that an OPEN or a RESTART has announced, if one has. */

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.WallClock;
 import java.io.DataInputStream;
@@ -46,13 +46,13 @@ public final class Host {
   }
 
   /** That of a history which starts now under this spool root. */
-  static Origin origin(Path root) throws IOException {
+  static Provenance provenance(Path root) throws IOException {
     String directory =
         Files.getAttribute(root, "unix:dev") + " " + Files.getAttribute(root, "unix:ino");
-    return new Origin(machine(), Hash.of(0, directory), WallClock.bootMicros());
+    return new Provenance(machine(), Hash.of(0, directory), WallClock.bootMicros());
   }
 
-  /** As {@link Origin#machine}. */
+  /** As {@link Provenance#machine}. */
   public static long machine() throws IOException {
     return Hash.of(0, boot());
   }

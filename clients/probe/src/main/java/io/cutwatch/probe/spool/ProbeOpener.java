@@ -1,7 +1,7 @@
 package io.cutwatch.probe.spool;
 
 import io.cutwatch.history.HistoryFormat;
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.Hash;
@@ -280,8 +280,8 @@ final class ProbeOpener {
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
     RecordingProbe probe = sink.recover(WallClock.SYSTEM);
     if (file.length() == 0) {
-      Origin origin = Host.origin(run.directory().resolve(".."));
-      probe.open(process, Host.name(), origin, inherits ? HistoryFormat.OPEN_UNBORN : 0);
+      Provenance provenance = Host.provenance(run.directory().resolve(".."));
+      probe.open(process, Host.name(), provenance, inherits ? HistoryFormat.OPEN_UNBORN : 0);
     } else if (probe.restart(inherits || file.wasHeardLate())) {
       if (file.wasHeardLate()) {
         probe.accept(IdleProbe.TOO_LATE.stamp());

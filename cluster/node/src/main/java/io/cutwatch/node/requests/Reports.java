@@ -52,7 +52,14 @@ final class Reports {
         run.watches().stream().map(w -> report(run, w, progress.get(w.name()))).toList();
     RunFacts facts = run.facts();
     List<String> offRoster = facts.offRoster(facts.listed().stream().map(RunFacts.Listed::process));
-    return new Report(name, facts.finished(), isSettled(run), run.detections(), watches, offRoster, ledger.coveredHosts(name));
+    return new Report(
+        name,
+        facts.finished(),
+        isSettled(run),
+        run.detections(),
+        watches,
+        offRoster,
+        ledger.coveredHosts(name));
   }
 
   private Map<String, WatchProgress> progress(String run) {

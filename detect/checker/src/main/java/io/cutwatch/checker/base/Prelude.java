@@ -1,7 +1,5 @@
 package io.cutwatch.checker.base;
 
-import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
-import java.util.TreeMap;
 import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryFormat.DAMAGE;
 import static io.cutwatch.history.HistoryFormat.FLAG;
@@ -15,6 +13,7 @@ import static io.cutwatch.history.HistoryFormat.NOTE;
 import static io.cutwatch.history.HistoryFormat.OPEN;
 import static io.cutwatch.history.HistoryFormat.PEER;
 import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
 import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
@@ -27,7 +26,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -36,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,9 +186,9 @@ final class Prelude {
     wall = record.wall();
     head(OPEN, record.argument()).number(VERSION).fixed(record.id(), ID_BYTES);
     out.text(process).text(record.host()).signed(wall);
-    if ((record.argument() & HistoryFormat.OPEN_ORIGIN) != 0) {
-      Origin origin = record.origin();
-      out.signed(origin.machine()).signed(origin.spool()).signed(origin.bootMicros());
+    if ((record.argument() & HistoryFormat.OPEN_PROVENANCE) != 0) {
+      Provenance provenance = record.provenance();
+      out.signed(provenance.machine()).signed(provenance.spool()).signed(provenance.bootMicros());
     }
   }
 
@@ -283,7 +283,9 @@ final class Prelude {
     }
     all.sort(Comparator.comparingLong(Kept::offset));
     all.forEach(this::write);
-    raisedTwiceByFlag.forEach((flag, count) -> out.number(HistoryFormat.extendedHead(RAISED_TWICE)).number(flag).number(count));
+    raisedTwiceByFlag.forEach(
+        (flag, count) ->
+            out.number(HistoryFormat.extendedHead(RAISED_TWICE)).number(flag).number(count));
     if (unstamped > 0) {
       head(UNSTAMPED, unstamped);
     }

@@ -25,7 +25,7 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.Death;
 import io.cutwatch.history.HistoryDecoder;
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.HistoryIds;
@@ -44,7 +44,7 @@ public final class Timeline extends IndexedRecords {
   private final Breaks breaks;
 
   private String process = "";
-  private Origin origin = Origin.named("");
+  private Provenance provenance = Provenance.named("");
   private boolean scripted;
   private boolean ended;
 
@@ -107,14 +107,15 @@ public final class Timeline extends IndexedRecords {
         }
       }
       case UNSTAMPED -> unstamped += record.argument();
-      case RAISED_TWICE -> countRaisedTwice(declared.flag(RAISE, record.argument()), record.count());
+      case RAISED_TWICE ->
+          countRaisedTwice(declared.flag(RAISE, record.argument()), record.count());
       default -> throw new IllegalArgumentException("no record has type " + type);
     }
   }
 
   private void open(HistoryDecoder record, long endOffset) {
     process = record.text();
-    origin = record.origin();
+    provenance = record.provenance();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     if ((record.argument() & OPEN_UNBORN) != 0) {
       breaks.markForked();
@@ -237,15 +238,15 @@ public final class Timeline extends IndexedRecords {
 
   /** How far the other history's wall clock is from this one's. Both must have been opened. */
   public Distance distanceTo(Timeline other) {
-    if (origin.isSameHost(other.origin)) {
+    if (provenance.isSameHost(other.provenance)) {
       return Distance.SAME_HOST;
     }
-    return origin.sharesClock(other.origin) ? Distance.SAME_MACHINE : Distance.APART;
+    return provenance.sharesClock(other.provenance) ? Distance.SAME_MACHINE : Distance.APART;
   }
 
   /** Equal for the histories of one host. */
   public List<Long> host() {
-    return List.of(origin.machine(), origin.spool());
+    return List.of(provenance.machine(), provenance.spool());
   }
 
   public String describe() {
@@ -369,9 +370,9 @@ public final class Timeline extends IndexedRecords {
   void save(Saver out) {
     super.save(out);
     out.put(process)
-        .put(origin.machine())
-        .put(origin.spool())
-        .put(origin.bootMicros())
+        .put(provenance.machine())
+        .put(provenance.spool())
+        .put(provenance.bootMicros())
         .put(scripted)
         .put(ended)
         .put(endedAtNanos)
@@ -387,7 +388,7 @@ public final class Timeline extends IndexedRecords {
   void load(Loader in) {
     super.load(in);
     process = in.nextText();
-    origin = new Origin(in.nextLong(), in.nextLong(), in.nextLong());
+    provenance = new Provenance(in.nextLong(), in.nextLong(), in.nextLong());
     scripted = in.nextBoolean();
     setEnded(in.nextBoolean());
     endedAtNanos = in.nextLong();

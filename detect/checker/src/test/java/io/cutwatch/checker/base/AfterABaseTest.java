@@ -1,7 +1,5 @@
 package io.cutwatch.checker.base;
 
-import io.cutwatch.model.TermCount;
-import io.cutwatch.probe.KeyedFlag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -9,8 +7,10 @@ import com.sun.management.ThreadMXBean;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

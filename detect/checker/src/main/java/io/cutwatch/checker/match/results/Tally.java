@@ -48,7 +48,8 @@ public final class Tally {
       held += term.negated() ? process.breaks().freshStarts() : 0;
       raisedTwice += process.raisedTwice(name);
     }
-    return new TermCount(term.toString(), held, blind && term.key() instanceof Name, suggestion, raisedTwice);
+    return new TermCount(
+        term.toString(), held, blind && term.key() instanceof Name, suggestion, raisedTwice);
   }
 
   /** It compares the name with every other, so it is made again only when there are more. */

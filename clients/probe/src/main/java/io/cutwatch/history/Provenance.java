@@ -12,13 +12,14 @@ import java.util.UUID;
  * @param spool tells the spool root from others on that machine
  * @param bootMicros the wall clock less the monotonic one, which changes only when the clock is set
  */
-public record Origin(long machine, long spool, long bootMicros) {
+public record Provenance(long machine, long spool, long bootMicros) {
   /** Two readings of one clock's {@link #bootMicros} differ by far less. */
   private static final long READING_ERROR_MICROS = 500;
 
   /** For a history that has only its host's name. */
-  public static Origin named(String host) {
-    return new Origin(UUID.nameUUIDFromBytes(host.getBytes(UTF_8)).getMostSignificantBits(), 0, 0);
+  public static Provenance named(String host) {
+    return new Provenance(
+        UUID.nameUUIDFromBytes(host.getBytes(UTF_8)).getMostSignificantBits(), 0, 0);
   }
 
   /** A key that the histories of one host share. */
@@ -27,12 +28,12 @@ public record Origin(long machine, long spool, long bootMicros) {
   }
 
   /** Whether one shipper has both. Their times then compare exactly, whatever other hosts do. */
-  public boolean isSameHost(Origin other) {
+  public boolean isSameHost(Provenance other) {
     return host() == other.host();
   }
 
   /** Whether both read one clock, which nobody set between the two readings. */
-  public boolean sharesClock(Origin other) {
+  public boolean sharesClock(Provenance other) {
     return machine == other.machine
         && Math.abs(bootMicros - other.bootMicros) <= READING_ERROR_MICROS;
   }

@@ -2,14 +2,14 @@ package io.cutwatch.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.history.Origin;
+import io.cutwatch.history.Provenance;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-class OriginTest {
+class ProvenanceTest {
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -21,16 +21,16 @@ class OriginTest {
     Shipment.probe(root, "b", StampKind.DIRECT).open().close();
     Shipment.probe(otherRoot, "c", StampKind.DIRECT).open().close();
 
-    Origin origin = originOf(root, "a");
-    assertThat(origin.isSameHost(originOf(root, "b"))).isTrue();
-    Origin other = originOf(otherRoot, "c");
-    assertThat(origin.isSameHost(other)).isFalse();
-    assertThat(origin.sharesClock(other)).isTrue();
+    Provenance provenance = provenanceOf(root, "a");
+    assertThat(provenance.isSameHost(provenanceOf(root, "b"))).isTrue();
+    Provenance other = provenanceOf(otherRoot, "c");
+    assertThat(provenance.isSameHost(other)).isFalse();
+    assertThat(provenance.sharesClock(other)).isTrue();
   }
 
-  private static Origin originOf(Path root, String process) throws IOException {
+  private static Provenance provenanceOf(Path root, String process) throws IOException {
     try (Shipment shipment = new Shipment(root, process)) {
-      return shipment.shipAll().origin;
+      return shipment.shipAll().provenance;
     }
   }
 }
