@@ -32,7 +32,13 @@ Before this, no detection of a plain watch rested on a wall clock. Now one may, 
 - **A trace's times prove nothing**, since nobody checked the clocks of a log. There only messages clear a doubt.
 - **Probes of one host had differed.** Each took its own offset from two readings, and a pause between those made it slow by up to 1.5 ms. With no tolerance on one host, that is a false alarm for a hand-over of 30 µs. Found by reading; a JVM's probes now share one clock, read in a bracket.
 - **A gap's wall time can be too late.** A flag that is lowered after `close` is recorded as a gap by a later sealer, after the doubt that its stamp caused. Such an end counts from the event before it (`MissingStampsTest.aChangeAfterTheCloseRaisesNoFalseAlarm`).
-- **A killed process's open interval waits** for the restart or the finish. The shipper says when it last saw a process alive, but not when it last saw it dead, and a restart before the doubt may be unshipped.
+- **A killed process's open interval waits** for the restart or the finish. A restart before the doubt may be unshipped. A shipper's word that the process is still down could end that wait, but `verify` has only the histories, and would call the detection unproven. Not built.
+
+## A stamp as a sign of life
+
+A start shortly after a killed process was last seen counts as a takeover, unless that process had heard of the start. A missing stamp may hide just that, and then the takeover would be a false `never-held`.
+So the same question is asked the other way round: may the start be a hidden cause of the dead process's last point? If so, it has the gap of an unseen death.
+The successor's own doubt is not in that past, so a crash test in which every acquire records one still ends `never-held`.
 
 ## Cost
 
@@ -80,5 +86,9 @@ For a cut of over six processes only the overlap itself is tried.
 
 `AT LEAST` did without an interval as soon as one choice of processes left it unproved. But the doubt may lie behind only one of the other starts, and another choice has a match with that interval. It now also tries without that start.
 This took a run of six times the usual seeds, so the scenario is kept as a test.
+
+The open interval of a killed process could bring a needless gap. While any history was behind, such a process might have restarted, and I had taken that for a loss that is final. It now waits.
+
+Random runs with kills never met a takeover that only a missing stamp could disprove, so that property passed with nothing to check until it counted its cases. It now has runs that are made for it.
 
 `VerifyingDoubtsTest` shows `verify` the detections of a checker that ignores doubts and lost records. It must accept none that they could rule out.

@@ -3,8 +3,10 @@ package io.cutwatch.api;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.cutwatch.model.Clocks.Breach;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.TermCount;
+import io.cutwatch.watch.ConditionParser;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param terms how often each term has held so far
  * @param takeovers after at least so many deaths, a match was ruled out by taking a start that came
  *     too close to tell as following the death. It is known once the run has been checked
- * @param breaches of the run's clocks, if the watch goes by the wall clock
+ * @param breaches of the run's clocks
  * @param detectionCount how many detections there are, shown or not
  * @param detections the first of them; {@link Debugger#detections} pages through the rest
  */
@@ -62,6 +64,17 @@ public record WatchReport(
 
   /** A breach may be found after a detection that it touches, so each report names it anew. */
   List<Reported> besideBreaches(List<Reported> found) {
-    return breaches.isEmpty() ? found : found.stream().map(each -> each.beside(breaches)).toList();
+    if (breaches.isEmpty()) {
+      return found;
+    }
+    boolean byWall = sinceMicros != null || ConditionParser.parse(condition).wallKeyword() != null;
+    return found.stream()
+        .map(each -> byWall || mayRestOnClocks(each) ? each.beside(breaches) : each)
+        .toList();
+  }
+
+  /** Where a stamp or a record is missing, the wall clocks may have proved the match. */
+  private static boolean mayRestOnClocks(Reported found) {
+    return found.detection().cut().stream().anyMatch(CutEntry::clockIsBound);
   }
 }

@@ -150,21 +150,41 @@ final class DetectionLayout {
         cut,
         entry -> entry.exited() && entry.endMicros() != null && entry.endMicros() < lastStart,
         CutEntry::process);
+    // No message can rule out an overlap in real time.
+    if (cut.size() > 1 && !Boolean.TRUE.equals(detection.overlappedOnWallClock())) {
+      unseenOrder(detection);
+    }
+    caveat(
+        "A stamp or some history is missing, so these clocks are upper bounds, which still prove it: ",
+        cut,
+        CutEntry::clockIsBound,
+        CutEntry::process);
+    caveat(
+        "An earlier match may hide in a gap: ",
+        detection.afterGaps(),
+        gap -> true,
+        (Gap gap) -> gap.process() + " (" + gap.reason() + ")");
+  }
+
+  private void unseenOrder(Detection detection) {
+    List<CutEntry> cut = detection.cut();
     caveat(
         "Messages came with no stamp, so an ordering may be hidden: ",
         cut,
         entry -> entry.unstamped() > 0,
         entry -> Units.number(entry.unstamped()) + " to " + entry.process());
-    caveat(
-        "History is missing, so these clocks are upper bounds, which still prove it: ",
-        cut,
-        CutEntry::clockIsBound,
-        CutEntry::process);
-    caveat(
-        "An earlier match may hide in lost history: ",
-        detection.afterGaps(),
-        gap -> true,
-        (Gap gap) -> gap.process() + " (" + gap.reason() + ")");
+    boolean strangers =
+        detection.join() == null
+            && cut.stream().allMatch(entry -> entry.unstamped() == 0 && heardOfNoOther(entry));
+    if (strangers && Boolean.FALSE.equals(detection.overlappedOnWallClock())) {
+      page.sentence(
+          "None had heard of another by a stamp, so an ordering by any other means is hidden.");
+    }
+  }
+
+  private static boolean heardOfNoOther(CutEntry entry) {
+    return !entry.clockIsBound()
+        && entry.clock().keySet().stream().allMatch(entry.process()::equals);
   }
 
   private <T> void caveat(

@@ -6,6 +6,7 @@ import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.w3c.dom.Element;
 import org.xml.sax.InputSource;
 
@@ -116,6 +120,55 @@ class ReportsTest {
     var detection = new Detection("two", "", Map.of(), cut, null, false, List.of());
     assertThat(TextReport.of(new Reported(1, detection)))
         .contains("WHILE ALIVE would rule out: east.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, 2, Messages came with no stamp",
+    "false, 0, None had heard of another by a stamp",
+    "true, 2,",
+    "true, 0,"
+  })
+  void aHiddenOrderingIsMentionedOnlyWhereItCouldUndoTheMatch(
+      boolean overlapped, long unstamped, String warning) {
+    var detection =
+        new Detection("two", "", Map.of(), pair(false, unstamped), null, overlapped, List.of());
+    String text = TextReport.of(new Reported(1, detection));
+
+    assertThat(text.lines().filter(line -> line.contains("an ordering")))
+        .hasSize(warning == null ? 0 : 1)
+        .allMatch(line -> line.contains(warning));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlainWatchsDetectionNamesABreachIfTheClocksMayHaveProvedIt(boolean afterADoubt) {
+    var detection = new Detection("two", "", Map.of(), pair(afterADoubt, 0), null, true, List.of());
+    List<Clocks.Breach> breaches = List.of(new Clocks.Breach(0, 100, "far is fast"));
+    var watch =
+        new WatchReport(
+            "two",
+            "up@east AND up@west",
+            null,
+            Verdict.DETECTED,
+            List.of(),
+            List.of(),
+            0,
+            breaches,
+            1,
+            List.of());
+    Reported shown = watch.showing(List.of(new Reported(1, detection))).detections().get(0);
+
+    assertThat(TextReport.of(shown).contains("far is fast")).isEqualTo(afterADoubt);
+  }
+
+  private static List<CutEntry> pair(boolean bound, long unstamped) {
+    return Stream.of("east", "west")
+        .map(
+            p ->
+                new CutEntry(
+                    p, "", 1, 1, 2, Map.of(p, 1L), bound, false, false, 10L, 20L, null, unstamped))
+        .toList();
   }
 
   private static Report report(String note) {

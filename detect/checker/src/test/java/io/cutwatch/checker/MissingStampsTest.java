@@ -9,6 +9,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.function.Consumer;
@@ -191,6 +192,51 @@ class MissingStampsTest {
 
     assertThat(run.conclude(a, b).gaps()).isNotEmpty();
     assertThat(run.detections).isEmpty();
+  }
+
+  /** The shipper finds a's death 100 ms after it last saw it, and b starts in between. */
+  @ParameterizedTest
+  @CsvSource({"DIRECT, true", "DIRECT, false", "VECTOR, true", "VECTOR, false"})
+  void oneThatCouldShowThatAKilledHolderStillLivedIsAGap(StampKind kind, boolean afterTheStart) {
+    var run = new ScriptedRun("up@a AND up@b WHILE ALIVE");
+    run.stamps = kind;
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    ScriptedProbe server = run.openLive("server");
+    at(a).acceptLost();
+    at(a).flag("up").set(true);
+    long lastSeen = now;
+    at(server).acceptLost();
+    at(b).acceptLost();
+    at(b).flag("up").set(true);
+    if (afterTheStart) {
+      at(server).acceptLost();
+    }
+    send(server, a);
+    a.seal(lastSeen + 100_000);
+
+    assertThat(run.conclude(a, b, server).gaps()).hasSize(afterTheStart ? 1 : 0);
+    assertThat(run.detections).isEmpty();
+  }
+
+  /** Only c's start follows the doubt, so a's interval still matches b's and d's. */
+  @Test
+  void aCountDoesWithoutTheStartThatFollowsIt() {
+    var run = new ScriptedRun("AT LEAST 3 up@*");
+    ScriptedProbe[] all =
+        Stream.of("a", "b", "c", "d").map(run::openLive).toArray(ScriptedProbe[]::new);
+    at(all[0]).flag("other").set(true);
+    hold(all[0]);
+    hold(all[1]);
+    at(all[2]).acceptLost();
+    at(all[2]).flag("up").set(true);
+    at(all[3]).flag("up").set(true);
+    run.conclude(all);
+
+    assertThat(run.detections)
+        .flatMap(Detection::cut)
+        .map(CutEntry::process)
+        .containsExactly("a", "b", "d");
   }
 
   @Test

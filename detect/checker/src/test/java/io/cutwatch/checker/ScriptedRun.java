@@ -26,6 +26,7 @@ final class ScriptedRun implements Findings {
   final List<Conclusion> conclusions = new ArrayList<>();
   final MemoryPageFile scratch = new MemoryPageFile();
   Checker checker;
+  StampKind stamps = StampKind.DIRECT;
   Clocks clocks = Clocks.EXACT;
   Predicate<Detection> fits = found -> true;
 
@@ -67,7 +68,7 @@ final class ScriptedRun implements Findings {
 
   ScriptedProbe openLive(String process, String host, long wallMicros) {
     names.add(process);
-    return ScriptedProbe.openLive("run", process, host, names.size(), StampKind.DIRECT, wallMicros);
+    return ScriptedProbe.openLive("run", process, host, names.size(), stamps, wallMicros);
   }
 
   /** Tells the checker these, and that the processes opened so far are the roster. */

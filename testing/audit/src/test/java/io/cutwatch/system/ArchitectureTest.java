@@ -35,7 +35,7 @@ class ArchitectureTest {
     "ledger,   model os watch wire",
     "node,     model os watch wire history probe checker store shipper ledger api report verify",
     "server,   model os watch wire checker store ledger node api report",
-    "api,      model os wire",
+    "api,      model os wire watch",
     "trace,    model watch history probe",
     "shiviz,   model watch trace",
     "report,   model watch api",

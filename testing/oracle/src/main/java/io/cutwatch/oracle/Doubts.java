@@ -1,9 +1,13 @@
 package io.cutwatch.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +62,17 @@ public final class Doubts {
       }
     }
     return new Scenario(steps, scenario.watches());
+  }
+
+  /**
+   * How long the intervals held together while their processes lived. Each must have an end time.
+   */
+  public static long overlapMicros(Match match) {
+    Collection<Interval> cut = match.cut().values();
+    long start =
+        cut.stream().map(Interval::startMicros).filter(Objects::nonNull).reduce(0L, Math::max);
+    return cut.stream().mapToLong(each -> requireNonNull(each.endMicros())).min().orElseThrow()
+        - start;
   }
 
   /** A step that is put before another must change neither an opening nor a death. */

@@ -143,7 +143,7 @@ class ClocksTest {
     }
 
     void run() {
-      List<RunFacts> facts = Runs.facts(recording).stream().map(this::withClocks).toList();
+      List<RunFacts> facts = Runs.facts(recording, clocks);
       var host = new Host(random, recording, new Host.Share(0, 1), found::add);
       host.tell(facts.get(0));
       host.play(Judge.watches(seen), facts.subList(1, facts.size()));
@@ -157,17 +157,6 @@ class ClocksTest {
       trimming.play(0, seen.steps().size(), 6);
       trimming.finish(facts.get(2));
       truth.watches().forEach(watch -> judge(watch, trimming.conclusions(watch.name()), false));
-    }
-
-    private RunFacts withClocks(RunFacts f) {
-      return new RunFacts(
-          f.version(),
-          f.roster(),
-          f.finished(),
-          f.unconfirmedHosts(),
-          f.listed(),
-          f.losses(),
-          clocks);
     }
 
     private void verify(Detection detection) {

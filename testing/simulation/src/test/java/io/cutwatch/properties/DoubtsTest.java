@@ -135,11 +135,14 @@ class DoubtsTest {
       found.add(truth.matchOf(detection.bindings()).instance());
       count(detection);
     }
+    boolean hostLost = trial.recording.histories().stream().anyMatch(History::cutOff);
     List<String> whole =
         trial.recording.histories().stream().filter(History::whole).map(History::process).toList();
     assertThat(answer(Doubts.inRealTime(trial.scenario), watch).matches())
         .as("the overlaps in real time of %s", watch)
         .filteredOn(match -> whole.containsAll(match.cut().keySet()))
+        // With a host lost, a process that had exited with its flag up may have restarted unseen.
+        .filteredOn(match -> !hostLost || Doubts.overlapMicros(match) > 0)
         .allMatch(match -> found.contains(match.instance()));
   }
 

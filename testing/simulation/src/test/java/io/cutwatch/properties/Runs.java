@@ -42,6 +42,21 @@ final class Runs {
         new RunFacts(3, roster, true, lostHosts, listed(recording), List.of()));
   }
 
+  static List<RunFacts> facts(Recording recording, Clocks clocks) {
+    return facts(recording).stream()
+        .map(
+            f ->
+                new RunFacts(
+                    f.version(),
+                    f.roster(),
+                    f.finished(),
+                    f.unconfirmedHosts(),
+                    f.listed(),
+                    f.losses(),
+                    clocks))
+        .toList();
+  }
+
   /** The user abandons what was cut off. */
   static RunFacts abandoned(Recording recording) {
     List<RunFacts.Loss> losses =

@@ -10,7 +10,6 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
-import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
@@ -20,7 +19,6 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peers;
-import io.cutwatch.watch.ConditionParser;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
@@ -97,19 +95,9 @@ final class Reports {
         gaps,
         terms,
         conclusion == null ? 0 : conclusion.takeovers(),
-        breachesFor(watch, run.facts().clocks()),
+        run.facts().clocks().breaches(),
         watch.detections(),
         List.of());
-  }
-
-  private static List<Clocks.Breach> breachesFor(RunWatch watch, Clocks clocks) {
-    if (clocks.breaches().isEmpty()) {
-      return List.of();
-    }
-    boolean byWall =
-        watch.spec().sinceMicros() != null
-            || ConditionParser.parse(watch.spec().condition()).wallKeyword() != null;
-    return byWall ? clocks.breaches() : List.of();
   }
 
   /**

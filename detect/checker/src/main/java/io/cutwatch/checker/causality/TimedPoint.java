@@ -15,7 +15,7 @@ public record TimedPoint(Timeline timeline, long time, long earliestWall, long l
     return new TimedPoint(timeline, time, wall, wall);
   }
 
-  static TimedPoint untimed(Timeline timeline, long time) {
+  public static TimedPoint untimed(Timeline timeline, long time) {
     return new TimedPoint(timeline, time, NO_WALL, UNBOUNDED);
   }
 }

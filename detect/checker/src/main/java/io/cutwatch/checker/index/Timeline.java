@@ -293,6 +293,11 @@ public final class Timeline extends IndexedRecords {
         : hasEndedAsListed() && (!run.frontier().isBehind(number) || run.hasLostAHost());
   }
 
+  /** It is {@link #isSpent}, and a loss leaves it unknown for good how it went on. */
+  public boolean endsInALoss() {
+    return isSpent() && (lossCause() != null || run.hasLostAHost());
+  }
+
   /** The cluster has more of it than has come here: its host says so or, if it is lost, a store. */
   public boolean isAwaited() {
     return lossCause() == null

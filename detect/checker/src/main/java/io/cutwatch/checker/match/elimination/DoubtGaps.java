@@ -72,9 +72,7 @@ public final class DoubtGaps {
       watch.yieldsToRival(instance);
       return;
     }
-    // An open head stays, and is asked about again.
-    passed += head.isOpen() ? 0 : 1;
-    overflowed = passed > MAX_PASSED;
+    overflowed = ++passed > MAX_PASSED;
     if (named.stream().anyMatch(each -> each.instance == instance.idHigh())) {
       return;
     }

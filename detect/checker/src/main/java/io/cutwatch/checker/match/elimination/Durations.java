@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;
@@ -243,9 +244,12 @@ final class Durations {
     if (known.mayBeLater() == Answer.LATE) {
       return Lasted.awaiting(process);
     }
-    if (known.mayBeLater() == Answer.NO
-        && isTakeover(stretch, known)
-        && !mayHaveHeardInBase(stretch, needed)) {
+    Answer refuted =
+        known.mayBeLater() == Answer.NO ? mayBeNoTakeover(stretch, known) : Answer.LOST;
+    if (refuted == Answer.LATE) {
+      return Lasted.awaiting(process);
+    }
+    if (refuted == Answer.NO && !mayHaveHeardInBase(stretch, needed)) {
       return Lasted.takenOverAfter(new Reading(process, stretch.seenMicros));
     }
     Death death = stretch.death;
@@ -273,17 +277,38 @@ final class Durations {
    * A lock that the system frees at its holder's death is taken over before a shipper finds that
    * death, and within the clocks' tolerance. So a start that close to the end of a life counts as
    * coming after it, or no crash test of such a lock could pass. Nothing is assumed in a breach, or
-   * of a long unseen stretch.
+   * of a long unseen stretch, or if a missing stamp could show that it lived on.
    */
-  private boolean isTakeover(Stretch stretch, KnownLifetime known) {
+  private Answer mayBeNoTakeover(Stretch stretch, KnownLifetime known) {
     if (stretch.state != State.DIED
         || !limits.needLifeAtStart()
         || start.isOpening()
         || (stretch.death != null && stretch.death.isUncertain())) {
-      return false;
+      return Answer.YES;
     }
-    return start.earliestReadings().stream()
-        .anyMatch(each -> !start.isReached(each, 0, known.times()) && !isInBreach(each, stretch));
+    Answer answer = Answer.YES;
+    for (Reading started : start.earliestReadings()) {
+      if (!start.isReached(started, 0, known.times()) && !isInBreach(started, stretch)) {
+        Answer heard =
+            DoubtsOfTheDead.mayHaveHeard(watch, stretch.process, stretch.end, pointOf(started));
+        if (heard == Answer.NO) {
+          return heard;
+        }
+        answer = answer == Answer.LATE ? answer : heard;
+      }
+    }
+    return answer;
+  }
+
+  private TimedPoint pointOf(Reading started) {
+    Timeline process = started.process();
+    long time =
+        parts.stream()
+            .filter(part -> part.timeline() == process && part.findHead())
+            .mapToLong(Intervals::start)
+            .findAny()
+            .orElse(0);
+    return new TimedPoint(process, time, started.micros(), started.micros());
   }
 
   private boolean isInBreach(Reading started, Stretch stretch) {

@@ -64,8 +64,11 @@ final class MissingStamps implements Hazard {
   /** An open head may yet be seen to outlast the doubt. */
   private Obstacle obstacleOf(TimedPoint doubt, Intervals head, List<? extends Intervals> parts) {
     Timeline own = head.timeline();
-    if (!head.isOpen() || (head.isSearchedWhole() && own.isSpent())) {
-      return Obstacle.undecidable(head, () -> watch.doubtGaps().passOver(head, parts, doubt));
+    if (!head.isOpen()) {
+      return Obstacle.ofDoubt(head, doubt, () -> watch.doubtGaps().passOver(head, parts, doubt));
+    }
+    if (own.isSpent()) {
+      return Obstacle.ofMissingRecords(head, Answer.LOST, null);
     }
     long needed = own.hasEnded() ? NO_WALL : realTime.firstWallAfter(doubt, own);
     boolean unseen = needed != NO_WALL && needed > own.lastAliveWall();

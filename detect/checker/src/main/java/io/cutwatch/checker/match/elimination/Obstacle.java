@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.causality.Answer;
+import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Timeline;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,24 +14,30 @@ import org.jspecify.annotations.Nullable;
  * @param sighting for LATE, a sighting that the match needs
  * @param gap for LOST, names the gap. It is run only if the heads would otherwise match. Null if
  *     the cause is lost history, which is a gap of the whole run
+ * @param doubt for LOST, the one that the head may have ended before. Some start follows it
  */
 public record Obstacle(
     Intervals head,
     Answer tooSoon,
     @Nullable Timeline awaited,
     @Nullable Reading sighting,
-    @Nullable Runnable gap) {
+    @Nullable Runnable gap,
+    @Nullable TimedPoint doubt) {
 
   static Obstacle ruledOut(Intervals head) {
-    return new Obstacle(head, Answer.YES, null, null, null);
+    return new Obstacle(head, Answer.YES, null, null, null, null);
   }
 
   static Obstacle late(Intervals head, Timeline awaited, @Nullable Reading sighting) {
-    return new Obstacle(head, Answer.LATE, awaited, sighting, null);
+    return new Obstacle(head, Answer.LATE, awaited, sighting, null, null);
   }
 
   static Obstacle undecidable(Intervals head, Runnable gap) {
-    return new Obstacle(head, Answer.LOST, null, null, gap);
+    return new Obstacle(head, Answer.LOST, null, null, gap, null);
+  }
+
+  static Obstacle ofDoubt(Intervals head, TimedPoint doubt, Runnable gap) {
+    return new Obstacle(head, Answer.LOST, null, null, gap, doubt);
   }
 
   /**
@@ -43,8 +50,9 @@ public record Obstacle(
       return late(head, Objects.requireNonNullElse(late, own), null);
     }
     boolean lost =
-        (endPrecedes == Answer.LOST && !head.isOpen()) || (head.isSearchedWhole() && own.isSpent());
-    return lost ? new Obstacle(head, Answer.LOST, null, null, null) : late(head, own, null);
+        (endPrecedes == Answer.LOST && !head.isOpen())
+            || (head.isSearchedWhole() && own.endsInALoss());
+    return lost ? new Obstacle(head, Answer.LOST, null, null, null, null) : late(head, own, null);
   }
 
   public boolean isLostHistory() {

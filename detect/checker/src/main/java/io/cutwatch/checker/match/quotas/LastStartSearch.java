@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.quotas;
 
+import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
@@ -311,7 +312,10 @@ final class LastStartSearch {
     if (obstacle.isLostHistory()) {
       tools.watch.skippedCandidate();
     }
-    tryWithoutHardestStart(obstacle.head(), chosen, attempt);
+    TimedPoint doubt = obstacle.doubt();
+    Timeline hardest =
+        doubt == null ? hardestStartFor(obstacle.head(), chosen) : follower(doubt, chosen, attempt);
+    tryWithout(hardest, obstacle.head(), chosen, attempt);
     for (Selection.Candidate each : candidates) {
       if (each.span().timeline != obstacle.head().timeline()
           || attempt.banned.contains(each.span())) {
@@ -336,18 +340,36 @@ final class LastStartSearch {
   }
 
   /**
-   * Where clocks differ, or an outage goes back, the start that a head is too short for need not be
-   * the last in the sweep's order. The head may then do without that start.
+   * Where clocks differ, or an outage goes back, that need not be the last in the sweep's order.
    */
-  private void tryWithoutHardestStart(
-      Intervals head, List<Selection.Candidate> chosen, Attempt attempt) {
+  private @Nullable Timeline hardestStartFor(Intervals head, List<Selection.Candidate> chosen) {
     WatchContext watch = tools.watch;
     boolean exact = watch.run().clocks().equals(Clocks.EXACT) && !watch.limits().findsOutages();
-    if (exact || !watch.usesWallClock()) {
-      return;
-    }
-    Timeline hardest = new Lifetimes(watch).hardestStartFor(head, candidateSources.partsOf(chosen));
-    if (hardest == head.timeline()) {
+    return exact || !watch.usesWallClock()
+        ? null
+        : new Lifetimes(watch).hardestStartFor(head, candidateSources.partsOf(chosen));
+  }
+
+  /** A process whose start follows the doubt. A forced one comes first, since it must stay. */
+  private @Nullable Timeline follower(
+      TimedPoint doubt, List<Selection.Candidate> chosen, Attempt attempt) {
+    return Stream.concat(attempt.forced.stream(), chosen.stream())
+        .map(Selection.Candidate::span)
+        .filter(
+            span ->
+                shard.handoffs().follows(span.timeline, span.start, doubt.timeline(), doubt.time()))
+        .map(span -> span.timeline)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The head ended too soon for that process's start, and may yet match without it. */
+  private void tryWithout(
+      @Nullable Timeline hardest,
+      Intervals head,
+      List<Selection.Candidate> chosen,
+      Attempt attempt) {
+    if (hardest == null || hardest == head.timeline()) {
       return;
     }
     Stream<Selection.Candidate> own =
