@@ -14,6 +14,7 @@ The real answer is a flag that counts its holders. Until then the report should 
 | Keep the raiser's id, and record each repeat by another thread | Exact. But a pool whose threads each say `serving.set(true)` would write a record for every request |
 | **Keep the raiser's id, and record once for each interval** | Chosen. There are never more records than raises. Three threads in one interval count once |
 
+It is a lower bound on double holds: once the first thread has lowered the flag, a raise beside the second is an ordinary change.
 The count is for a flag's name, with any key. A base keeps the sum.
 
 ## Cost

@@ -61,7 +61,10 @@ final class Catalog {
     var run = new RunRecord(lastRunId + 1, name, command.nowMicros(), command.onlyTheseHosts());
     run.retention = RetentionRecord.of(command);
     Long tolerance = command.clockToleranceMicros();
-    run.clocks = tolerance == null ? null : new RunClocks(tolerance);
+    if (tolerance != null) {
+      run.clocks = new RunClocks(tolerance);
+      run.retiredHosts = new TreeSet<>();
+    }
     run.describe(command.roster(), command.hosts());
     run.addWatches(command.watches());
     registry.all().forEach(host -> run.hostRegistered(host, List.of()));

@@ -52,7 +52,10 @@ public interface LedgerView {
   /** The hosts whose lists the run needs and lacks so far; none if there is no such run. */
   List<HostId> awaitedHosts(String run);
 
-  /** The hosts that have vouched for their spools. Null if the run has only those that it named. */
+  /**
+   * The hosts that have vouched for their spools. Null if the run has only those that it named, or
+   * is from before version 7.
+   */
   @Nullable List<String> coveredHosts(String run);
 
   /** The hosts that have listed some history of the run, and have yet to ship its end. */

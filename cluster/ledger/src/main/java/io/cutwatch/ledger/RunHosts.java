@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -35,9 +34,6 @@ final class RunHosts {
   }
 
   private final Map<String, Map<Long, State>> byName = new TreeMap<>();
-
-  /** The names of those that retired before the finish. A catalog before version 7 has none. */
-  private final TreeSet<String> retired = new TreeSet<>();
 
   /** Takes a host from a catalog before version 6, which knew no spools. */
   void restore(String name, State state) {
@@ -83,9 +79,6 @@ final class RunHosts {
 
   /** Lets a spool go before the finish. */
   void release(HostId host) {
-    if (awaits(host)) {
-      retired.add(host.name());
-    }
     Map<Long, State> spools = spoolsOf(host.name());
     if (spools.remove(host.spool(), State.NAMED) && !spools.containsValue(State.NAMED)) {
       spools.put(UNKNOWN_SPOOL, State.NAMED);
@@ -131,11 +124,8 @@ final class RunHosts {
         .toList();
   }
 
-  /** The names of those that have said that their spools hold no more. */
-  List<String> covered() {
-    Stream<String> confirmed =
-        byName.keySet().stream().filter(name -> known(name).containsValue(State.CONFIRMED));
-    return Stream.concat(confirmed, retired.stream()).distinct().sorted().toList();
+  Stream<String> confirmedNames() {
+    return byName.keySet().stream().filter(name -> known(name).containsValue(State.CONFIRMED));
   }
 
   boolean awaitsName(String name) {

@@ -26,7 +26,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,9 @@ final class RunRecord {
 
   /** Null in a run from before version 7. */
   @Nullable RunClocks clocks;
+
+  /** Those that retired before the finish. Null there too, since its snapshots would lack them. */
+  @Nullable TreeSet<String> retiredHosts;
 
   final Map<String, WatchRecord> watches = new LinkedHashMap<>();
   final RunLengths lengths = new RunLengths();
@@ -244,6 +249,9 @@ final class RunRecord {
 
   boolean hostRetired(HostId host) {
     if (finishedMicros == null) {
+      if (retiredHosts != null && spools.awaits(host)) {
+        retiredHosts.add(host.name());
+      }
       spools.release(host);
       return false;
     }
@@ -421,7 +429,12 @@ final class RunRecord {
   }
 
   @Nullable List<String> coveredHosts() {
-    return onlyNamedHosts ? null : spools.covered();
+    return onlyNamedHosts || retiredHosts == null
+        ? null
+        : Stream.concat(spools.confirmedNames(), retiredHosts.stream())
+            .distinct()
+            .sorted()
+            .toList();
   }
 
   List<HostId> awaitedHosts() {

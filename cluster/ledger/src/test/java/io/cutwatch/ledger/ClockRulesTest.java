@@ -31,6 +31,17 @@ class ClockRulesTest {
   }
 
   @Test
+  void replayingAnOlderLogAddsNoHostThatItsSnapshotLacks() {
+    commit(new Command.RegisterHost("gone"));
+    commit(new Command.StartRun("old", null, List.of(), List.of(), 1));
+    commit(new Command.StartRun("new", null, List.of(), List.of(), 1, false, null, 0L));
+    commit(new Command.RetireHost("gone", 0, null, false));
+
+    assertThat(state.coveredHosts("old")).isNull();
+    assertThat(state.coveredHosts("new")).containsExactly("gone");
+  }
+
+  @Test
   void theBreachesOfManyHostsAreOneUntilTheLastHasEnded() {
     report("a", 1, 100, LASTS);
     long version = facts().version();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param offRoster processes that hosts have listed, though the roster lacks them. Variables bind
  *     them, and {@code ALL} leaves them out
  * @param hosts those whose shippers have vouched for their spools. No verdict covers a process on
- *     another machine. Null if the run was limited to some hosts as it started
+ *     another machine. Null if the run was limited to some hosts as it started, or was started by
+ *     0.3.0
  */
 public record Report(
     String run,
