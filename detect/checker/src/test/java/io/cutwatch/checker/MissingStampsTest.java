@@ -219,12 +219,12 @@ class MissingStampsTest {
     assertThat(run.detections).isEmpty();
   }
 
-  /** Only c's start follows the doubt, so a's interval still matches b's and d's. */
+  /** Only a's start follows the doubt, so b's interval still matches c's and d's. */
   @Test
   void aCountDoesWithoutTheStartThatFollowsIt() {
     var run = new ScriptedRun("AT LEAST 3 up@*");
     ScriptedProbe[] all =
-        Stream.of("a", "b", "c", "d").map(run::openLive).toArray(ScriptedProbe[]::new);
+        Stream.of("b", "c", "a", "d").map(run::openLive).toArray(ScriptedProbe[]::new);
     at(all[0]).flag("other").set(true);
     hold(all[0]);
     hold(all[1]);
@@ -236,7 +236,7 @@ class MissingStampsTest {
     assertThat(run.detections)
         .flatMap(Detection::cut)
         .map(CutEntry::process)
-        .containsExactly("a", "b", "d");
+        .containsExactly("b", "c", "d");
   }
 
   @Test
