@@ -30,16 +30,22 @@ Before JDK 23 the server sends headers at once, so no stamp in them covers a bod
 | option | result |
 | --- | --- |
 | Hold none | Across hosts, every response with a body is a doubt on those JDKs |
-| Hold all, more briefly | A chunked response is the one whose client may wait for the headers |
-| Hold those of a declared length, for 10 ms at most | Chosen. Such a body is in hand, and later JDKs hold them by themselves |
+| Hold only those of a declared length, for 10 ms at most | Built first, since a chunked response is the one whose client may wait for the headers. But a client in another library accepts only the headers' stamp, and got false alarms |
+| Hold all until the body begins to leave, for 10 ms at most | Chosen. Later JDKs hold them by themselves, and a stream of events sends them with its first `flush`. A chunk of under 4 KiB leaves only at the close, so such a response is `covered` too |
 
-**Cost.** A client in another library no longer gets a chunked body's stamp in the headers. It must look at `cutwatch-body`.
+**Cost.** A client in another library gets no stamp for a body that comes over 10 ms after its headers, where the limit was 100 ms. It must look at `cutwatch-body`.
+
+## What the board did not replace
+
+Reflection on Jetty 11's header fields was deleted, since a response names its series from the start, and an error or an include that freezes the headers then loses nothing on one host.
+A trial in separate JVMs brought it back. It ran 336 responses of the JDK's server and 936 of each container against both this adapter and the earlier one: sizes, framings, compression, readers and the moment at which the flag fell.
+Our own client had no false alarm, but one that accepts only `cutwatch-stamp` had 10 new ones on Jetty 11, even for a flag that fell before the include.
+
+A wrong guess on the way: `setContentLength` marked the stamp as the last, though nothing had been written, and the include then froze that. `aWriteThatCommitsIsStamped` showed the false alarm on both old Jettys.
 
 ## What the board made needless
 
-- Reflection on Jetty 11's header fields. The response names its series from the start, so an error or an include that freezes the headers loses nothing on one host. A wrong guess on the way: `setContentLength` marked
-  the stamp as the last, though nothing had been written, and the include then froze that. `aWriteThatCommitsIsStamped` showed the false alarm on both old Jettys.
-- A listener from `startAsync` on, with which Jetty answered 500 to a servlet that threw. It is now added when the servlet returns normally. After a throw the filter only posts, which touches no response.
+A listener from `startAsync` on, with which Jetty answered 500 to a servlet that threw. It is now added when the servlet returns normally. After a throw the filter only posts, which touches no response.
 
 ## What stays a limit
 

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * which would pin a virtual thread while it writes.
  */
 final class HeldHeaders extends OutputStream {
-  /** Since JDK 23 the server keeps the headers, and any body until it is this large. */
+  /** The server itself keeps a chunk until it is this large. */
+  private static final int CHUNK_BYTES = 4096;
+
+  /** Since JDK 23 it keeps the headers, and any body until it is this large. */
   private static final int BUFFER_BYTES = 8192;
 
   /** Null if the server has that buffer. If not, a client may be waiting for the headers. */
@@ -58,7 +61,7 @@ final class HeldHeaders extends OutputStream {
             && status != 204
             && status != 304
             && !exchange.getRequestMethod().equalsIgnoreCase("HEAD");
-    if (exchange.getResponseCode() != -1 || !hasBody || (length == 0 && afterAWhile != null)) {
+    if (exchange.getResponseCode() != -1 || !hasBody) {
       stamps.stampHeaders(exchange.getResponseHeaders()::set, !hasBody);
       request.answer(() -> exchange.sendResponseHeaders(status, length));
       return;
@@ -125,18 +128,23 @@ final class HeldHeaders extends OutputStream {
     lock.lock();
     try {
       Response response = held;
-      if (response != null && afterAWhile == null) {
-        long written = (long) response.kept().size() + count;
-        if (written < BUFFER_BYTES && (response.length() == 0 || written <= response.length())) {
-          response.kept().write(bytes, offset, count);
-          return;
-        }
+      if (response != null && serverWouldKeep(response, count)) {
+        response.kept().write(bytes, offset, count);
+        return;
       }
       release(response != null && response.length() == count);
     } finally {
       lock.unlock();
     }
     request.answer(() -> body.write(bytes, offset, count));
+  }
+
+  private boolean serverWouldKeep(Response response, int moreBytes) {
+    long written = (long) response.kept().size() + moreBytes;
+    boolean isChunked = response.length() == 0;
+    return afterAWhile == null
+        ? written < BUFFER_BYTES && (isChunked || written <= response.length())
+        : isChunked && written < CHUNK_BYTES;
   }
 
   @Override

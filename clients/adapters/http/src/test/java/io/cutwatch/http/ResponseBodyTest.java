@@ -105,15 +105,38 @@ class ResponseBodyTest {
     return HttpStamps.handler(requireNonNull(handover.giver()), handler, null);
   }
 
-  @Test
-  void aClientInAnotherLibraryNeedsOnlyTheOneHeader() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aClientInAnotherLibraryNeedsOnlyTheOneHeader(int declaredLength) throws Exception {
     assertOutcome(
         handover -> {
-          try (Site site = Site.jdkWithNoTimer(handover.giver(), giving(handover, 5, false))) {
-            var headers = site.get(Site.client(null)).headers();
-            requireNonNull(handover.taker())
-                .acceptText(headers.firstValue(Probe.STAMP_HEADER).orElseThrow());
+          HttpHandler handler = giving(handover, declaredLength, false);
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), handler)) {
+            site.getInAnotherLibrary(requireNonNull(handover.taker()));
             handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  void alsoForASmallChunkedBodyWhichLeavesAsItIsClosed() throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                exchange.sendResponseHeaders(200, 0);
+                try (OutputStream body = exchange.getResponseBody()) {
+                  body.write(YOURS);
+                  handover.release();
+                }
+              };
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), handler)) {
+            var response = site.getInAnotherLibrary(requireNonNull(handover.taker()));
+            handover.take();
+            assertThat(response.body()).isEqualTo("yours");
+            assertThat(response.headers().firstValue("cutwatch-body")).hasValue("covered");
           }
         },
         Verdict.NEVER_HELD,
@@ -258,7 +281,7 @@ class ResponseBodyTest {
 
   @Test
   @EnabledForJreRange(max = JRE.JAVA_22)
-  void theHeadersOfAChunkedBodyAreNotHeld() throws Exception {
+  void aClientThatWaitsForTheHeadersOfAChunkedBodyGetsThem() throws Exception {
     assertOutcome(
         handover -> {
           HttpHandler handler =
@@ -269,7 +292,7 @@ class ResponseBodyTest {
                   handover.release();
                 }
               };
-          try (Site site = Site.jdkWithNoTimer(handover.giver(), handler)) {
+          try (Site site = Site.jdk(handover.giver(), handler)) {
             takeAtTheHeaders(site, handover);
           }
         },
@@ -277,16 +300,17 @@ class ResponseBodyTest {
         0);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
   @EnabledForJreRange(max = JRE.JAVA_22)
-  void heldHeadersLeaveWithoutALateBodyWhichIsStampedToo() throws Exception {
+  void heldHeadersLeaveWithoutALateBodyWhichIsStampedToo(int declaredLength) throws Exception {
     assertOutcome(
         handover -> {
           CountDownLatch heard = new CountDownLatch(1);
           HttpHandler handler =
               exchange -> {
                 try (exchange) {
-                  exchange.sendResponseHeaders(200, YOURS.length);
+                  exchange.sendResponseHeaders(200, declaredLength);
                   Handover.await(heard);
                   handover.release();
                   exchange.getResponseBody().write(YOURS);
@@ -360,14 +384,15 @@ class ResponseBodyTest {
     assertThat(Handover.verdictOf(program)).isEqualTo(Verdict.NEVER_HELD);
   }
 
-  @Test
-  void headersLeaveUnchangedThoughTheBodyWaitsForTheClient() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void headersLeaveUnchangedThoughTheBodyWaitsForTheClient(int declaredLength) throws Exception {
     assertOutcome(
         handover -> {
           HttpHandler handler =
               exchange -> {
                 exchange.getResponseHeaders().set("Said", "in time");
-                exchange.sendResponseHeaders(201, 3);
+                exchange.sendResponseHeaders(201, declaredLength);
                 exchange.getResponseHeaders().set("Said", "too late");
                 if (Runtime.version().feature() >= 23) {
                   exchange.getResponseBody().flush();

@@ -3,6 +3,7 @@ package io.cutwatch.http;
 import static io.cutwatch.harness.Handover.assertOrderedByStamps;
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
@@ -146,6 +147,32 @@ abstract class ServletVerdicts {
           response.sendError(409);
           release.run();
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientInAnotherLibraryNeedsOnlyTheOneHeader(boolean includes) throws Exception {
+    assertOutcome(
+        handover -> {
+          Container.Servlet servlet =
+              (request, response) -> {
+                if (!includes) {
+                  response.sendError(409);
+                  handover.release();
+                } else if (request.getDispatcherType() == DispatcherType.REQUEST) {
+                  request.getRequestDispatcher("/part").include(request, response);
+                } else {
+                  handover.release();
+                  response.getOutputStream().write(new byte[100_000]);
+                }
+              };
+          try (Site site = container.start(handover.giver(), servlet)) {
+            site.getInAnotherLibrary(requireNonNull(handover.taker()));
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
   }
 
   @Test

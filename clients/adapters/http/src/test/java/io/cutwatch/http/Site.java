@@ -48,6 +48,13 @@ record Site(URI uri, AutoCloseable server) implements AutoCloseable {
     return client.send(request(), HttpResponse.BodyHandlers.ofString());
   }
 
+  /** Accepts the one header, and looks at no board. */
+  HttpResponse<String> getInAnotherLibrary(Probe probe) throws IOException, InterruptedException {
+    HttpResponse<String> response = get(client(null));
+    probe.acceptText(response.headers().firstValue(Probe.STAMP_HEADER).orElseThrow());
+    return response;
+  }
+
   /** Streams the form {@code token=yours}, and runs an action once the request has its stamp. */
   void upload(HttpClient client, Runnable first) throws IOException, InterruptedException {
     var body =

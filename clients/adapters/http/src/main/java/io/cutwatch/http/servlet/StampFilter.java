@@ -70,7 +70,7 @@ public final class StampFilter implements Filter {
                 new Outgoing(probe),
                 httpResponse)
             : new Completion(earlier.request, earlier.stamps, httpResponse);
-    completion.header.renew(() -> false); // Jetty 11 takes no header during an include.
+    completion.header.renew(() -> false); // In case no later call can reach the headers.
     RequestEnd.tell(request, completion);
     StampedResponse stamped = new StampedResponse(httpResponse, completion);
     boolean threw = true;

@@ -5,7 +5,9 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -34,6 +36,32 @@ final class StampHeader {
         }
       };
 
+  /**
+   * Jetty's responses for Servlet 5 ignore headers after {@code sendError} and in an include. Their
+   * fields take them until they leave.
+   */
+  private static final Set<String> JETTY_RESPONSES =
+      Set.of("org.eclipse.jetty.server.Response", "org.eclipse.jetty.ee9.nested.Response");
+
+  private record JettyFields(Method get, Method put) {}
+
+  private static final ClassValue<Optional<JettyFields>> JETTY_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<JettyFields> computeValue(Class<?> type) {
+          if (!JETTY_RESPONSES.contains(type.getName())) {
+            return Optional.empty();
+          }
+          try {
+            Method get = type.getMethod("getHttpFields");
+            Method put = get.getReturnType().getMethod("put", String.class, String.class);
+            return Optional.of(new JettyFields(get, put));
+          } catch (NoSuchMethodException e) {
+            return Optional.empty();
+          }
+        }
+      };
+
   private final Outgoing stamps;
   private final HttpServletResponse unwrapped;
 
@@ -56,10 +84,23 @@ final class StampHeader {
     try {
       HttpServletResponse target = target();
       if (errorWasSent || !target.isCommitted()) {
-        stamps.stampHeaders(target::setHeader, isLast.getAsBoolean());
+        stamps.stampHeaders((name, value) -> set(target, name, value), isLast.getAsBoolean());
       }
     } catch (RuntimeException refused) {
       // The headers have left, or the container has taken the response back.
+    }
+  }
+
+  private static void set(HttpServletResponse target, String name, String value) {
+    JettyFields fields = JETTY_FIELDS.get(target.getClass()).orElse(null);
+    try {
+      if (fields == null) {
+        target.setHeader(name, value);
+      } else {
+        fields.put().invoke(fields.get().invoke(target), name, value);
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
     }
   }
 
