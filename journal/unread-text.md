@@ -27,9 +27,9 @@ prefix, and hid the next. The events beside such a line were still played as rea
 | --- | --- |
 | More excuses | Four rows of known issues had come from the last ones |
 | A gap for any unread text that a pattern matches | Not built. It would also cover text of a third host, but a pattern that every event matches would give `ewd998` a gap for each of its 1,000 other lines |
-| Unknown on every host of the file | Not built. One echo of a release would erase every holder's interval, at a cost of hosts times lines |
+| Unknown on every host of the file | Not built at first. One echo of a release would erase every holder's interval, at a cost of hosts times lines |
 | A stand-in event, as for a skipped count | Not built. It forgets all flags of the host, and so loses matches on other keys |
-| Try the text on the two events beside it, and compare with the flags as they are played | Chosen. Only the flag or key that would differ is unknown. An echo that changes nothing needs no excuse, and any other needs `--ignore` |
+| Try the text on the two events beside it, and compare with the flags as they are played | Chosen, and later [widened](#shared-consoles). Only the flag or key that would differ is unknown. An echo that changes nothing needs no excuse, and any other needs `--ignore` |
 
 Patterns that match empty text were tried too at first, as the rule seemed to ask. But `^(?!SendMsg)` then matches each of the other lines of `ewd998`.
 
@@ -42,6 +42,21 @@ line, and one that ended in `\n` a swallowed clock. With the text first, a clock
 A lost text and an empty one are the same to `(?<event>.*?)\s*`, so that is a gap. An expression with ` *` says that no line can be lost.
 
 `LogPropertiesTest` parts random events from their text, and holds the result to a search of all cuts: 6,000 logs for each kind of stamp gave no false alarm and no false `never-held`.
+
+## Shared consoles
+
+Another model generated logs of a lock that two or three hosts pass on, correctly or not, in four formats. It damaged each once, in one of 18 ways, and compared the verdict with that of the clean log.
+Four kinds of damage still gave wrong answers.
+
+| damage | wrong | fix |
+| --- | --- | --- |
+| A line break is lost in a format of one line, so one event's text holds the next event | 23 and 6 of 240, in the two such formats | A clock in the text counts if its host's name is beside it, and it names an event that the log lacks, at most one past that host's last. So a quoted clock is no gap, nor is `lag of a {"a":300}` |
+| A message's second line comes after other hosts' events | both a false `never-held` and a false alarm | The text is tried on each host's nearest event too. Only text that some pattern heeds is kept for that, so stack traces cost no more with many hosts |
+| Two texts, and then two clocks | 1 of 240 | The first clock may have the second's text, so both events are missing |
+| Noise is taken for an event's text, under `raise: '^(?!.*INFO)'` | 5 of 240 | Such a pattern says what an event lacks, so unread text that has it makes the flag unknown. The other lines of `ewd998` never have it |
+
+Trying every host brought back the echo of one holder's release, which would erase the other holder's start. No event may raise and lower one flag, so that reading is left out.
+The cost is that an echo of a raise now always needs `--ignore`, where it did only before another host's event.
 
 ## A last line without a line break
 

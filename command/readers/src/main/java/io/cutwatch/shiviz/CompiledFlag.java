@@ -21,6 +21,10 @@ final class CompiledFlag {
       lowered = lowered.isEmpty() ? Set.of() : lowered;
     }
 
+    boolean lowersAnyOf(Set<FlagName> flags) {
+      return flags.stream().anyMatch(flag -> lowersTheRest || lowered.contains(flag));
+    }
+
     boolean isEmpty() {
       return !lowersTheRest && raised.isEmpty() && lowered.isEmpty();
     }
@@ -58,6 +62,16 @@ final class CompiledFlag {
     return lower == null || !lower.readsText()
         ? new Effect(raised, Set.of(), false)
         : effect(raised, lower, lower.match(event, host));
+  }
+
+  /** If not, this text can do nothing to the flag as a part of any event. */
+  boolean heeds(Regex.Match text) {
+    return triggers().anyMatch(trigger -> trigger.heeds(text));
+  }
+
+  /** See {@link Trigger#isRuledOutBy}. */
+  boolean isRuledOutBy(Regex.Match further, Regex.Match event, String host) {
+    return triggers().anyMatch(trigger -> trigger.isRuledOutBy(further, event, host));
   }
 
   private Stream<Trigger> triggers() {

@@ -39,6 +39,12 @@ final class CompiledPattern {
     isAscii = pattern.source().chars().allMatch(c -> c < 0x80);
   }
 
+  static CompiledPattern onAnyHost(RegexEngine engine, FlagRule.Pattern pattern) {
+    String source = pattern.source().replace(OWN_HOST, "(?:\\S+)");
+    return new CompiledPattern(
+        engine, new FlagRule.Pattern(pattern.group(), source, pattern.origin()));
+  }
+
   private static PatternSlips.@Nullable Correction validCorrection(
       RegexEngine engine, FlagRule.Pattern pattern) {
     PatternSlips.Correction correction = PatternSlips.correct(pattern.source());

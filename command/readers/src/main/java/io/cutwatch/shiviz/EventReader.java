@@ -26,6 +26,7 @@ final class EventReader {
   private final Predicate<String> ignored;
   private final @Nullable TimeFormat times;
   private final IntConsumer progress;
+  private final GluedLines glued;
   private final List<Event> events = new ArrayList<>();
   private final List<UnreadText> sections = new ArrayList<>();
 
@@ -39,6 +40,7 @@ final class EventReader {
     this.hosts = hosts;
     this.flagsOf = flagsOf;
     this.flags = flags;
+    glued = new GluedLines(hosts);
     flags.forEach(flag -> copies.put(flag, new CompiledFlag(engine, flag.rule())));
     List<Regex> excuses =
         format.ignore().stream().map(source -> new Regex(engine, source, "--ignore")).toList();
@@ -57,9 +59,11 @@ final class EventReader {
     return times != null && times.isDayless();
   }
 
-  /** The lines that show further events. Call it once, after the last section. */
+  /** The lines that show further events. Call it once, before {@link #events}. */
   List<Unread> unread() {
-    return sections.stream().flatMap(text -> text.events().stream()).toList();
+    List<Unread> lines = new ArrayList<>(glued.removeFrom(events));
+    sections.forEach(text -> lines.addAll(text.events()));
+    return lines;
   }
 
   void read(Section section) {
@@ -68,7 +72,7 @@ final class EventReader {
     String timeGroup = times == null ? "" : timeGroup(section);
     LogText file = section.source();
     UnreadText unread =
-        new UnreadText(section, hosts, new StrayText(copies, flagsOf, ignored), ignored);
+        new UnreadText(section, hosts, new StrayText(regex, copies, flagsOf, ignored), ignored);
     sections.add(unread);
     Search search = new Search(section, regex, section.start());
     Regex.Match last = null;
@@ -83,8 +87,11 @@ final class EventReader {
         EventLines lines = EventLines.of(section, window, unreadFrom, match);
         Event event = event(lines.match(), file.file(), line, micros(match, timeGroup));
         unread.skipTo(event, lines, match, window);
+        glued.scan(event, lines);
         if (LostText.shows(regex, match, clock, window, unread)) {
           unread.wasCutOff(event, "this clock has no line of text");
+        } else if (LostText.isOutOfTurn(regex, match, clock, window, unreadFrom, unread)) {
+          unread.wasCutOff(event, "this clock may have taken the text of the next");
         } else if (match.group("event").isEmpty() && match.end() == section.end()) {
           unread.wasCutOff(event, "the log is cut off after this clock, before the event's text");
         } else if (file.isUnterminated() && lines.end() >= file.length() - 1) {

@@ -41,6 +41,24 @@ final class LostText {
         && new LostText(regex, match, clock, window, unread).hasOnlyAnothersLine();
   }
 
+  /**
+   * Whether the event stands between unread text and another's clock. Two texts and then two clocks
+   * are two processes' lines, in either order.
+   */
+  static boolean isOutOfTurn(
+      Regex regex, Regex.Match match, int clock, Window window, int unreadFrom, UnreadText unread) {
+    return !window.between(Math.max(unreadFrom, window.offset), match.start()).isBlank()
+        && new LostText(regex, match, clock, window, unread).endsBeforeAnothersClock();
+  }
+
+  private boolean endsBeforeAnothersClock() {
+    int following = window.lineEnd(last) + 1;
+    return first != clockLine
+        && last == clockLine
+        && following < window.end()
+        && isAnEventsLine(line(following));
+  }
+
   /** A blank line stands for an empty text. With none, an empty text and a lost one look alike. */
   private boolean lacksLineBefore() {
     if (first > window.offset && line(window.lineStart(first - 1)).isBlank()) {

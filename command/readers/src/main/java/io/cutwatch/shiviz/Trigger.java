@@ -7,6 +7,7 @@ import io.cutwatch.watch.Names;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The compiled patterns that raise a flag, or those that lower it. */
 final class Trigger {
@@ -17,6 +18,9 @@ final class Trigger {
   private final boolean keyed;
   private final boolean readsText;
 
+  /** The pattern for the group {@code event}, with any word in place of the host. */
+  private final @Nullable CompiledPattern onAnyHost;
+
   Trigger(RegexEngine engine, FlagRule rule, List<FlagRule.Pattern> sources) {
     this.rule = rule;
     patterns = sources.stream().map(source -> new CompiledPattern(engine, source)).toList();
@@ -25,15 +29,25 @@ final class Trigger {
       throw rule.refusal("only one of the patterns that go together may have (?<key>...)");
     }
     keyed = keys == 1;
-    readsText =
-        sources.stream()
-            .filter(each -> each.group().equals("event"))
-            .anyMatch(each -> new Regex(engine, each.source(), "").find("", 0) == null);
+    FlagRule.Pattern forText =
+        sources.stream().filter(each -> each.group().equals("event")).findAny().orElse(null);
+    readsText = forText != null && new Regex(engine, forText.source(), "").find("", 0) == null;
+    onAnyHost = forText == null ? null : CompiledPattern.onAnyHost(engine, forText);
   }
 
   /** Whether it looks for something in the group {@code event}, unlike {@code ^(?!ERROR)}. */
   boolean readsText() {
     return readsText;
+  }
+
+  /** Whether an event's text has what it looks for, or what it rules out, on some host. */
+  boolean heeds(Regex.Match event) {
+    return onAnyHost != null && onAnyHost.find(event, "", false).isEmpty() != readsText;
+  }
+
+  /** Whether it fires on an event for the lack of something that the further text has. */
+  boolean isRuledOutBy(Regex.Match further, Regex.Match event, String host) {
+    return !readsText && match(further, host).isEmpty() && !match(event, host).isEmpty();
   }
 
   boolean isKeyed() {

@@ -78,6 +78,7 @@ final class UnreadText {
   void finish(Window window) {
     strays.approach(null);
     scanTo(section.end(), window);
+    strays.finish();
     LogText file = section.source();
     if (file.isUnterminated() && section.end() == file.length()) {
       Window tail = section.around(section.end());

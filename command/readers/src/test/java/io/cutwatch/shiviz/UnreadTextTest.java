@@ -80,7 +80,6 @@ class UnreadTextTest {
       strings = {
         A_HOLDS + "b {'b':2}|bye|",
         A_HOLDS + "b {'b':2}||",
-        A_HOLDS + "b {'b':2}|took key|console: took key|b {'a':1,'b':3}|up|",
         A_HOLDS + "left door|",
         "1: [main] a {'a':1}|took door|2: [pool 1] b {'b':1}|up|",
         A_HOLDS + "b {'b':2}||bye|",
