@@ -260,6 +260,10 @@ class LeaveTest {
 
     assertThatThrownBy(() -> cluster.client.removeMember(dead))
         .hasMessageContainingAll("only copies", "host host");
+    assertThat(cluster.client.status().nodes())
+        .filteredOn(node -> !node.up())
+        .flatExtracting(Status.Node::problems)
+        .anyMatch(problem -> problem.contains("is leaving"));
     assertThat(cluster.client.shortage(dead))
         .isEqualTo(
             new Shortage(

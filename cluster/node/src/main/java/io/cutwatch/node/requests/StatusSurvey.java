@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the cluster's status from its nodes. It needs no majority. */
@@ -64,7 +65,17 @@ final class StatusSurvey {
     NodeHealth node = health.get(address);
     if (node == null) {
       return new Status.Node(
-          address.toString(), false, false, 0, 0, 0, null, 0, 0, List.of(), List.of("no answer"));
+          address.toString(),
+          false,
+          false,
+          0,
+          0,
+          0,
+          null,
+          0,
+          0,
+          List.of(),
+          Stream.concat(Stream.of("no answer"), leaving(address).stream()).toList());
     }
     List<String> problems = new ArrayList<>();
     if (!node.quorum().inTouch()) {
@@ -81,9 +92,7 @@ final class StatusSurvey {
         problems.add(checker.job().describe() + ": " + checker.problem());
       }
     }
-    if (ledger.leaving().contains(address.toString())) {
-      problems.add("it is leaving; keep its disk until `cutwatch cluster leave` has ended well");
-    }
+    problems.addAll(leaving(address));
     Peer.Inventory inventory = inventories.get(address);
     problems.addAll(blindSpots(inventory));
     if (inventory != null) {
@@ -101,6 +110,12 @@ final class StatusSurvey {
         inventory == null ? node.store().missingCopies() : inventory.missingCopies(),
         node.checkers().stream().map(StatusSurvey::job).sorted(JOB_ORDER).toList(),
         problems);
+  }
+
+  private List<String> leaving(Address node) {
+    return ledger.leaving().contains(node.toString())
+        ? List.of("it is leaving; keep its disk until `cutwatch cluster leave` has ended well")
+        : List.of();
   }
 
   /** Why a node may miss more copies than it counts. A silent node has a problem of its own. */
