@@ -3,7 +3,6 @@ package io.cutwatch.server;
 import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.ClusterClient;
@@ -31,12 +30,14 @@ import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -114,7 +115,7 @@ class LastCopyTest {
   private void assertLeavesOnlyOnceCopied(Relay toItsStore, List<Address> nodes) {
     start(replaced, Start.RESTART);
     awaitServing(nodes);
-    eventually(
+    eventuallyAnswers(
         "it has heard all", () -> peer(replaced).inventory().blindSpots().unheard().isEmpty());
 
     stop(holder);
@@ -124,10 +125,10 @@ class LastCopyTest {
     toItsStore.silenceAt();
     start(holder, Start.JOIN);
     awaitServing(nodes);
-    eventually("it is copied", () -> whole.equals(peer(absent).copies(RUN)));
+    eventuallyAnswers("it is copied", () -> whole.equals(peer(absent).copies(RUN)));
     stop(holder);
     client.removeMember(holder);
-    assertThat(peer(absent).copies(RUN)).isEqualTo(whole);
+    eventuallyAnswers("it still has all", () -> whole.equals(peer(absent).copies(RUN)));
   }
 
   private long historyThatTheJoinMoves() {
@@ -148,7 +149,7 @@ class LastCopyTest {
     var stream = new StreamId(RUN, Placement.groupOf(history), 1);
     var pages = new Message.Pages(List.of(new Stretch(stream, 0, 0, List.of(page))));
     try (var transport = new Transport("test", null, 0)) {
-      eventually(
+      eventuallyAnswers(
           "both have it",
           () -> {
             transport.execute(
@@ -180,8 +181,21 @@ class LastCopyTest {
 
   private static void awaitServing(List<Address> nodes) {
     for (Address node : nodes) {
-      eventually("it serves", () -> peer(node).health().quorum().inTouch());
+      eventuallyAnswers("it serves", () -> peer(node).health().quorum().inTouch());
     }
+  }
+
+  /** A node that is slow to answer has not said no. */
+  private static void eventuallyAnswers(String what, BooleanSupplier condition) {
+    eventually(
+        what,
+        () -> {
+          try {
+            return condition.getAsBoolean();
+          } catch (UncheckedIOException noAnswer) {
+            return false;
+          }
+        });
   }
 
   private static Peer peer(Address node) {
