@@ -35,6 +35,9 @@ Lengths are kept by history. Streams start anew with each shipper, and segments 
 The 9 MB are the worst case, in which the three nodes look at the same instant and repeat each other's parts. One record of all is 0.45 MB. A snapshot grows by 1.1 MB.
 Nothing was added to the path of a page but one number in each frame. The store no longer checksums its log a second time, or writes a note at each sync.
 
+Real nodes, one run each on four cores of a busy machine: a leave whose group had 603 MB took 4 s, and so did that of a dead node, of which 3 s are the wait for its word.
+`soak --scale 0.05 --seconds 40 --faults nodes` took 1.48 cores, against 1.45 before, and its longest delay was 444 ms, against 448. Every answer was right in both.
+
 ## Why there is no frozen target
 
 The sketch froze a copy of the lengths for each leave. But lengths only rise, so any later reading of them is at least as strict. A node takes the ledger's lengths when a round begins, and each late record or report begins another.

@@ -24,8 +24,20 @@ public final class LengthRecorder extends LedgerAgent {
   static final long PERIOD_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A run as of the last look at it, with the lengths that the ledger lacked then. */
-  private record Seen(long storeVersion, long factsVersion, List<HistoryLength> unrecorded) {
-    static final Seen NEVER = new Seen(0, 0, List.of());
+  private record Seen(long storeVersion, LossesSeen losses, List<HistoryLength> unrecorded) {
+    static final Seen NEVER = new Seen(0, LossesSeen.NONE, List.of());
+  }
+
+  /**
+   * What decides which histories are lost. Not the facts' version, which a record itself raises.
+   */
+  private record LossesSeen(int count, boolean hasEveryList) {
+    static final LossesSeen NONE = new LossesSeen(0, false);
+
+    static LossesSeen of(Run run) {
+      int count = run.facts().losses().size();
+      return count == 0 ? NONE : new LossesSeen(count, run.facts().hasEveryList());
+    }
   }
 
   private Map<String, Seen> seen = Map.of();
@@ -52,10 +64,7 @@ public final class LengthRecorder extends LedgerAgent {
     for (Run run : view.runs()) {
       Seen before = seen.getOrDefault(run.name(), Seen.NEVER);
       // A verdict is about to rest on the lengths of what is lost.
-      boolean urgent =
-          newEpoch
-              || (!run.facts().losses().isEmpty()
-                  && run.facts().version() != before.factsVersion());
+      boolean urgent = newEpoch || !LossesSeen.of(run).equals(before.losses());
       Seen now = urgent || (due && mayHaveNews(run, before)) ? lookAt(run) : before;
       next.put(run.name(), now);
       if (urgent || due) {
@@ -74,7 +83,7 @@ public final class LengthRecorder extends LedgerAgent {
   private Seen lookAt(Run run) {
     long version = account.version(run.name());
     return new Seen(
-        version, run.facts().version(), view.unrecorded(run.name(), account.lengths(run.name())));
+        version, LossesSeen.of(run), view.unrecorded(run.name(), account.lengths(run.name())));
   }
 
   private List<HistoryLength> overdue(String run, Seen before, Seen now) {

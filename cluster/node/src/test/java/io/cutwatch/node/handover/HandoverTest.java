@@ -8,6 +8,7 @@ import io.cutwatch.api.Shortage;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HistoryLength;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,18 @@ class HandoverTest {
             HistoryLength.unpack(
                 ((Command.RecordLengths) cluster.submitted.get(1)).runs().get(RUN)))
         .containsExactly(new HistoryLength(HISTORY, 15, 15));
+  }
+
+  @Test
+  void aLostHistoryIsRecordedAtOnceAndThenNoMoreOftenThanAnother() {
+    cluster.confirm(NODES, ONE, 0, 10);
+    cluster.commit(new Command.Lose(RUN, new RunFacts.Loss(HISTORY, "p", "abandoned")));
+    for (int tick = 1; tick <= 30; tick++) {
+      cluster.pass(Duration.ofMillis(100));
+      cluster.confirm(NODES, ONE, 10L * tick, 10);
+    }
+    assertThat(view.lengthsOfLost(RUN)).containsEntry(HISTORY, 10L);
+    assertThat(cluster.submitted).hasSize(1);
   }
 
   @Test
