@@ -13,4 +13,4 @@ Now that needs the holder's own wrapper, as it did in 0.3.0: `norDoesOneThroughT
 
 **Tests.** `HandoverTest.threadsThatShareAMultiLockOfReadLocksHandItOver`, `aReleaseThatCuratorRefusesEndsNoHold` and `aLockOfNoThreadMayBeReleasedByAnother`.
 
-**Closed since.** Such a release lowers the flag only once Curator has agreed to it, unless the lock was wrapped with `lockOfAnyThread`. `norDoesOneThroughTheHoldersWrapper` passes.
+**Closed since.** A release that the lock is known to refuse lowers nothing, and any other refusal [takes the hold back](../handover-turns.md#when-the-adapter-cannot-tell-whether-ownership-ended), unless the holder has released it meanwhile. `norDoesOneThroughTheHoldersWrapper` passes.

@@ -87,19 +87,6 @@ public final class CuratorOwnership {
    * Give the two halves of a read-write lock the same path, and different flags.
    */
   public InterProcessLock lock(String flag, String path, InterProcessLock lock) {
-    return wrap(flag, path, lock, lock instanceof InterProcessSemaphoreMutex);
-  }
-
-  /**
-   * As {@link #lock}, for one that a thread may release though another acquired it, such as a
-   * multi-lock of semaphore mutexes. A plain {@link InterProcessSemaphoreMutex} is known to be one.
-   */
-  public InterProcessLock lockOfAnyThread(String flag, String path, InterProcessLock lock) {
-    return wrap(flag, path, lock, /* isOfAnyThread= */ true);
-  }
-
-  private InterProcessLock wrap(
-      String flag, String path, InterProcessLock lock, boolean isOfAnyThread) {
     if (!probe.isEnabled()) {
       return lock;
     }
@@ -109,7 +96,7 @@ public final class CuratorOwnership {
         lock instanceof InterProcessSemaphoreMutex
             ? resource(flag, path, ZKPaths.makePath(path, LEASES), /* isExclusive= */ true)
             : resource(flag, path, path, isMutex);
-    return new StampedLock(lock, resource, isOfAnyThread);
+    return new StampedLock(lock, resource);
   }
 
   /**

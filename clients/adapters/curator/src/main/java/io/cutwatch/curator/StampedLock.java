@@ -9,20 +9,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A lock that holds its resource from the outermost acquire to the outermost release. */
 final class StampedLock implements InterProcessLock {
-  private record Entered(Resource.Hold hold, int depth) {}
+  /** A depth of 0 is a hold that another thread is releasing, which the lock may yet refuse. */
+  private record Entered(Resource.Hold hold, int depth) {
+    Entered deeper() {
+      if (depth == 0) {
+        hold.raiseFlag();
+      }
+      return new Entered(hold, depth + 1);
+    }
 
-  private static final System.Logger LOG = System.getLogger("io.cutwatch.curator");
+    Entered shallower() {
+      if (depth == 1) {
+        hold.release();
+      }
+      return new Entered(hold, Math.max(0, depth - 1));
+    }
+  }
+
   private static final Map<Grant, Entered> ENTERED = new ConcurrentHashMap<>();
 
   private final InterProcessLock lock;
   private final Resource resource;
-  private final boolean isOfAnyThread;
 
-  /**
-   * @param isOfAnyThread whether a thread may release what another has acquired
-   */
-  StampedLock(InterProcessLock lock, Resource resource, boolean isOfAnyThread) {
-    this.isOfAnyThread = isOfAnyThread;
+  StampedLock(InterProcessLock lock, Resource resource) {
     this.lock = lock;
     this.resource = resource;
   }
@@ -47,36 +56,40 @@ final class StampedLock implements InterProcessLock {
     Entered outer = ENTERED.get(grant());
     ENTERED.put(
         grant(),
-        outer == null
-            ? new Entered(resource.acquired(), 1)
-            : new Entered(outer.hold(), outer.depth() + 1));
+        outer == null || outer.depth() == 0 ? new Entered(resource.acquired(), 1) : outer.deeper());
   }
 
   @Override
   public void release() throws Exception {
     Grant own = grant();
-    Optional<Grant> ending = ENTERED.containsKey(own) ? Optional.of(own) : grantOfAnotherThread();
-    if (ending.isEmpty() || ending.get().equals(own) || isOfAnyThread) {
-      ending.ifPresent(StampedLock::exit);
+    Optional<Grant> others =
+        isHeld(own) || LockThreads.refusesOthers(lock) ? Optional.empty() : grantOfAnotherThread();
+    if (others.isPresent()) {
+      releaseFor(others.get());
+    } else {
+      ENTERED.computeIfPresent(own, (same, entered) -> unlessEnded(entered.shallower()));
       lock.release();
-      return;
     }
-    // Curator may refuse, so the flag stays true until it has agreed.
-    lock.release();
-    exit(ending.get());
-    LOG.log(
-        System.Logger.Level.WARNING,
-        "cutwatch: another thread released {0}, so its flag fell late. Wrap it with lockOfAnyThread",
-        resource.flag().key());
   }
 
-  private static void exit(Grant grant) {
-    Entered entered = ENTERED.remove(grant);
-    if (entered != null && entered.depth() > 1) {
-      ENTERED.put(grant, new Entered(entered.hold(), entered.depth() - 1));
-    } else if (entered != null) {
-      entered.hold().release();
+  /** The flag must fall before the lock is free, so it rises again if the lock refuses. */
+  private void releaseFor(Grant holder) throws Exception {
+    Entered left = ENTERED.computeIfPresent(holder, (same, entered) -> entered.shallower());
+    try {
+      lock.release();
+    } catch (Exception e) {
+      if (lock.isAcquiredInThisProcess()) {
+        // Unless the holder has released it, or acquired it anew, meanwhile.
+        ENTERED.computeIfPresent(holder, (same, now) -> now.equals(left) ? now.deeper() : now);
+      }
+      throw e;
+    } finally {
+      ENTERED.computeIfPresent(holder, (same, now) -> unlessEnded(now));
     }
+  }
+
+  private static @Nullable Entered unlessEnded(Entered entered) {
+    return entered.depth() == 0 ? null : entered;
   }
 
   /** Each thread has its own, since several may hold a lock that is made of read locks. */
@@ -85,7 +98,15 @@ final class StampedLock implements InterProcessLock {
   }
 
   private Optional<Grant> grantOfAnotherThread() {
-    return ENTERED.keySet().stream().filter(grant()::isOfSameLock).findAny();
+    return ENTERED.keySet().stream()
+        .filter(grant()::isOfSameLock)
+        .filter(StampedLock::isHeld)
+        .findAny();
+  }
+
+  private static boolean isHeld(Grant grant) {
+    Entered entered = ENTERED.get(grant);
+    return entered != null && entered.depth() > 0;
   }
 
   @Override

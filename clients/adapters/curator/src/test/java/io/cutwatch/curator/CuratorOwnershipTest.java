@@ -293,7 +293,7 @@ class CuratorOwnershipTest {
       taking(mutex(run, "b", server.client()), 1).call();
       WatchReport report = run.finish().watches().get(0);
       assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
-      assertThat(report.gaps()).hasSize(1);
+      assertThat(report.gaps()).extracting(gap -> gap.process()).containsExactly("b");
     }
   }
 

@@ -3,12 +3,14 @@ package io.cutwatch.curator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -78,6 +80,24 @@ class HandoverTest {
   @Test
   void aReleaseInAnOutageThatOutlastsTheSessionLeavesADoubt() throws Exception {
     assertThat(verdictIfAStampIsLostBy(server::expire)).isEqualTo(Verdict.INCOMPLETE);
+  }
+
+  @Test
+  void aLeaderThatExitsWithoutItsStampIsNoOverlapWhileAlive() throws Exception {
+    try (TestRun run =
+        TestRun.start(List.of(Overlaps.of("leader"), Overlaps.whileAlive("leader")))) {
+      CuratorFramework client = server.client();
+      LeaderLatch a = latch(run, "a", client);
+      a.await();
+      LeaderLatch b = latch(run, "b", server.client());
+      server.ignore(client);
+      a.close();
+      run.probe("a").close();
+      server.closeAndDisconnect(client);
+      b.await();
+      assertThat(Overlaps.verdict(run, "leader")).isEqualTo(Verdict.INCOMPLETE);
+      assertThat(Overlaps.found(run, "leader-alive")).isEmpty();
+    }
   }
 
   /** An earlier leader's stamp is there, and must not pass for that of a. */
@@ -226,9 +246,7 @@ class HandoverTest {
       CuratorOwnership ownership = new CuratorOwnership(run.probe("a"), client);
       InterProcessLock shared = new InterProcessMultiLock(client, List.of(PATH));
       InterProcessLock held = ownership.lock("lock", PATH, shared);
-      FutureTask<Boolean> acquiring = new FutureTask<>(() -> held.acquire(1, TimeUnit.MINUTES));
-      new Thread(acquiring).start();
-      acquiring.get();
+      acquireOnAnotherThread(held);
       assertThatThrownBy((sameWrapper ? held : ownership.lock("lock", PATH, shared))::release)
           .hasStackTraceContaining("You do not own the lock");
       client.delete().forPath(PATH + "/" + client.getChildren().forPath(PATH).get(0));
@@ -244,46 +262,125 @@ class HandoverTest {
       InterProcessLock lock =
           new CuratorOwnership(run.probe("a"), client)
               .lock("lock", PATH, new InterProcessSemaphoreMutex(client, PATH));
-      FutureTask<Boolean> acquiring = new FutureTask<>(() -> lock.acquire(1, TimeUnit.MINUTES));
-      new Thread(acquiring).start();
-      assertThat(acquiring.get()).isTrue();
+      acquireOnAnotherThread(lock);
       lock.release();
       lockOnce(run, "b", server.client(), PATH);
       assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
     }
   }
 
-  /** Declared, its flag falls before Curator frees the lock. Otherwise it falls just after. */
+  /** The successor takes the lock before the release has returned. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soMayAMultiLockOfThose(boolean isDeclared) throws Exception {
-    WatchSpec late = new WatchSpec("late", "lock[$key]@a AND freeing@a", null);
-    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock"), late))) {
+  void soMayAMultiLockOfThoseOrAClassOfTheProgram(boolean isOwnClass) throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
       CuratorFramework client = server.client();
+      InterProcessLock successor =
+          new CuratorOwnership(run.probe("b"), client)
+              .lock("lock", PATH, new InterProcessSemaphoreMutex(client, PATH));
       InterProcessLock multi =
           new InterProcessMultiLock(List.of(new InterProcessSemaphoreMutex(client, PATH))) {
             @Override
             public synchronized void release() throws Exception {
-              run.probe("a").flag("freeing").set(true);
               super.release();
+              successor.acquire();
             }
           };
-      CuratorOwnership ownership = new CuratorOwnership(run.probe("a"), client);
       InterProcessLock lock =
-          isDeclared
-              ? ownership.lockOfAnyThread("lock", PATH, multi)
-              : ownership.lock("lock", PATH, multi);
-      FutureTask<Boolean> acquiring = new FutureTask<>(() -> lock.acquire(1, TimeUnit.MINUTES));
-      new Thread(acquiring).start();
-      assertThat(acquiring.get()).isTrue();
+          new CuratorOwnership(run.probe("a"), client)
+              .lock("lock", PATH, isOwnClass ? ofAnUnknownClass(multi) : multi);
+      acquireOnAnotherThread(lock);
       lock.release();
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  /** The first holder's hold is still being released as it releases the second's. */
+  @Test
+  void threadsMayReleaseEachOthersHoldsInQuickSuccession() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      Semaphore freed = new Semaphore(0);
+      Semaphore mayReturn = new Semaphore(0);
+      Thread first = Thread.currentThread();
+      InterProcessLock slowToReturn =
+          new InterProcessSemaphoreMutex(client, PATH) {
+            @Override
+            public void release() throws Exception {
+              super.release();
+              if (!first.equals(Thread.currentThread())) {
+                freed.release();
+                mayReturn.acquire();
+              }
+            }
+          };
+      InterProcessLock lock =
+          new CuratorOwnership(run.probe("a"), client).lock("lock", PATH, slowToReturn);
+      lock.acquire();
+      FutureTask<Throwable> releasing = new FutureTask<>(() -> catchThrowable(lock::release));
+      new Thread(releasing).start();
+      freed.acquire();
+      acquireOnAnotherThread(lock);
+      lock.release();
+      mayReturn.release();
+      assertThat(releasing.get()).isNull();
       new CuratorOwnership(run.probe("b"), client)
           .lock("lock", PATH, new InterProcessSemaphoreMutex(client, PATH))
           .acquire();
       assertThat(Overlaps.found(run, "lock")).isEmpty();
-      assertThat(Overlaps.verdict(run, "late"))
-          .isEqualTo(isDeclared ? Verdict.NEVER_HELD : Verdict.DETECTED);
     }
+  }
+
+  @Test
+  void aMultiLockOfMutexesIsNotShownAsFreeWhileItRefusesARelease() throws Exception {
+    WatchSpec unguarded = new WatchSpec("unguarded", "writes[$key]@a AND NOT lock[$key]@a", null);
+    try (TestRun run = TestRun.start(List.of(unguarded))) {
+      CuratorFramework client = server.client();
+      InterProcessLock lock =
+          new CuratorOwnership(run.probe("a"), client)
+              .lock("lock", PATH, new InterProcessMultiLock(client, List.of(PATH)));
+      acquireOnAnotherThread(lock);
+      run.probe("a").keyedFlag("writes").set("/app" + PATH, true);
+      assertThatThrownBy(lock::release).hasStackTraceContaining("You do not own the lock");
+      assertThat(Overlaps.found(run, "unguarded")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, DETECTED", "true, NEVER_HELD"})
+  void aHoldOfAnUnknownClassOutlastsARefusedRelease(boolean holderReleases, Verdict verdict)
+      throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      CuratorFramework client = server.client();
+      InterProcessLock lock =
+          new CuratorOwnership(run.probe("a"), client)
+              .lock("lock", PATH, ofAnUnknownClass(new InterProcessMutex(client, PATH)));
+      lock.acquire();
+      FutureTask<Throwable> refused = new FutureTask<>(() -> catchThrowable(lock::release));
+      new Thread(refused).start();
+      assertThat(refused.get()).hasStackTraceContaining("You do not own the lock");
+      if (holderReleases) {
+        lock.release();
+      } else {
+        client.delete().forPath(PATH + "/" + client.getChildren().forPath(PATH).get(0));
+      }
+      lockOnce(run, "b", server.client(), PATH);
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(verdict);
+    }
+  }
+
+  private static InterProcessLock ofAnUnknownClass(InterProcessLock inner) {
+    return (InterProcessLock)
+        Proxy.newProxyInstance(
+            InterProcessLock.class.getClassLoader(),
+            new Class<?>[] {InterProcessLock.class},
+            (proxy, method, arguments) -> method.invoke(inner, arguments));
+  }
+
+  private static void acquireOnAnotherThread(InterProcessLock lock) throws Exception {
+    FutureTask<Boolean> acquiring = new FutureTask<>(() -> lock.acquire(1, TimeUnit.MINUTES));
+    new Thread(acquiring).start();
+    assertThat(acquiring.get()).isTrue();
   }
 
   @Test
