@@ -58,15 +58,34 @@ A Kafka client's first call took up to 180 ms here, and takes more with TLS, so 
 | One execution | The other, with the same records | Answer |
 | --- | --- | --- |
 | A Kafka member is told of a revocation, stores its stamp, and the next owner reads it | It had been expelled, woke, closed and stored its stamp just before that read. Kafka says "revoked" in both | ordered: the successor did hear of the release |
-| A listener throws in `poll`. Kafka keeps the partition, and the member is then paused and expelled | It throws in `unsubscribe`, and Kafka lets go | the flag stays true. Only a walk of the caller's stack could tell, and the adapters have none |
+| A listener throws in `poll`. Kafka keeps the partition, and the member is then paused and expelled | It throws in `unsubscribe`, and Kafka lets go | a gap: see [below](#when-the-adapter-cannot-tell-whether-ownership-ended). Only a walk of the caller's stack could tell, and the adapters have none |
 | A wrapped consumer is paused | It has closed with no callback | the flag stays true |
 | A new Kafka group has its first owner | The group was deleted, after its only owner had lost its stamp | no doubt. Otherwise every group's first assignment would turn a run's predictions into gaps |
 | Two holders of `/lock` overlap, as one was paused | They are under two chroots | detected, as the watch was written. The chroot in the key would make each watch that names a key match nothing. `withKeyPrefix` is the user's way to say which |
 | A client is closed, and its holder goes on working | It stops, and never calls `release` | the flag stays true |
 | A process acts on a timer | It acts on a node that another wrote with no stamp | not ordered |
 
-A thread that releases another's multi-lock may be refused or not, and the lock does not say which in advance. We considered lowering the flag and raising it again after a refusal.
-That needs no new call, but shows the lock as free for a moment while it is held. So the flag stays true until Curator agrees, and `lockOfAnyThread` declares the other kind.
+Three uses of reflection stay. Neither library has a public way to hear of a close, which takes a `KafkaConsumer`'s registry of metrics, and the client behind Curator's `usingNamespace`.
+Without the first, a consumer that closes with no callback owns its partitions for ever. Without the second, a selector's clean shutdown races with its stamp. The third reads the parts of a multi-lock.
 
-Two uses of reflection stay, since neither library has a public way to hear of a close: a `KafkaConsumer`'s registry of metrics, and the client behind Curator's `usingNamespace`.
-Without the first, a consumer that closes with no callback owns its partitions for ever. Without the second, a selector's clean shutdown races with its stamp.
+## When the adapter cannot tell whether ownership ended
+
+Our first rule was to keep the flag true. That hides nothing, but a flag that outlasts the ownership overlaps with the next owner in real time, and no doubt can excuse that.
+A tester, a model, made both false alarms with default settings. Consumers of the consumer protocol whose listener threw as they shut down were detected under `cutwatch run`, in `close` and in `unsubscribe`.
+So was a multi-lock of semaphore mutexes that another thread released, if the successor acquired before `release` had returned.
+
+| Option, for Kafka | Result |
+| --- | --- |
+| Keep the flag true | The false alarm |
+| Lower it and store the stamp, as 0.3.0 did | `never-held` for a member that kept its partitions, was expelled, and was killed before it woke |
+| Put a gap in the history | Never a false `never-held`, but every watch of the run is incomplete, even when Kafka repeats the callback a moment later |
+| Ask the consumer where it is | Its assignment and subscription change only after the callback, in `poll` and in `unsubscribe` alike |
+| **Lower it, and store no stamp** | Chosen. The next owner finds no stamp for its turn, so the existing doubt gives a gap that names both intervals. A repeat or a close then settles it, and leaves no gap |
+
+The flag still stays true where Kafka is known to have kept the partitions. A consumer that leaves gives up everything in one callback, so a partial revocation is in `poll`.
+A classic consumer whose `unsubscribe` is cut short does not leave, and its close is heard. A callback's own partitions are no proof that it kept them: we first took them for that, and after a failed `unsubscribe`, Kafka 4.4's `close` named them all again while another member had them. So each callback asks for the assignment.
+What remains is that the flag is false from such a failure until Kafka's next call.
+
+For Curator we first had a second wrapper, `lockOfAnyThread`, by which the user declared the lock's kind. The default was then a false alarm, so it went.
+The flag now falls before such a release, and rises again after a refusal. Alone, that would show a held multi-lock of mutexes as free for a moment, which a watch with `NOT` reports.
+So the adapter reads a multi-lock's parts, and only a class of the program's own can have that moment.

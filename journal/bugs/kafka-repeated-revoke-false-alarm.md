@@ -12,4 +12,4 @@ Found by the tester of `clients`, a model. It is what [an earlier fix](kafka-wak
 
 **Test.** `PartitionOwnershipTest.aRevocationThatFailedInTheConsumerProtocolIsStampedAgainWhenItIsRepeated` and `ReleaseStampsTest.storedStampsGrowWithNeitherOwnersNorRepeats`.
 
-**Since then.** The flag stays true from the failed call until its repeat returns, the consumer closes, or its next assignment lacks the partition. So the expelled member is found. The cost is under [turns](../handover-turns.md#what-no-adapter-can-tell-apart).
+**Since then.** The flag stays true where Kafka is known to keep the partitions, so that expelled member is found. Where it may have left the group, the next owner has a gap: see [turns](../handover-turns.md#when-the-adapter-cannot-tell-whether-ownership-ended).

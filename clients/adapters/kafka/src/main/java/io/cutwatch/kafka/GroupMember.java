@@ -7,6 +7,7 @@ import io.cutwatch.probe.ownership.Handovers.Found;
 import io.cutwatch.probe.ownership.OwnedFlag;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,10 +33,8 @@ final class GroupMember {
   /** With the entries that were accepted for each. */
   private final Map<TopicPartition, List<String>> owned = new ConcurrentHashMap<>();
 
-  /**
-   * Whether a release has failed, and may have left partitions here that Kafka no longer counts.
-   */
-  private volatile boolean hasFailedRelease;
+  /** Those whose flags fell in a failed callback, and that Kafka may or may not still count. */
+  private final Map<TopicPartition, List<String>> unsettled = new ConcurrentHashMap<>();
 
   GroupMember(Probe probe, KeyedFlag flag, String group, StampGroup stamps) {
     this.probe = probe;
@@ -61,13 +60,66 @@ final class GroupMember {
     }
     Handovers.accept(probe, found.values());
     for (TopicPartition partition : partitions) {
-      if (owned.put(partition, found.getOrDefault(partition, Found.NOTHING).entries()) == null) {
-        flagOf(partition).addOwner("assigned");
-      }
+      raise(partition, found.getOrDefault(partition, Found.NOTHING).entries(), "assigned");
     }
   }
 
   void release(Collection<TopicPartition> partitions, int generation, String note) {
+    leaveStamp(lower(partitions, note), generation);
+  }
+
+  /** A consumer that leaves its group gives up all that it has in one callback. */
+  boolean ownsOnly(Collection<TopicPartition> partitions) {
+    return Set.copyOf(partitions).containsAll(owned.keySet());
+  }
+
+  /** Leaves no stamp, so that a match with the next owner is a gap until this is settled. */
+  void mayHaveReleased(Collection<TopicPartition> partitions) {
+    unsettled.putAll(lower(partitions, "the listener failed"));
+  }
+
+  /**
+   * Call this first in every callback. Its own partitions would not do: a close can name some that
+   * the consumer gave up long ago.
+   *
+   * @param added those of the assignment that this callback brings
+   */
+  void settle(Supplier<Set<TopicPartition>> assignment, Collection<TopicPartition> added) {
+    if (unsettled.isEmpty()) {
+      return;
+    }
+    Set<TopicPartition> kept = new HashSet<>(assignment.get());
+    added.forEach(kept::remove);
+    for (TopicPartition partition : kept) {
+      List<String> accepted = unsettled.get(partition);
+      if (accepted != null) {
+        raise(partition, accepted, "still assigned");
+      }
+    }
+    stampUnsettled();
+  }
+
+  void close() {
+    unsettled.putAll(lower(List.copyOf(owned.keySet()), "closed"));
+    stampUnsettled();
+    stamps.close();
+  }
+
+  private void stampUnsettled() {
+    leaveStamp(Map.copyOf(unsettled), NO_GENERATION);
+    unsettled.clear();
+  }
+
+  private void raise(TopicPartition partition, List<String> accepted, String note) {
+    unsettled.remove(partition);
+    if (owned.put(partition, accepted) == null) {
+      flagOf(partition).addOwner(note);
+    }
+  }
+
+  /** Returns those of the partitions that were owned, with the entries accepted for each. */
+  private Map<TopicPartition, List<String>> lower(
+      Collection<TopicPartition> partitions, String note) {
     Map<TopicPartition, List<String>> covered = new HashMap<>();
     for (TopicPartition partition : partitions) {
       List<String> accepted = owned.remove(partition);
@@ -76,29 +128,14 @@ final class GroupMember {
         flagOf(partition).removeOwner(note);
       }
     }
+    return covered;
+  }
+
+  private void leaveStamp(Map<TopicPartition, List<String>> covered, int generation) {
     if (!covered.isEmpty()) {
       String nextTurn = generation < FIRST_GENERATION ? null : Integer.toString(generation + 1);
       stamps.write(Handovers.entry(probe, nextTurn), covered);
     }
-  }
-
-  void releaseFailed() {
-    hasFailedRelease = true;
-  }
-
-  /** Kafka does not repeat a release that fails in {@code unsubscribe}. */
-  void dropFailedReleases(Supplier<Set<TopicPartition>> assignment) {
-    if (hasFailedRelease) {
-      Set<TopicPartition> kept = assignment.get();
-      List<TopicPartition> gone =
-          owned.keySet().stream().filter(partition -> !kept.contains(partition)).toList();
-      release(gone, NO_GENERATION, "no longer assigned");
-    }
-  }
-
-  void close() {
-    release(List.copyOf(owned.keySet()), NO_GENERATION, "closed");
-    stamps.close();
   }
 
   private OwnedFlag flagOf(TopicPartition partition) {

@@ -5,6 +5,7 @@ import io.cutwatch.probe.Probe;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -36,11 +37,47 @@ public final class PartitionOwnership {
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
       };
 
+  /**
+   * @param mayLeaveUnseen whether the consumer can leave its group after a failed callback, before
+   *     the adapter hears of that. The classic protocol does so only by closing
+   */
+  private record Tracked(GroupMember member, boolean mayLeaveUnseen) {
+    /**
+     * Kafka gives the partitions up after some failures. After the others it keeps them and calls
+     * again, unless the consumer was leaving its group, which a callback is not told.
+     *
+     * @param endsDespiteFailure which never holds of a wakeup, an interrupt or an {@code Error}
+     */
+    void releaseAfter(
+        Runnable callback,
+        List<TopicPartition> given,
+        boolean endsDespiteFailure,
+        int generation,
+        String note) {
+      boolean hasEnded = false;
+      try {
+        callback.run();
+        hasEnded = true;
+      } catch (Exception e) {
+        hasEnded =
+            endsDespiteFailure
+                && !(e instanceof WakeupException || e instanceof InterruptException);
+        throw e;
+      } finally {
+        if (hasEnded) {
+          member.release(given, generation, note);
+        } else if (mayLeaveUnseen && member.ownsOnly(given)) {
+          member.mayHaveReleased(given);
+        }
+      }
+    }
+  }
+
   private final Probe probe;
   private final KeyedFlag flag;
   private final String group;
   private final Map<String, Object> settings;
-  private final Map<Consumer<?, ?>, GroupMember> members = new WeakHashMap<>();
+  private final Map<Consumer<?, ?>, Tracked> members = new WeakHashMap<>();
 
   /**
    * @param settings the consumers' settings, as a map or as properties
@@ -68,79 +105,63 @@ public final class PartitionOwnership {
     if (!probe.isEnabled()) {
       return application;
     }
-    GroupMember member = memberFor(consumer);
+    Tracked tracked = track(consumer);
     return new ConsumerRebalanceListener() {
       @Override
       public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        member.dropFailedReleases(consumer::assignment);
-        member.acquire(partitions, generationOf(consumer));
+        tracked.member().settle(() -> assignmentOf(consumer), partitions);
+        tracked.member().acquire(partitions, generationOf(consumer));
         application.onPartitionsAssigned(partitions);
       }
 
       @Override
       public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        List<TopicPartition> given = List.copyOf(partitions);
-        int generation = generationOf(consumer);
-        releaseAfter(
+        tracked.member().settle(() -> assignmentOf(consumer), List.of());
+        tracked.releaseAfter(
             () -> application.onPartitionsRevoked(partitions),
-            isClassic(),
-            member,
-            () -> member.release(given, generation, "revoked"));
+            List.copyOf(partitions),
+            /* endsDespiteFailure= */ isClassic(),
+            generationOf(consumer),
+            "revoked");
       }
 
       /** Leaves a stamp too, because a healthy member that closes in a rebalance is told this. */
       @Override
       public void onPartitionsLost(Collection<TopicPartition> partitions) {
-        List<TopicPartition> given = List.copyOf(partitions);
-        releaseAfter(
+        tracked.member().settle(() -> assignmentOf(consumer), List.of());
+        tracked.releaseAfter(
             () -> application.onPartitionsLost(partitions),
+            List.copyOf(partitions),
             /* endsDespiteFailure= */ true,
-            member,
-            () -> member.release(given, GroupMember.NO_GENERATION, "lost"));
+            GroupMember.NO_GENERATION,
+            "lost");
       }
     };
   }
 
-  private synchronized GroupMember memberFor(Consumer<?, ?> consumer) {
+  private synchronized Tracked track(Consumer<?, ?> consumer) {
     return members.computeIfAbsent(consumer, this::newMember);
   }
 
-  private GroupMember newMember(Consumer<?, ?> consumer) {
+  private Tracked newMember(Consumer<?, ?> consumer) {
     StampGroup stamps = new StampGroup(group, settings);
     GroupMember member = new GroupMember(probe, flag, group, stamps);
-    CloseHook.add(consumer, member::close);
+    boolean tellsOfItsClose = CloseHook.add(consumer, member::close);
     stamps.openFor(consumer);
-    return member;
-  }
-
-  /**
-   * A failed callback ends the ownership only where Kafka is known to go on regardless. Otherwise
-   * Kafka keeps the partitions and calls again, unless the consumer was leaving its group.
-   *
-   * @param endsDespiteFailure which never holds of a wakeup, an interrupt or an {@code Error}
-   */
-  private static void releaseAfter(
-      Runnable callback, boolean endsDespiteFailure, GroupMember member, Runnable release) {
-    boolean hasEnded = false;
-    try {
-      callback.run();
-      hasEnded = true;
-    } catch (Exception e) {
-      hasEnded =
-          endsDespiteFailure && !(e instanceof WakeupException || e instanceof InterruptException);
-      throw e;
-    } finally {
-      if (hasEnded) {
-        release.run();
-      } else {
-        member.releaseFailed();
-      }
-    }
+    return new Tracked(member, !isClassic() || !tellsOfItsClose);
   }
 
   private boolean isClassic() {
     return !(settings.get("group.protocol") instanceof String protocol)
         || protocol.trim().equalsIgnoreCase("classic");
+  }
+
+  private static Set<TopicPartition> assignmentOf(Consumer<?, ?> consumer) {
+    try {
+      return consumer.assignment();
+    } catch (RuntimeException e) {
+      return Set.of(); // The program's own callback must still run.
+    }
   }
 
   /** One static member can replace another with no new generation. */

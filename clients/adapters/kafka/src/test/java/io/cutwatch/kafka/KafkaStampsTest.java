@@ -262,7 +262,7 @@ class KafkaStampsTest {
 
   @Test
   void aMatchThatDependsOnACommitIsAGap() throws Exception {
-    assertOutcome(this::releaseBeforeCommit, Verdict.INCOMPLETE, 0);
+    Handover.assertGapAtTaker(this::releaseBeforeCommit, 0);
   }
 
   @Test

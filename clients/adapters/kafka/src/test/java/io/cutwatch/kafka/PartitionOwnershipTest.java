@@ -13,6 +13,7 @@ import io.cutwatch.kafka.Member.Protocol;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -20,11 +21,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
@@ -142,6 +146,7 @@ class PartitionOwnershipTest {
       a.onPartitionsAssigned(first);
       b.onPartitionsAssigned(first);
       b.onPartitionsRevoked(first);
+      awaitEntries(1);
       a.onPartitionsLost(first);
       awaitEntries(2);
       listener(run.probe("c")).onPartitionsAssigned(first);
@@ -150,7 +155,7 @@ class PartitionOwnershipTest {
   }
 
   @Test
-  void aProcessOwnsAPartitionWhileAnyOfItsConsumersDoes() {
+  void aProcessOwnsAPartitionWhileAnyOfItsConsumersDoes() throws Exception {
     try (TestRun run = start()) {
       PartitionOwnership ownership = ownership(run.probe("a"));
       ConsumerRebalanceListener expelled = ownership.listener(idleConsumer());
@@ -163,7 +168,7 @@ class PartitionOwnershipTest {
   }
 
   @Test
-  void aNewListenerThatFailsOnAnInterruptedThreadStillHandsOver() {
+  void aNewListenerThatFailsOnAnInterruptedThreadStillHandsOver() throws Exception {
     try (TestRun run = start()) {
       PartitionOwnership ownership = ownership(run.probe("a"));
       KafkaConsumer<?, ?> consumer = idleConsumer();
@@ -182,6 +187,7 @@ class PartitionOwnershipTest {
       assertThatThrownBy(() -> ownership.listener(consumer, failing).onPartitionsRevoked(first))
           .hasMessage("the application's");
       assertThat(Thread.interrupted()).isTrue();
+      awaitEntries(1);
       listener(run.probe("b")).onPartitionsAssigned(first);
       assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
@@ -190,18 +196,19 @@ class PartitionOwnershipTest {
   /** Clients of 3.9 skip the listener in the consumer protocol, if they have no time to close. */
   @Test
   @Tag("kafka-4")
-  void aConsumerThatClosesWithNoCallbackStillHandsOver() {
+  void aConsumerThatClosesWithNoCallbackStillHandsOver() throws Exception {
     try (TestRun run = start()) {
       KafkaConsumer<?, ?> consumer = idleConsumer();
       ownership(run.probe("a")).listener(consumer).onPartitionsAssigned(first);
       consumer.close();
+      awaitEntries(1);
       listener(run.probe("b")).onPartitionsAssigned(first);
       assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
   }
 
   @Test
-  void stampsThatCannotBeReadLeaveAGapAndTheRebalanceGoesOn() {
+  void stampsThatCannotBeReadLeaveAGapAndTheRebalanceGoesOn() throws Exception {
     try (TestRun run = start()) {
       ConsumerRebalanceListener a = listener(run.probe("a"));
       a.onPartitionsAssigned(first);
@@ -209,14 +216,14 @@ class PartitionOwnershipTest {
       new PartitionOwnership(run.probe("b"), "owns", Map.of("group.id", topic))
           .listener(idleConsumer())
           .onPartitionsAssigned(first);
-      assertOneGap(run);
+      assertGapAt("b", run);
     }
   }
 
-  private static void assertOneGap(TestRun run) {
+  private static void assertGapAt(String process, TestRun run) {
     WatchReport report = run.finish().watches().get(0);
     assertThat(report.verdict()).isEqualTo(Verdict.INCOMPLETE);
-    assertThat(report.gaps()).hasSize(1);
+    assertThat(report.gaps()).extracting(gap -> gap.process()).containsOnly(process);
   }
 
   @Test
@@ -231,7 +238,7 @@ class PartitionOwnershipTest {
       awaitEntries(0);
       broker.admin().createTopics(List.of(new NewTopic(topic, 2, (short) 1))).all().get();
       settle(2, b);
-      assertThat(Overlaps.verdict(run, "owns")).isEqualTo(Verdict.INCOMPLETE);
+      assertGapAt("b", run);
     }
   }
 
@@ -265,8 +272,9 @@ class PartitionOwnershipTest {
     try (TestRun run = start()) {
       for (String owner : List.of("a", "b", "c", "d")) {
         ConsumerRebalanceListener listener =
-            new PartitionOwnership(run.probe(owner), "owns", settings).listener(idleConsumer());
-        awaitConnection(listener);
+            connected(
+                new PartitionOwnership(run.probe(owner), "owns", settings)
+                    .listener(idleConsumer()));
         String before = stored();
         listener.onPartitionsAssigned(first);
         listener.onPartitionsRevoked(first);
@@ -279,13 +287,14 @@ class PartitionOwnershipTest {
   }
 
   /** Stands for the time that a consumer takes to join. It uses a topic of its own. */
-  private void awaitConnection(ConsumerRebalanceListener listener) throws Exception {
+  private ConsumerRebalanceListener connected(ConsumerRebalanceListener listener) throws Exception {
     TopicPartition spare = broker.newPartition();
     listener.onPartitionsAssigned(List.of(spare));
     listener.onPartitionsRevoked(List.of(spare));
     while (broker.storedEntries(topic, spare).isEmpty()) {
       Thread.sleep(20);
     }
+    return listener;
   }
 
   @Test
@@ -321,7 +330,7 @@ class PartitionOwnershipTest {
 
   @Test
   void anOwnerThatExitsWhileTheBrokerIsAwayRaisesNoFalseAlarm() throws Exception {
-    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")));
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns"), Overlaps.whileAlive("owns")));
         Holder holder = new Holder(run, Leaver.class, broker.address(), topic)) {
       holder.await("owns");
       AutoCloseable pause = broker.pause();
@@ -330,6 +339,7 @@ class PartitionOwnershipTest {
       }
       listener(run.probe("b")).onPartitionsAssigned(first);
       assertThat(Overlaps.verdict(run, "owns")).isEqualTo(Verdict.INCOMPLETE);
+      assertThat(Overlaps.found(run, "owns-alive")).isEmpty();
     }
   }
 
@@ -355,7 +365,7 @@ class PartitionOwnershipTest {
   }
 
   @Test
-  void aRevocationThatAWakeupCutShortIsStampedAgainWhenItIsRepeated() {
+  void aRevocationThatAWakeupCutShortIsStampedAgainWhenItIsRepeated() throws Exception {
     WatchSpec unowned = new WatchSpec("unowned", "again[$key]@a AND NOT owns[$key]@a", null);
     try (TestRun run = TestRun.start(List.of(Overlaps.of("works"), unowned))) {
       Probe probe = run.probe("a");
@@ -378,10 +388,12 @@ class PartitionOwnershipTest {
               probe.keyedFlag("works").set(0, false);
             }
           };
-      ConsumerRebalanceListener a = ownership(probe).listener(idleConsumer(), application);
+      ConsumerRebalanceListener a =
+          ownership(probe).listener(consumerThatKeepsTheFirst(), application);
       a.onPartitionsAssigned(first);
       assertThatThrownBy(() -> a.onPartitionsRevoked(first)).isInstanceOf(WakeupException.class);
       a.onPartitionsLost(first);
+      awaitEntries(1);
       listener(run.probe("b")).onPartitionsAssigned(first);
       run.probe("b").keyedFlag("works").set(0, true);
       assertThat(Overlaps.found(run, "works")).isEmpty();
@@ -405,13 +417,72 @@ class PartitionOwnershipTest {
     }
   }
 
+  /** A consumer that leaves its group gives up everything, so this one has not left. */
   @Test
   @Tag("kafka-4")
-  void aMemberThatIsExpelledAfterAFailedRevocationOverlaps() {
+  void aMemberThatIsExpelledAfterAFailedRevocationOverlaps() throws Exception {
     try (TestRun run = start()) {
-      afterAFailedRevocation(run, idleConsumer());
+      ConsumerRebalanceListener a = failing(run, idleConsumer());
+      a.onPartitionsAssigned(List.of(first.get(0), new TopicPartition(topic, 1)));
+      assertThatThrownBy(() -> a.onPartitionsRevoked(first)).hasMessage("the application's");
       listener(run.probe("b")).onPartitionsAssigned(first);
       assertThat(Overlaps.found(run, "owns")).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @Tag("kafka-4")
+  @CsvSource({"false, INCOMPLETE", "true, DETECTED"})
+  void oneThatFailedToGiveUpEverythingIsAGapUntilItWakes(boolean wakes, Verdict verdict)
+      throws Exception {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a = afterAFailedRevocation(run, consumerThatKeepsTheFirst());
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      if (wakes) {
+        a.onPartitionsLost(first);
+      }
+      assertThat(Overlaps.verdict(run, "owns")).isEqualTo(verdict);
+    }
+  }
+
+  @Test
+  @Tag("kafka-4")
+  void aListenerThatThrowsInUnsubscribeRaisesNoFalseAlarm() {
+    try (TestRun run = start();
+        Member a = new Member(run.probe("a"), settings(Protocol.CONSUMER))) {
+      settle(2, a);
+      a.failNextRevocation();
+      assertThatThrownBy(a.consumer::unsubscribe).hasStackTraceContaining("the application's");
+      try (Member b = new Member(run.probe("b"), settings(Protocol.CONSUMER))) {
+        settle(2, b);
+        a.close(); // It tells the listener of those partitions once more.
+        assertGapAt("b", run);
+      }
+    }
+  }
+
+  /** A wrapper does not tell of its close, in which Kafka repeats no callback. */
+  @Test
+  void norDoesOneThatIsInterruptedAsAWrappedConsumerCloses() throws Exception {
+    try (TestRun run = start()) {
+      ConsumerRebalanceListener a =
+          ownership(run.probe("a")).listener(wrapper(), throwing(() -> new InterruptException("")));
+      a.onPartitionsAssigned(first);
+      assertThatThrownBy(() -> a.onPartitionsRevoked(first)).isInstanceOf(InterruptException.class);
+      assertThat(Thread.interrupted()).isTrue();
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertGapAt("b", run);
+    }
+  }
+
+  /** The group has changed its mind, so the failed revocation is not repeated. */
+  @Test
+  @Tag("kafka-4")
+  void aPartitionThatTheNextAssignmentStillHasIsOwnedAgain() throws Exception {
+    try (TestRun run = start()) {
+      afterAFailedRevocation(run, consumerThatKeepsTheFirst()).onPartitionsAssigned(List.of());
+      listener(run.probe("b")).onPartitionsAssigned(first);
+      assertThat(Overlaps.verdict(run, "owns")).isEqualTo(Verdict.DETECTED);
     }
   }
 
@@ -436,22 +507,39 @@ class PartitionOwnershipTest {
 
   private ConsumerRebalanceListener afterAFailedRevocation(
       TestRun run, KafkaConsumer<?, ?> consumer) {
-    ConsumerRebalanceListener failing =
-        new ConsumerRebalanceListener() {
-          @Override
-          public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
-
-          @Override
-          public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-            throw new IllegalStateException("the application's");
-          }
-        };
-    ConsumerRebalanceListener a =
-        new PartitionOwnership(run.probe("a"), "owns", settings(Protocol.CONSUMER))
-            .listener(consumer, failing);
+    ConsumerRebalanceListener a = failing(run, consumer);
     a.onPartitionsAssigned(first);
     assertThatThrownBy(() -> a.onPartitionsRevoked(first)).hasMessage("the application's");
     return a;
+  }
+
+  private ConsumerRebalanceListener failing(TestRun run, KafkaConsumer<?, ?> consumer) {
+    return new PartitionOwnership(run.probe("a"), "owns", settings(Protocol.CONSUMER))
+        .listener(consumer, throwing(() -> new IllegalStateException("the application's")));
+  }
+
+  private static ConsumerRebalanceListener throwing(Supplier<RuntimeException> failure) {
+    return new ConsumerRebalanceListener() {
+      @Override
+      public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+
+      @Override
+      public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        throw failure.get();
+      }
+
+      @Override
+      public void onPartitionsLost(Collection<TopicPartition> partitions) {}
+    };
+  }
+
+  private Consumer<?, ?> wrapper() {
+    KafkaConsumer<?, ?> inner = idleConsumer();
+    return (Consumer<?, ?>)
+        Proxy.newProxyInstance(
+            Consumer.class.getClassLoader(),
+            new Class<?>[] {Consumer.class},
+            (proxy, method, arguments) -> method.invoke(inner, arguments));
   }
 
   @Test
@@ -459,10 +547,15 @@ class PartitionOwnershipTest {
     try (TestRun run = start()) {
       KafkaConsumer<?, ?> refusing = idleConsumer();
       refusing.close();
+      afterAFailedRevocation(run, refusing).onPartitionsLost(first);
+      awaitEntries(1);
       ConsumerRebalanceListener a = ownership(run.probe("a")).listener(refusing);
       a.onPartitionsAssigned(first);
+      String before = stored();
       a.onPartitionsRevoked(first);
-      awaitEntries(1);
+      while (stored().equals(before)) {
+        Thread.sleep(20);
+      }
       listener(run.probe("b")).onPartitionsAssigned(first);
       assertThat(Overlaps.found(run, "owns")).isEmpty();
     }
@@ -492,8 +585,14 @@ class PartitionOwnershipTest {
     return new PartitionOwnership(probe, "owns", settings(Protocol.EAGER));
   }
 
-  private ConsumerRebalanceListener listener(Probe probe) {
-    return ownership(probe).listener(idleConsumer());
+  private ConsumerRebalanceListener listener(Probe probe) throws Exception {
+    return connected(ownership(probe).listener(idleConsumer()));
+  }
+
+  private KafkaConsumer<?, ?> consumerThatKeepsTheFirst() {
+    KafkaConsumer<?, ?> consumer = idleConsumer();
+    consumer.assign(first);
+    return consumer;
   }
 
   private KafkaConsumer<?, ?> idleConsumer() {
