@@ -31,6 +31,13 @@ A breach is found after the checker has passed it, and perhaps dropped intervals
 
 Trimmed history cannot be checked again, so there the first option stands.
 
+## What a process heard
+
+A process that heard of a start was there at that start, on the starter's own clock. That was used only for deaths, and now settles any comparison that the clocks leave open.
+It exposed a fault: a prelude ends with its process's last wall time, so a stamp with the cut's Lamport time seemed to have been sent that late. Within a death's tenth of a second that had gone unnoticed.
+
+A base keeps no receives. So with `AT LEAST`, a checker that starts from one can have a gap, and a later cut, where one that ran through has such a proof. One seed of 2,400 showed that.
+
 ## Takeovers
 
 A successor that starts within the tolerance of a death cannot be told from an overlap. As a gap, that would fail every crash test of a quick lock between two machines. So the exception for a short unseen stretch is widened by the tolerance, and the report counts its uses.

@@ -22,8 +22,11 @@ Starts and ends still rise along a history, so the elimination needs no change. 
 
 Going back also settles namesakes. A replacement on another host has an interval "from the start". Taken literally, that covers all the time in which its predecessor led, and is a false alarm. It now starts where the predecessor's flag fell.
 If both are in one cut, as `AT LEAST 2 NOT` allows, the later one starts at its own opening, or one name would count twice.
+Nor does it go back through a namesake that ran beside an earlier life of its own. The first version did, and a seeded test found starts that fell along a history, by which the elimination could drop an interval that a later head needed.
 
 A base had forgotten both things that this needs: the last change of a flag before a restart, and when each earlier life ended. A prelude now keeps them.
+
+A trace's life ends at its last time before a restart. One sparse trace of a healthy failover, whose primary has no line for the minute before its restart, therefore became an outage. With one line of life it is none, and `OutagesTest` has both.
 
 ## When a live outage is certain
 

@@ -96,7 +96,9 @@ final class DetectionLayout {
     Long end = entry.endMicros();
     if (entry.open()) {
       String state = entry.exited() ? "open at exit" : "open when detected";
-      return end == null ? state : state + ", last seen " + Units.timeAfter(start, end);
+      // An outage holds on after the exit.
+      String until = entry.exited() ? ", held until " : ", last seen ";
+      return end == null ? state : state + until + Units.timeAfter(start, end);
     }
     if (end == null) {
       return "event " + entry.until();

@@ -1,5 +1,7 @@
 package io.cutwatch.checker;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Clocks;
@@ -58,6 +60,7 @@ class OutagesTest {
     }
 
     assertThat(inquiry.answer().detection().cut()).containsAll(entriesOf("db-1").subList(0, 1));
+    assertThat(inquiry.answer().excerpt().lanes().get(0).interval().start().what()).isEqualTo("went down");
   }
 
   @Test
@@ -167,6 +170,25 @@ class OutagesTest {
     assertThat(run.detections).isEmpty();
     assertThat(run.conclusions)
         .allSatisfy(end -> assertThat(end.gaps()).map(Gap::process).containsExactly("db-1"));
+  }
+
+  /** The primary restarts after a minute, and two seconds later the other takes over. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "60, 0"})
+  void inATraceALifeEndsAtItsLastTimeBeforeARestart(long lastSeenSeconds, int detections) {
+    var trace = new ScriptedRun(CONDITIONS.get(0));
+    ScriptedProbe first = trace.open("db-1");
+    ScriptedProbe second = trace.open("db-2");
+    lead(first, 0);
+    first.setWall(lastSeenSeconds * SECOND);
+    first.markAlive();
+    first.setWall(60 * SECOND);
+    first.restart();
+    lead(second, 62 * SECOND);
+    List.of(first, second).forEach(process -> process.setWall(660 * SECOND));
+
+    assertThat(trace.conclude(first, second).gaps()).isEmpty();
+    assertThat(trace.detections).hasSize(detections);
   }
 
   @Test

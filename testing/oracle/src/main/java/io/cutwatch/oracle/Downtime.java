@@ -142,7 +142,11 @@ final class Downtime {
       return new Since(life.born, true);
     }
     boolean countsByItself = !before.process.equals(process) && processes.contains(before.process);
-    if (!before.process.equals(life.process) && (before.seen > life.born || countsByItself)) {
+    boolean ranBesideOwn =
+        !before.process.equals(process)
+            && lives.subList(0, lives.indexOf(life)).stream()
+                .anyMatch(own -> own.process.equals(process) && before.born <= own.seen);
+    if (ranBesideOwn || (!before.process.equals(life.process) && (before.seen > life.born || countsByItself))) {
       return new Since(life.born, false);
     }
     Interval last = lastIn(before, part);

@@ -1,5 +1,6 @@
 package io.cutwatch.properties;
 
+import io.cutwatch.oracle.Scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.HistoryDecoder;
@@ -56,6 +57,15 @@ class ExplanationTest {
   void withHistoryLateLostOrDamaged(StampKind kind) {
     check(kind, EnumSet.allOf(Fault.class), Shape.SMALL, 150);
     check(kind, EnumSet.allOf(Fault.class), Shape.MEDIUM, 10);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withOutages(StampKind kind) {
+    Seeds.check(
+        150,
+        seed -> WithOutages.of(Scenarios.generate(seed, Shape.SMALL), seed),
+        (scenario, seed) -> new Trial(scenario, Recording.of(scenario, kind), true).run(seed));
   }
 
   private void check(StampKind kind, Set<Fault> kinds, Shape shape, int count) {

@@ -1,5 +1,6 @@
 package io.cutwatch.properties;
 
+import io.cutwatch.oracle.Scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.Cutoff;
@@ -142,6 +143,18 @@ class RetentionTest {
     isHonest(kind, EnumSet.allOf(Fault.class));
     isHonest(kind, Set.of(Fault.BAD_STAMP));
     isHonest(kind, Set.of(Fault.SPOOL_FULL, Fault.SPOOL_FREED));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norDoTheyWithOutages(StampKind kind) {
+    Seeds.check(
+        200,
+        seed -> WithOutages.of(Scenarios.generate(seed, seed % 2 == 0 ? Shape.SMALL : Shape.TINY), seed),
+        (scenario, seed) -> {
+          var faults = new RandomFaults(seed, Set.of(), 1);
+          new Trial(scenario, new Recording(scenario, kind, faults)).run(Seeds.random(seed));
+        });
   }
 
   private static void isHonest(StampKind kind, Set<Fault> kinds) {

@@ -58,8 +58,17 @@ class SharedNameTest {
       Seeds.check(
           300,
           seed -> WithOutages.of(Scenarios.generate(seed, shape), seed),
-          (scenario, seed) -> check(scenario, kind, seed));
+          (scenario, seed) -> {
+            if (!opensUntimed(NAME, scenario) || !opensUntimed(NAMESAKE, scenario)) {
+              check(scenario, kind, seed);
+            }
+          });
     }
+  }
+
+  /** Of two such processes, nothing says which came first. */
+  private static boolean opensUntimed(String process, Scenario scenario) {
+    return scenario.steps().stream().filter(step -> step.process().equals(process)).limit(1).anyMatch(step -> step.op() instanceof Step.Restart);
   }
 
   private static void check(Scenario generated, StampKind kind, long seed) {

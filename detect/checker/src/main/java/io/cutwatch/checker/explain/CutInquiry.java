@@ -40,7 +40,7 @@ public final class CutInquiry extends Inquiry {
   /** Of a cut that is too wide to detail whole, unless more are asked for. */
   private static final int DETAILED_OF_A_WIDE_CUT = 3;
 
-  private record Member(CutEntry entry, KeptInterval holding) {}
+  private record Member(CutEntry entry, KeptInterval holding, @Nullable Event start) {}
 
   private final RunIndex run;
   private final Detection detection;
@@ -116,7 +116,7 @@ public final class CutInquiry extends Inquiry {
 
     boolean advance() {
       if (entry.open() && entry.exited() && isOutage()) {
-        // It may have begun with the death, where the part's own events do not show it.
+        // It went on after its process had ended.
         return add(entry, KeptInterval.OPEN);
       }
       if (!entry.open() || part.terms().isEmpty()) {
@@ -154,6 +154,18 @@ public final class CutInquiry extends Inquiry {
           && part.terms().stream().allMatch(Term::negated);
     }
 
+    /** The position of such an outage is that of the last event, which did not start it. */
+    private boolean beganAtDeath() {
+      if (!entry.open() || !entry.exited() || entry.from() == 0 || !isOutage()) {
+        return false;
+      }
+      var last = new EventCursor(timeline, entry.from() - 1);
+      if (entry.until() > entry.from() + 1 || !last.hasNext() || last.splits()) {
+        return false;
+      }
+      return !Objects.equals(entry.startMicros(), last.wall()) || last.raises();
+    }
+
     private CutEntry changed(long until, boolean open, boolean exited, long endWall) {
       // The detection may know more: a process was alive at whatever it heard of.
       Long known = entry.endMicros();
@@ -162,8 +174,15 @@ public final class CutInquiry extends Inquiry {
     }
 
     private boolean add(CutEntry latest, long end) {
-      var holding = new KeptInterval(timeline, part.spelled(), timeOf(timeline, entry.from()), end);
-      members.add(new Member(latest, holding));
+      Event start = events.atPosition(timeline, entry.from());
+      long time = timeOf(timeline, entry.from());
+      if (beganAtDeath()) {
+        // With vector stamps, what it heard last has the time of the next event.
+        time = timeline.timeAfter(entry.from()) - (timeline.isDirect() ? 1 : 0);
+        start = new Event(time, entry.from(), "went down", entry.startMicros(), null);
+      }
+      var holding = new KeptInterval(timeline, part.spelled(), time, end);
+      members.add(new Member(latest, holding, start));
       entry.clock().forEach((process, position) -> join.merge(process, position, Math::max));
       return false;
     }
@@ -224,8 +243,8 @@ public final class CutInquiry extends Inquiry {
   private void addLane(Member member, Map<String, Long> heard, boolean detailed) {
     CutEntry entry = member.entry();
     long position = Math.max(entry.from(), heard.getOrDefault(entry.process(), 0L));
-    long cut = timeOf(member.holding().timeline(), position);
-    sketch.addInterval(member.holding(), entry.process(), cut, detailed);
+    long cut = Math.max(member.holding().start(), timeOf(member.holding().timeline(), position));
+    sketch.addInterval(member.holding(), member.start(), entry.process(), cut, detailed);
   }
 
   /** In a wide cut, the last to start and the first to end are those that nearly undid it. */

@@ -60,6 +60,12 @@ final class Sketch {
 
   /** The cut, if one is drawn, crosses the interval at {@code cut} or later. */
   void addInterval(KeptInterval holding, String label, long cut, boolean detailed) {
+    addInterval(holding, events.by(holding.timeline(), holding.start()), label, cut, detailed);
+  }
+
+  /** With this in place of the event at its start. */
+  void addInterval(
+      KeptInterval holding, @Nullable Event start, String label, long cut, boolean detailed) {
     Timeline timeline = holding.timeline();
     var lane = new Lane(lanes.size(), label);
     lanes.put(timeline, lane);
@@ -67,7 +73,7 @@ final class Sketch {
     lane.interval =
         new Excerpt.Interval(
             holding.terms(),
-            events.by(timeline, holding.start()),
+            start,
             holding.end() == KeptInterval.OPEN ? null : events.ending(timeline, holding.end()));
     if (detailed) {
       detail(timeline);

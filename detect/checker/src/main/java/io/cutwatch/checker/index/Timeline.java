@@ -281,6 +281,11 @@ public final class Timeline extends IndexedRecords {
     return ended && readProgress().isReadToListedEnd() && run.hasEveryList();
   }
 
+  /** Whether its base's prelude ends at this time. */
+  public boolean isCutAt(long time) {
+    return run.base().cutoff(history()).time() == time;
+  }
+
   /** All that has been read of it is its base's prelude. */
   public boolean isAllTrimmed() {
     return readProgress().readBytes() <= cutOffset();

@@ -336,8 +336,16 @@ public final class WatchChecker {
         .max(Comparator.comparingInt(List::size))
         .orElse(List.of())
         .stream()
-        .filter(held -> held.end() > origin.floor(held.timeline()))
+        .filter(held -> held.end() > origin.floor(held.timeline()) && !goesOnAsOutage(held))
         .toList();
+  }
+
+  /** A restart ends such an interval, but is no reason why the watch has not held. */
+  private boolean goesOnAsOutage(KeptInterval held) {
+    return condition.findsOutages()
+        && held.end() != KeptInterval.OPEN
+        && held.timeline().breaks().isRestart(held.end())
+        && held.terms().stream().allMatch(term -> term.startsWith("NOT "));
   }
 
   public List<Insight.PartCount> partCounts() {

@@ -63,7 +63,12 @@ final class Durations {
     clocks = watch.run().clocks();
     toNode = WallLimits.distanceToNode(parts);
     parts.forEach(part -> starts.put(part.timeline(), startOf(part)));
-    start = new LatestStart(starts.values(), clocks);
+    List<Start> all = new ArrayList<>(starts.values());
+    Long blind = limits.findsOutages() ? limits.origin().unknownFallsUntil() : null;
+    if (blind != null) {
+      all.add(Start.at(new Reading(parts.get(0).timeline(), blind)));
+    }
+    start = new LatestStart(all, clocks);
   }
 
   /** A part with no head will start no sooner than its process opened. */

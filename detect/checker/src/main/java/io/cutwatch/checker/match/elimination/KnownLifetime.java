@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.elimination;
 
+import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
@@ -38,7 +39,7 @@ public record KnownLifetime(List<Reading> times, Answer mayBeLater) {
         further = other.isSpent() ? Answer.LOST : Answer.LATE;
       }
       if (heard > 0 && other.isOpened()) {
-        times.add(new Reading(other, other.wallAt(Math.min(heard, other.known()))));
+        times.add(new Reading(other, wallBy(other, Math.min(heard, other.known()))));
       }
       mayBeLater = further == Answer.NO || mayBeLater == Answer.LATE ? mayBeLater : further;
     }
@@ -49,6 +50,15 @@ public record KnownLifetime(List<Reading> times, Answer mayBeLater) {
   public long aliveMicros(Death death) {
     long latest = times.stream().mapToLong(Reading::micros).max().orElseThrow();
     return Math.min(latest, death.deadByMicros());
+  }
+
+  /** A prelude ends with its process's last time on the wall clock, which may be after any send. */
+  private static long wallBy(Timeline sender, long time) {
+    if (time == 0 || !sender.isCutAt(time)) {
+      return sender.wallAt(time);
+    }
+    EventCursor last = EventCursor.after(sender, time - 1);
+    return sender.wallAt(last.hasNext() && last.time() == time ? time : time - 1);
   }
 
   /** With vector stamps, the entries that a seal records are in the past of no event. */

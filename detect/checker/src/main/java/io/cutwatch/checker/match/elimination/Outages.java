@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.elimination;
 
+import java.util.stream.LongStream;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.RunIndex;
@@ -131,7 +132,8 @@ public final class Outages {
       Lived before = predecessor(life, ofName);
       if (before == null) {
         start = new Start(life.born(), life.born(), true, null);
-      } else if (before.process() != life.process() && isSeparate(before, life, head, cut)) {
+      } else if (ranBeside(before, life, head)
+          || (before.process() != life.process() && isSeparate(before, life, head, cut))) {
         start = Start.at(life.born());
       } else {
         if (unsure == null && before.process() != life.process() && mayOverlap(before, life)) {
@@ -160,6 +162,17 @@ public final class Outages {
         .filter(other -> Lived.BY_BIRTH.compare(other, life) < 0)
         .findFirst()
         .orElse(null);
+  }
+
+  /**
+   * Whether a namesake lived beside an earlier life of the head's own. Going back through it could
+   * put this head's start before that of an earlier one, and starts must rise along a history.
+   */
+  private boolean ranBeside(Lived namesake, Lived later, Intervals head) {
+    return namesake.process() != head.timeline()
+        && lives.of(head.timeline()).stream()
+            .filter(own -> Lived.BY_BIRTH.compare(own, later) < 0)
+            .anyMatch(own -> namesake.bornMicros() <= own.life().aliveMicros());
   }
 
   private boolean isSeparate(
@@ -242,7 +255,8 @@ public final class Outages {
 
   /** For a detection: when the head began, or {@code NO_WALL} if it held from the start. */
   public long startMicros(Intervals head, List<? extends Intervals> cut) {
-    if (!mayStartSooner(head)) {
+    boolean untraceable = limits.origin().unknownFallsUntil() != null && !head.startsAtDeath();
+    if (untraceable || !mayStartSooner(head)) {
       return head.start() == 0 ? HistoryFormat.NO_WALL : head.startWall();
     }
     Start start = startOf(head, cut);
@@ -250,10 +264,12 @@ public final class Outages {
   }
 
   /** For a detection: until when a head that {@link #outlastsItsLife} is known to hold. */
-  public long endMicros(Intervals head) {
+  public long endMicros(Intervals head, List<? extends Intervals> cut) {
     long end = endOf(head).earliestMicros();
-    return end != NO_END
-        ? end
-        : run.opened().stream().mapToLong(Timeline::lastAliveWall).max().orElseThrow();
+    if (end != NO_END) {
+      return end;
+    }
+    LongStream deaths = cut.stream().filter(Intervals::startsAtDeath).mapToLong(dead -> lifeOf(dead).life().deadByMicros());
+    return LongStream.concat(deaths, run.opened().stream().mapToLong(Timeline::lastAliveWall)).max().orElseThrow();
   }
 }

@@ -137,7 +137,7 @@ public final class WallLimits {
 
   /** For an explanation: whether the times alone, as they were seen, rule out an ended interval. */
   public boolean excludesSeenEnd(Timeline timeline, long end, long startWall) {
-    long aliveWall = findsOutages ? timeline.wallAt(end) : timeline.lastAliveBefore(end);
+    long aliveWall = timeline.lastAliveBefore(end);
     return end <= origin.floor(timeline)
         || (hasSlack() && aliveWall < startWall - slackMicros)
         || (sinceMicros != null && aliveWall < sinceMicros)

@@ -39,7 +39,7 @@ public final class DroppedIntervals {
         kept.add(new KeptInterval(part.timeline(), part.terms(), times[at], times[at + 1]));
       }
     }
-    if (part.hasHead()) {
+    if (part.hasHead() && !part.startsAtDeath()) {
       kept.add(KeptInterval.ofHead(part, part.terms()));
     }
     return kept;

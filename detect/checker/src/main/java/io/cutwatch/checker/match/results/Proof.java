@@ -217,7 +217,7 @@ public final class Proof {
 
   private long endWall(Intervals head) {
     if (outages.outlastsItsLife(head)) {
-      return outages.endMicros(head);
+      return outages.endMicros(head, heads);
     }
     Death death = head.death();
     return death == null

@@ -115,13 +115,16 @@ public final class Origin {
   }
 
   private @Nullable Long leastEnd() {
-    Long blind = coverage.blindMicros();
-    if (blind == null
-        || condition.wallKeyword() == null
-        || condition.terms().stream().noneMatch(term -> term.negated() && term.key() != null)) {
-      return null;
-    }
-    return blind + Objects.requireNonNullElse(condition.forMicros(), 0L);
+    Long blind = unknownFallsUntil();
+    return blind == null ? null : blind + Objects.requireNonNullElse(condition.forMicros(), 0L);
+  }
+
+  /** The wall time until which a keyed flag may have been up, in history that has been trimmed. */
+  public @Nullable Long unknownFallsUntil() {
+    boolean matters =
+        condition.wallKeyword() != null
+            && condition.terms().stream().anyMatch(term -> term.negated() && term.key() != null);
+    return matters ? coverage.blindMicros() : null;
   }
 
   /** Whether the arming had ended before this wall time, whichever host's clock it is from. */
