@@ -1,7 +1,5 @@
 package io.cutwatch.checker;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Clocks;
@@ -12,6 +10,8 @@ import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A live primary is killed after 100 s. A standby lives on, and so does a client. */
 class OutagesTest {
@@ -60,7 +60,8 @@ class OutagesTest {
     }
 
     assertThat(inquiry.answer().detection().cut()).containsAll(entriesOf("db-1").subList(0, 1));
-    assertThat(inquiry.answer().excerpt().lanes().get(0).interval().start().what()).isEqualTo("went down");
+    assertThat(inquiry.answer().excerpt().lanes().get(0).interval().start().what())
+        .isEqualTo("went down");
   }
 
   @Test

@@ -146,7 +146,8 @@ final class Downtime {
         !before.process.equals(process)
             && lives.subList(0, lives.indexOf(life)).stream()
                 .anyMatch(own -> own.process.equals(process) && before.born <= own.seen);
-    if (ranBesideOwn || (!before.process.equals(life.process) && (before.seen > life.born || countsByItself))) {
+    if (ranBesideOwn
+        || (!before.process.equals(life.process) && (before.seen > life.born || countsByItself))) {
       return new Since(life.born, false);
     }
     Interval last = lastIn(before, part);

@@ -55,7 +55,10 @@ public final class Judge {
             : answer.confirm(detection.bindings(), cut, detection.join());
     // Whether time counted towards an outage may depend on a process that has not ended.
     boolean mayBeDown = match.cut().values().stream().allMatch(each -> each.uptime() != null);
-    require(detection.afterGaps().stream().allMatch(gap -> mayBeDown && !gap.lost()), "names a gap though nothing is lost", detection);
+    require(
+        detection.afterGaps().stream().allMatch(gap -> mayBeDown && !gap.lost()),
+        "names a gap though nothing is lost",
+        detection);
     for (CutEntry entry : detection.cut()) {
       Interval truth = requireNonNull(match.cut().get(entry.process()));
       require(entry.from() == truth.from(), "wrong from", detection);

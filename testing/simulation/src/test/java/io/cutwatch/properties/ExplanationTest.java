@@ -1,6 +1,5 @@
 package io.cutwatch.properties;
 
-import io.cutwatch.oracle.Scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.HistoryDecoder;
@@ -15,6 +14,7 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Faults.Fault;

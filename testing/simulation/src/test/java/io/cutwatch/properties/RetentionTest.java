@@ -1,6 +1,5 @@
 package io.cutwatch.properties;
 
-import io.cutwatch.oracle.Scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.Cutoff;
@@ -15,6 +14,7 @@ import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
@@ -150,7 +150,9 @@ class RetentionTest {
   void norDoTheyWithOutages(StampKind kind) {
     Seeds.check(
         200,
-        seed -> WithOutages.of(Scenarios.generate(seed, seed % 2 == 0 ? Shape.SMALL : Shape.TINY), seed),
+        seed ->
+            WithOutages.of(
+                Scenarios.generate(seed, seed % 2 == 0 ? Shape.SMALL : Shape.TINY), seed),
         (scenario, seed) -> {
           var faults = new RandomFaults(seed, Set.of(), 1);
           new Trial(scenario, new Recording(scenario, kind, faults)).run(Seeds.random(seed));

@@ -68,7 +68,10 @@ class SharedNameTest {
 
   /** Of two such processes, nothing says which came first. */
   private static boolean opensUntimed(String process, Scenario scenario) {
-    return scenario.steps().stream().filter(step -> step.process().equals(process)).limit(1).anyMatch(step -> step.op() instanceof Step.Restart);
+    return scenario.steps().stream()
+        .filter(step -> step.process().equals(process))
+        .limit(1)
+        .anyMatch(step -> step.op() instanceof Step.Restart);
   }
 
   private static void check(Scenario generated, StampKind kind, long seed) {

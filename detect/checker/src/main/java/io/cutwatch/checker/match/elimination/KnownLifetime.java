@@ -1,9 +1,9 @@
 package io.cutwatch.checker.match.elimination;
 
-import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
+import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.history.Death;

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.elimination;
 
-import java.util.stream.LongStream;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.RunIndex;
@@ -12,6 +11,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Gap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,7 +269,12 @@ public final class Outages {
     if (end != NO_END) {
       return end;
     }
-    LongStream deaths = cut.stream().filter(Intervals::startsAtDeath).mapToLong(dead -> lifeOf(dead).life().deadByMicros());
-    return LongStream.concat(deaths, run.opened().stream().mapToLong(Timeline::lastAliveWall)).max().orElseThrow();
+    LongStream deaths =
+        cut.stream()
+            .filter(Intervals::startsAtDeath)
+            .mapToLong(dead -> lifeOf(dead).life().deadByMicros());
+    return LongStream.concat(deaths, run.opened().stream().mapToLong(Timeline::lastAliveWall))
+        .max()
+        .orElseThrow();
   }
 }

@@ -87,7 +87,9 @@ public final class LastMiss {
       var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));
       intervals.moveTo(
           part.stream().mapToLong(literal -> shortlyBefore(index, literal)).max().orElseThrow());
-      for (int left = INTERVALS_PER_PART; left > 0 && intervals.findHead() && !intervals.startsAtDeath(); left--) {
+      for (int left = INTERVALS_PER_PART;
+          left > 0 && intervals.findHead() && !intervals.startsAtDeath();
+          left--) {
         found.add(KeptInterval.ofHead(intervals, Literal.spell(part)));
         if (intervals.isOpen()) {
           break;
