@@ -56,7 +56,10 @@ Four kinds of damage still gave wrong answers.
 | Noise is taken for an event's text, under `raise: '^(?!.*INFO)'` | 5 of 240 | Such a pattern says what an event lacks, so unread text that has it makes the flag unknown. The other lines of `ewd998` never have it |
 
 Trying every host brought back the echo of one holder's release, which would erase the other holder's start. No event may raise and lower one flag, so that reading is left out.
-The cost is that an echo of a raise now always needs `--ignore`, where it did only before another host's event.
+The cost is that an echo of a raise now always needs `--ignore`, where it did only before another host's event. Echoes that nobody has excused also take time for each host:
+40,000 of them among 50 hosts took 15 s of CPU, against 6.5 s, in one run on a busy machine. As many lines of stack traces took 5.7 s, against 5.8.
+
+One limit stays. Under `^(?!INFO)`, the unread line `  WARN slow` after the event `INFO step:` raises nothing, though it would if the expression took it. Every line of noise matches such a pattern too.
 
 ## A last line without a line break
 

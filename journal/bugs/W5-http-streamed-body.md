@@ -14,4 +14,4 @@ Found by the tester of `adapters`, a model.
 
 **Test.** `ResponseBodyTest`.
 
-**Later.** [Later pieces are stamped on the board](../http-stamps.md#a-bodys-later-pieces), or are doubts. Only headers with a declared length wait, for 10 ms.
+**Later.** [Later pieces are stamped on the board](../http-stamps.md#a-bodys-later-pieces), or are doubts. Headers now wait for 10 ms at most.

@@ -12,4 +12,4 @@ Found by the tester of `clients`, a model. It is the twin of [the stamp for a bo
 
 **Test.** `ResponseBodyTest.aClientInAnotherLibraryNeedsOnlyTheOneHeader` and `aProxysOwnStampIsNotPutOffByTheHeadersThatItCopied`.
 
-**Later.** The second header is gone. For a chunked body before JDK 23, such a client [must record a doubt](../http-stamps.md#holding-the-headers).
+**Later.** The second header is gone. For a body that leaves after its headers, such a client [must record a doubt](../http-stamps.md#holding-the-headers).

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code run} that got a signal still reports, and never exits with 0, though no watch held. */
@@ -53,6 +54,19 @@ class RunSignalsIT {
       Outcome outcome = run.outcome().expect(3);
       assertThat(outcome.out()).contains("ordered: never-held").doesNotContain("ERROR");
       assertThat(outcome.err()).contains("cut short");
+    }
+  }
+
+  /** A supervisor knows only the launcher's script, which must pass on which signal it was. */
+  @ParameterizedTest
+  @CsvSource({"INT, exit 7, 3", "TERM, exit 0, 5", "TERM, -, 5", "HUP, -, 5"})
+  void aSignalFromOutsideHasTheSameStatus(String signal, String onTerm, int status)
+      throws Exception {
+    String script = "trap '" + onTerm + "' TERM; echo ready; while :; do sleep 1; done";
+    try (Running run = runAfterTheProbes(script)) {
+      run.awaitOutput("ready");
+      new ProcessBuilder("sh", "-c", "kill -" + signal + " " + run.process.pid()).start().waitFor();
+      assertThat(run.outcome().expect(status).out()).contains("ordered: never-held");
     }
   }
 
