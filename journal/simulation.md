@@ -51,3 +51,5 @@ After those fixes, 100,000 seeds (324 million events, 3 min 21 s on 4 cores) pas
 With pages, one seed in some thousands found a fourth stall. A group had moved away from a store that had a hole in it, and the bytes after that hole were the only copy left of
 what the new owners lacked. A store offered only the bytes before its first hole, and filled holes only in its own groups, so the run never ended. It now fills such a hole too,
 while it has the next byte that an owner needs. 12,000 seeds then passed.
+
+Changes of members came later, and have [a page of their own](simulating-leaves.md). Since then every seed must reach its verdicts, however much is lost.

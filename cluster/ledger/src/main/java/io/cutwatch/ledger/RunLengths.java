@@ -63,6 +63,10 @@ final class RunLengths {
    */
   void listed(Command.ListHistories list, RunRecord run) {
     Set<Long> open = Set.copyOf(list.undelivered());
+    var lister = new HostId(list.host(), list.spool());
+    // A dead shipper's list may be committed after its successor's, under an id that nobody has
+    // now.
+    boolean isAwaited = run.awaitedHosts().contains(lister);
     for (RunFacts.Listed each : list.histories()) {
       RunFacts.Listed earlier = run.listed().get(each.history());
       // A repeat of an earlier list may be committed after the one that says it is delivered.
@@ -78,7 +82,9 @@ final class RunLengths {
       if (earlier != null && earlier.length() < each.length()) {
         recorded.put(each.history(), of(each.history(), run));
       }
-      undelivered.put(each.history(), new HostId(list.host(), list.spool()));
+      if (isAwaited || !undelivered.containsKey(each.history())) {
+        undelivered.put(each.history(), lister);
+      }
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
  * with a majority gets a change committed after a delay, and its answer may still be lost.
  */
 final class SimulatedLedger {
+  private static final int MAX_LATE_MILLIS = 3_000;
+
   record Entry(UUID request, Command command) {}
 
   private final World world;
@@ -178,6 +180,22 @@ final class SimulatedLedger {
 
   boolean isSettled(long watchId, Detection detection) {
     return ledger.view().isSettled(World.RUN, watchId, detection.instance());
+  }
+
+  /** As {@link #commit}, but a command that gets no answer may still land, late and out of turn. */
+  CompletableFuture<Void> submit(SimulatedNode from, Command command, Runnable change) {
+    if (world.faulty && world.random.nextInt(20) == 0 && isAboutLengths(command)) {
+      world.time.after(world.random.nextInt(MAX_LATE_MILLIS), () -> tryToApply(command));
+      return CompletableFuture.failedFuture(new IllegalStateException("no answer in time"));
+    }
+    return commit(from, change);
+  }
+
+  private static boolean isAboutLengths(Command command) {
+    return command instanceof Command.RecordLengths
+        || command instanceof Command.ReportLengths
+        || command instanceof Command.Verified
+        || command instanceof Command.ListHistories;
   }
 
   /**

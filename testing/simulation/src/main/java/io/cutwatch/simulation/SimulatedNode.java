@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,13 +92,7 @@ final class SimulatedNode {
             worker -> new FakeWorker(current, world.time, this::diskDelayMillis),
             current);
     try {
-      Store opened =
-          new Store(
-              id,
-              environment,
-              world.limits,
-              new Witness(),
-              request -> world.ledger.commit(this, () -> serve(request)));
+      Store opened = new Store(id, environment, world.limits, new Witness(), this::pass);
       store = opened;
       world.network.listen(address.store(), current, opened::accept);
       current.every(Store.TICK_MILLIS, opened::tick);
@@ -106,6 +101,12 @@ final class SimulatedNode {
     } catch (IOException diskIsFull) {
       throw new Life.Death();
     }
+  }
+
+  private CompletableFuture<Void> pass(HostRequest request) {
+    return request instanceof HostRequest.OfRun
+        ? world.ledger.submit(this, DataPath.commandFor(request), () -> serve(request))
+        : world.ledger.commit(this, () -> serve(request));
   }
 
   private void serve(HostRequest request) {

@@ -44,7 +44,10 @@ final class SimulatedReplica implements Ledger {
       node.life.after(world.random.nextLong(UNSAFE_MILLIS), () -> world.ledger.apply(command));
       return CompletableFuture.completedFuture(null);
     }
-    return world.ledger.commit(node, () -> world.ledger.apply(command)).thenRun(this::catchUp);
+    return world
+        .ledger
+        .submit(node, command, () -> world.ledger.apply(command))
+        .thenRun(this::catchUp);
   }
 
   /**

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedResumption implements Resumption {
   private static final int SUSPECT_UNREADABLE_TRIES = 50;
 
+  /** Longer than the second racer holds its input back at each of two steps. */
+  private static final long FEED_MILLIS = 60;
+
   /** What a checker leaves on its node's disk. */
   static final class Workspace implements PageFile {
     final Map<Integer, FakeFile> parts = new TreeMap<>();
@@ -80,6 +83,8 @@ final class SimulatedResumption implements Resumption {
   private KeptBases surveyed = KeptBases.of(Base.START);
   private boolean lastBegun;
   private int unreadableTries;
+  private int looksSinceDeclared;
+  private long nextLookMillis;
 
   SimulatedResumption(World world, SimulatedNode node, Histories histories, Runnable wake) {
     this.world = world;
@@ -164,7 +169,10 @@ final class SimulatedResumption implements Resumption {
       survey = null;
     }
     surveyed = bases;
-    if (survey == null && draft == null && !busy && world.trimming.isDue(run, this::lengths)) {
+    if (survey == null
+        && draft == null
+        && !busy
+        && world.trimming.isDue(run, this::hasReadAllFlags)) {
       survey = current.checker().survey(Long.MAX_VALUE);
     }
     Needs needs = survey == null ? null : survey.step();
@@ -176,6 +184,15 @@ final class SimulatedResumption implements Resumption {
               supplies.outbox().mark(),
               world.trimming.make(run, bases.newest(), supplies.source(), lengths(), needs));
     }
+  }
+
+  /** The store has a declaration some steps before a checker that trails is given it. */
+  private boolean hasReadAllFlags() {
+    if (world.time.millis() >= nextLookMillis && world.trimming.haveAllDeclared(lengths())) {
+      looksSinceDeclared++;
+      nextLookMillis = world.time.millis() + FEED_MILLIS;
+    }
+    return looksSinceDeclared > 2;
   }
 
   private Map<Long, Long> lengths() {
@@ -219,6 +236,7 @@ final class SimulatedResumption implements Resumption {
     survey = null;
     draft = null;
     lastBegun = false;
+    looksSinceDeclared = 0;
   }
 
   /** Only a store or a ledger that lacks something may make a checker fail. */

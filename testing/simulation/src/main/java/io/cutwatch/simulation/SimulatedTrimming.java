@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** The ledger's base, in the runs that have a retention. A node may trim all before it at once. */
@@ -38,19 +38,18 @@ final class SimulatedTrimming {
   }
 
   /**
-   * Whether a checker that has read so much should say what it needs. It waits for every watch, and
-   * for every process to declare its flags: a latecomer may rightly lead to a gap, which the oracle
-   * does not have.
+   * Whether a checker should say what it needs. It waits for every watch, and for every process to
+   * declare its flags: a latecomer may rightly lead to a gap, which the oracle does not have.
    */
-  boolean isDue(Run run, Supplier<Map<Long, Long>> lengths) {
+  boolean isDue(Run run, BooleanSupplier hasReadAllFlags) {
     return enabled
         && !run.facts().finished()
         && run.watches().size() == world.scenario.watches().size()
         && random.nextInt(4) == 0
-        && haveAllDeclared(lengths.get());
+        && hasReadAllFlags.getAsBoolean();
   }
 
-  private boolean haveAllDeclared(Map<Long, Long> lengths) {
+  boolean haveAllDeclared(Map<Long, Long> lengths) {
     return world.recording.histories().stream()
         .allMatch(
             h -> lengths.getOrDefault(h.id(), 0L) >= declaredBy.getOrDefault(h.process(), 0L));
@@ -73,6 +72,7 @@ final class SimulatedTrimming {
         stored = made;
         base = made.base();
         bases.add(base);
+        world.note("a base lets nodes trim to " + base.offsets());
       }
     };
   }

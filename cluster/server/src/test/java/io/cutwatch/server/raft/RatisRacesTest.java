@@ -36,15 +36,19 @@ class RatisRacesTest extends VoterFixture {
   void aSnapshotDoesNotDropABatchThatWaitsToBeWritten() throws Exception {
     var diskResumes = new CompletableFuture<Void>();
     var writes = new CompletableFuture<DataQueue<?>>();
+    Seat self = Seat.fresh(cluster.address(0));
+    var leader = new Appends(group, TERM, Seat.fresh(cluster.address(1)), self);
     CodeInjectionForTesting.put(
         LOG_WORKER_STARTS,
         (voterId, none, queue) -> {
-          writes.complete((DataQueue<?>) queue[0]);
-          diskResumes.join();
+          if (self.toPeer().getId().equals(voterId)) {
+            writes.complete((DataQueue<?>) queue[0]);
+            diskResumes.join();
+          }
           return true;
         });
     try {
-      Appends leader = startFollower();
+      start(self, List.of(self, leader.from()));
       List<Frame> chunks = leader.snapshot(savedState(), 5);
       var batch = new FutureTask<>(() -> append(leader.batch(0, 2, ByteString.EMPTY)));
       Daemons.start("batch", batch);
