@@ -22,12 +22,29 @@ Only the last three were built.
 | The pid and its start time | Exact and invisible, but only under the same `/proc`. **Java writes them always** |
 | A listening Unix socket | Exact across containers. But an archiver that opens whatever is not a directory fails on it. **Java makes one unless it sees the shipper** |
 
-The lock stays the first test, so a living process still costs the shipper one system call.
+The lock stays the first test, so a living process costs the shipper no reading of its claim.
 
 ## What is left
 
 A free lock is still believed where there is no claim to check: for a probe older than 0.3.0, on a system without `/proc`, or after a warning that the claim could not
 be made. A claim that the reader cannot judge [leaves the history unsealed](bugs/known-w1-java-reader-sealed-alive.md).
+
+## A process that is exiting
+
+On a machine with a load of 200, a correct holder of a file lock was seen alive 15 ms after its successor had the lock: a false alarm under `WHILE ALIVE`, in 1 run of 18 with 24 deaths each.
+The kernel closes a dying process's files one by one. The application's lock went first, and the probe's lock or claim lasted until the process was scheduled again.
+No load is needed if there is much to free. With an unlinked file of 2 GiB the rest took 0.5 to 1.6 s, and each of 4 kills was a false alarm.
+
+| option | verdict |
+| --- | --- |
+| Send a sighting only once the next look confirms it | Covers 0.1 s and no more, and doubles the stretch in which a real overlap passes for a takeover |
+| Read `/proc/PID/stat` at each look | Exact, but three system calls and a walk of the threads, ten times a second for each process |
+| Test `/proc/PID/exe` at each look, and read the threads' flags only if it is gone | Chosen. Each thread gives up its memory before its files, so the link vanishes before any lock does. One more system call |
+
+The test comes before that of the lock. In the other order, a process that ends between the two passes both.
+A process whose first thread alone has exited has no link either, which is why every thread's flag is read. An exit that takes over a second now leaves an unseen stretch that long, which is a gap if a match depends on it.
+
+A shipper under another `/proc` has only the lock and the socket, and still sees an exiting process alive.
 
 ## Python's forks and finalizers
 

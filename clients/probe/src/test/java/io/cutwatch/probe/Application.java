@@ -47,6 +47,18 @@ enum Application {
     }
   }
 
+  /** Runs some other class of the tests. */
+  static Process startJvm(Class<?> main, String... arguments) throws IOException {
+    List<String> words = new ArrayList<>(javaCommand(main));
+    words.addAll(List.of(arguments));
+    return new ProcessBuilder(words).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+  }
+
+  private static List<String> javaCommand(Class<?> main) {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    return List.of(java, "-cp", System.getProperty("java.class.path"), main.getName());
+  }
+
   /** Returns once it has read its spool. */
   Process start(Path root, String... wrapper) throws IOException {
     Process child = launch(root, wrapper);
@@ -59,12 +71,10 @@ enum Application {
   /** Returns at once. */
   Process launch(Path root, String... wrapper) throws IOException {
     assumeTrue(this == JAVA || PythonProbeTest.isPythonInstalled());
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     List<String> words = new ArrayList<>(List.of(wrapper));
     words.addAll(
         this == JAVA
-            ? List.of(
-                java, "-cp", System.getProperty("java.class.path"), Application.class.getName())
+            ? javaCommand(Application.class)
             : List.of("python3", "-c", SCRIPT, Integer.toString(CHANGES)));
     ProcessBuilder command = new ProcessBuilder(words);
     command.environment().put("PYTHONPATH", PythonProbeTest.CLIENT.toString());

@@ -155,17 +155,12 @@ class KillTest {
 
   private String start(StampKind kind, boolean busy) throws IOException {
     child =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Victim.class.getName(),
-                root.toString(),
-                kind.toString(),
-                Boolean.toString(busy),
-                Integer.toString(racers))
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+        Application.startJvm(
+            Victim.class,
+            root.toString(),
+            kind.toString(),
+            Boolean.toString(busy),
+            Integer.toString(racers));
     BufferedReader output = child.inputReader();
     String stamp = output.readLine();
     assertThat(stamp).isNotEmpty();

@@ -251,7 +251,7 @@ final class Shipment {
     return foundEnded && spool.isArchivable();
   }
 
-  /** Whether a process is just now opening or closing it. */
+  /** Whether a process is just now opening or closing it, or exiting. */
   boolean isChanging() {
     return state == State.CHANGING;
   }

@@ -2,6 +2,7 @@ package io.cutwatch.probe.spool;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -24,9 +25,13 @@ record ProcessIdentity(String view, String pid, String started, @Nullable String
 
   // Fields of /proc/PID/stat, counted from the one after the command's name.
   private static final int STATE = 0;
+  private static final int FLAGS = 6;
   private static final int THREADS = 17;
   private static final int STARTED = 19;
   private static final int STACK = 25;
+
+  /** The kernel's PF_EXITING. */
+  private static final long EXITING = 4;
 
   /** Null on a system without /proc. */
   static @Nullable ProcessIdentity current() throws IOException {
@@ -82,10 +87,41 @@ record ProcessIdentity(String view, String pid, String started, @Nullable String
           stack != null && !status[STACK].equals("0") && !status[STACK].equals(stack);
       return status[STARTED].equals(started) && !exited && !replaced;
     } catch (IOException unreadable) {
-      if (Files.exists(PROC.resolve(pid))) {
-        throw unreadable;
-      }
+      throwUnlessGone(pid, unreadable);
       return false;
+    }
+  }
+
+  /** Whether a visible process has yet to end, though none of its threads will run again. */
+  boolean isExiting() throws IOException {
+    String[] threads = PROC.resolve(pid).resolve("task").toFile().list();
+    if (threads == null) {
+      return false;
+    }
+    for (String thread : threads) {
+      if (mayRun(pid + "/task/" + thread)) {
+        return false;
+      }
+    }
+    return isAlive();
+  }
+
+  File programLink() {
+    return PROC.resolve(pid).resolve("exe").toFile();
+  }
+
+  private static boolean mayRun(String thread) throws IOException {
+    try {
+      return (Long.parseLong(status(thread)[FLAGS]) & EXITING) == 0;
+    } catch (IOException unreadable) {
+      throwUnlessGone(thread, unreadable);
+      return false;
+    }
+  }
+
+  private static void throwUnlessGone(String task, IOException unreadable) throws IOException {
+    if (Files.exists(PROC.resolve(task))) {
+      throw unreadable;
     }
   }
 

@@ -23,7 +23,7 @@ public final class SpoolReader implements AutoCloseable {
     /** Its process is running or paused. */
     ALIVE,
 
-    /** A process is just opening or closing it. Ask again shortly. */
+    /** A process is just opening or closing it, or is exiting. Ask again shortly. */
     CHANGING,
 
     /** This reader cannot see its process, which may have died or only lost its locks. */
@@ -53,6 +53,7 @@ public final class SpoolReader implements AutoCloseable {
   private final Overflow overflow;
   private final LifeMarks marks;
   private final WriterLock lock;
+  private final ExitDetector exits;
   private final boolean fromThisBoot;
   private @Nullable RandomAccessFile unmapped;
 
@@ -74,6 +75,7 @@ public final class SpoolReader implements AutoCloseable {
     this.released = file.released();
     this.overflow = new Overflow(entry, file);
     this.marks = new LifeMarks(entry, file);
+    this.exits = new ExitDetector(entry);
     this.lock = new WriterLock(entry);
     try {
       if (!file.isFromThisBoot() && lock.isHeldByProbe()) {
@@ -155,7 +157,7 @@ public final class SpoolReader implements AutoCloseable {
   }
 
   /**
-   * Finds the state, with one system call if the process lives. Read the wall clock before this
+   * Finds the state, with two system calls if the process lives. Read the wall clock before this
    * call and the length after it: if the state is ALIVE, the process was alive at that time with a
    * history no longer than that.
    */
@@ -166,10 +168,13 @@ public final class SpoolReader implements AutoCloseable {
     long commit = file.commitWord();
     boolean empty = length() == 0;
     boolean ended = file.state().ended();
+    // Asked first, since an exit that has ended by then has also freed the lock.
+    boolean betweenLives = empty || ended || exits.isOwnerExiting();
     Owner owner = lock.owner();
     if (owner == Owner.ALIVE) {
-      return empty || ended ? State.CHANGING : State.ALIVE;
+      return betweenLives ? State.CHANGING : State.ALIVE;
     }
+    exits.forgetOwner();
     if (commit != file.commitWord()) {
       return State.CHANGING;
     }
