@@ -367,7 +367,7 @@ public sealed interface Command {
     }
   }
 
-  /** As {@link HostRequest.ReportLengths}. It is dropped unless the epoch is still the ledger's. */
+  /** As {@code HostRequest.ReportLengths}. It is dropped unless the epoch is still the ledger's. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record ReportLengths(
       String run, String host, long spool, long epoch, byte[] lengths, boolean complete)

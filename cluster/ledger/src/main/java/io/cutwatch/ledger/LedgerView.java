@@ -70,7 +70,7 @@ public interface LedgerView {
   /** The members that are handing their copies and their votes to the others. */
   Set<String> leaving();
 
-  /** As {@link ClusterView#epoch}. */
+  /** As {@code ClusterView.epoch}. */
   long epoch();
 
   /** As {@link Handover#round}, and far cheaper. */

@@ -18,7 +18,7 @@ public final class Leave {
   /** What to do next. */
   public enum State {
     WAITING,
-    /** Take its vote, and submit {@link Command.FinishLeave}. */
+    /** Take its vote, and submit {@code FinishLeave}. */
     READY,
     /** Nothing has moved for a long time. */
     STALLED,
