@@ -149,7 +149,8 @@ class PromptAppenderTest {
     Appending onlyWithItsCommit =
         request -> {
           if (request.getEntriesCount() == 0) {
-            callsAfterwards.addAndGet(told.get() > 0 ? 1 : 0);
+            // A heartbeat beside a slow call names no place in the log, and announces nothing.
+            callsAfterwards.addAndGet(told.get() > 0 && request.hasPreviousLog() ? 1 : 0);
           } else if (request.getEntries(0).getIndex() > 0) {
             if (request.getLeaderCommit() < request.getEntries(0).getIndex()) {
               throw new IllegalStateException("call again once it is synced");
