@@ -39,7 +39,8 @@ record Contents(
   static final Contents EMPTY =
       new Contents(true, 0, false, Map.of(), true, Counts.NONE, Map.of(), Map.of());
 
-  private static final int VERSION = 4;
+  /** From 5, preludes have records of history format 3, and what came before a restart. */
+  private static final int VERSION = 5;
 
   /**
    * One history's part of a base.
