@@ -13,13 +13,22 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [deaths](deaths.md) | a seal says when its process was last seen, and when it was found dead | |
 | | [probe-cost](probe-cost.md) | what a call costs in a process that is mostly asleep | |
 | | [racing-calls](racing-calls.md) | calls that wait for no other thread | |
+| | [second-threads](second-threads.md) | a count and a hint when two threads raise one flag | |
+| | [stamp-board](stamp-board.md) | processes of one host pass stamps beside their messages | |
 | adapters | [adapter-timing](adapter-timing.md), [grpc-stamps](grpc-stamps.md) | when an adapter stamps and accepts, and where a gRPC stamp travels | |
 | | [ownership](ownership.md) | where the stamp of a Kafka or Curator handover is kept | |
+| | [kafka-hand-out](kafka-hand-out.md) | when a Kafka record is received, and why no guess can be right | |
+| | [handover-turns](handover-turns.md) | how a new owner knows that a stamp is missing | |
+| | [grpc-without-notices](grpc-without-notices.md) | gRPC with no calls of the adapter's own | |
+| | [http-stamps](http-stamps.md) | the board for later pieces of a body, and how long headers wait | |
+| | [unseen-signals](unseen-signals.md) | doubts for what OpenTelemetry never shows | |
 | shipper and store | [pages](pages.md) | one page a tick for a whole host, in streams | |
 | | [tick-cost](tick-cost.md) | what a tick costs a store and a shipper, and how long it is | |
 | | [data-path](data-path.md) | stores count the copies themselves, and share one log between histories | its files, by [pages](pages.md) |
 | | [cheaper-data-path](cheaper-data-path.md) | a lazy third copy, the tick, and placement by group | its work for each history, by [pages](pages.md) |
 | | [retention](retention.md) | trimming behind a base | its restarts and count tables, by [resuming](resuming.md) |
+| | [recorded-lengths](recorded-lengths.md) | the ledger records what was confirmed, and a leave verifies it | |
+| | [checking-clocks](checking-clocks.md) | what a host's clock is compared with, and what counts as a breach | |
 | checker | [checking](checking.md) | Garg and Waldecker's elimination, with a track for each process and key | |
 | | [choosing-processes](choosing-processes.md) | semaphores, `AT LEAST` and shared names, without trying every choice | |
 | | [completing-clocks](completing-clocks.md) | a backward search, out of six ways | its guess at hand-offs, by [searching-from-both-ends](searching-from-both-ends.md) |
@@ -35,6 +44,9 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [resuming](resuming.md) | bases are durable, and snapshots are a cache | |
 | | [freeing](freeing.md) | a checker frees trimmed state as it runs | |
 | | [rearming](rearming.md) | an earlier arming is still checked for the history of its time | |
+| | [doubts](doubts.md) | one rule for every missing stamp | |
+| | [outages](outages.md) | intervals keep their numbers, and only stretch on the wall clock | |
+| | [clock-tolerance](clock-tolerance.md) | prune by the widest margin, and judge pair by pair | |
 | | [explaining](explaining.md) | explanations come from the checker's index | |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |
 | | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token | lanes within a node, by [shards](shards.md); wide lanes and spreading under way, by [shares](spreading.md#from-lanes-to-shares) |
@@ -45,14 +57,19 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [jvm](jvm.md) | the JVM's flags, tried one by one | |
 | ledger | [ledger](ledger.md), [ledger-transport](ledger-transport.md) | Ratis, made safe against lost disks, on blocking sockets | |
 | | [commits](commits.md) | batches, packed detections, early elections, and a budget for requests | |
+| | [forcing](forcing.md) | a command, not a file, says that a ledger is current | |
+| | [fault-model](fault-model.md) | the losses that stay, and what is tested in their place | |
+| | [ratis-races](ratis-races.md) | two races in Ratis, and the guards | |
 | | [many-detections](many-detections.md), [many-hosts](many-hosts.md) | a million detections, and a thousand hosts | |
 | command | [launcher](launcher.md) | building on demand, exit statuses and JVM flags | |
 | | [reading-traces](reading-traces.md), [javascript-expressions](javascript-expressions.md) | reading traces and ShiViz logs | |
 | | [unread-text](unread-text.md) | an unread line of a log that has a clock is a gap | |
+| | [signalled-runs](signalled-runs.md) | the exit status of a `run` that got a signal | |
 | | [verifying](verifying.md) | rechecking proofs in order of Lamport time | |
 | testing | [oracle](oracle.md), [simulation](simulation.md), [audit](audit.md) | three second opinions, and what each found | |
 | | [load](load.md), [baseline](baseline.md) | the standard load, and the first design's figures on it | |
 | | [shapes](shapes.md) | loads that the product was not tuned to, the rooflines, and the tick | |
 | | [fleet](fleet.md) | a load with a thousand watches, and hundreds of hosts on one machine | |
+| | [simulating-leaves](simulating-leaves.md) | the invariant on confirmed bytes, and what it found | |
 | | [layout](layout.md) | which folder may use which | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
