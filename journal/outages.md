@@ -48,3 +48,6 @@ The property test with skewed hosts found a false alarm in four steps: the dark 
 
 The oracle has its own `Downtime`, and so has `verify`. `WithOutages` gives the existing properties scenarios with short lives and watches with `NOT` and `FOR`: whole histories, kills, trimming, re-arming, `AT LEAST`, shared names, and random cuts for `verify`.
 `OutagesTest` has the live cases, one for each row of the manual's table.
+
+One seed of `LateWatchesTest` (878) looked like a false outage after a trim, and was a fault of the test. A process exited with its flag up, and the run went on for the watch's whole length, so the outage was real and the oracle had it too.
+But to judge a number after a gap, the test looked the interval up among those that events make, where the one that a death starts is missing. It now looks among the intervals that count for the watch, which also refuses one that is too short or too early.

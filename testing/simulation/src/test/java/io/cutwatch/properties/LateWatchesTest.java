@@ -152,7 +152,7 @@ class LateWatchesTest {
       assertThat(counted).as("the watches that the bases knew").doesNotContain(detection.watch());
       for (CutEntry entry : detection.cut()) {
         Interval truth =
-            answer.execution().intervals(earliest.part(entry.process())).stream()
+            answer.candidates(earliest, entry.process()).stream()
                 .filter(
                     interval ->
                         interval.from() < entry.until() && entry.until() <= interval.until())
