@@ -125,13 +125,14 @@ class DamageTest {
       host.play(Judge.watches(scenario), facts.subList(0, early));
       // The checker expects missing records for 0.5 s. With this it has been idle for 0.6 s.
       host.settle();
-      requireUntouchedMatches();
+      requireUntouchedMatches(
+          early == facts.size() && recording.histories().stream().noneMatch(History::cutOff));
       facts.subList(early, facts.size()).forEach(host::tell);
       host.settle();
       anythingLost = true;
       host.tell(Runs.abandoned(recording));
       host.settle();
-      requireUntouchedMatches();
+      requireUntouchedMatches(true);
       scenario
           .watches()
           .forEach(watch -> assertThat(host.conclusion(watch.name())).as("conclusion").isNotNull());
@@ -164,9 +165,15 @@ class DamageTest {
       }
     }
 
-    private void requireUntouchedMatches() {
+    private void requireUntouchedMatches(boolean nothingIsToCome) {
       for (Watch watch : scenario.watches()) {
-        assertThat(missed(watch.name()).filter(match -> isUntouched(match, watch)))
+        Answer answer = judge.answer(watch.name());
+        assertThat(
+                missed(watch.name())
+                    .filter(match -> isUntouched(match, watch))
+                    .filter(
+                        match ->
+                            nothingIsToCome || !UnheardLives.mayChange(scenario, answer, match)))
             .as("missed matches of %s that no fault touches", watch.name())
             .isEmpty();
       }

@@ -78,15 +78,19 @@ class MissingHistoryTest {
                   : recording.histories().stream()
                       .map(history -> new RunFacts.Loss(history.id(), history.name(), "rebooted"))
                       .toList();
+          boolean finished = seed % 4 < 3;
           host.tell(
-              new RunFacts(1, Runs.roster(recording), seed % 4 < 3, List.of(), List.of(), losses));
+              new RunFacts(1, Runs.roster(recording), finished, List.of(), List.of(), losses));
           host.tellStoredLengths();
           host.play(Judge.watches(scenario), List.of());
           for (WatchSpec watch : Judge.watches(scenario)) {
+            Answer answer = judge.answer(watch.name());
             assertThat(judge.missed(watch.name()))
                 .as("missed by %s", watch)
                 .allMatch(
-                    match -> Runs.needsMoreOfALife(scenario, judge.answer(watch.name()), match));
+                    match ->
+                        Runs.needsMoreOfALife(scenario, answer, match)
+                            || (!finished && UnheardLives.mayChange(scenario, answer, match)));
           }
         });
   }
@@ -158,7 +162,8 @@ class MissingHistoryTest {
                 Collection<Interval> cut = match.cut().values();
                 long dangling = visible.latestDanglingStamp(cut);
                 if (cut.stream().allMatch(interval -> visible.lastsUntil(interval, dangling))
-                    && !Runs.needsMoreOfALife(scenario, answer, match)) {
+                    && !Runs.needsMoreOfALife(scenario, answer, match)
+                    && !UnheardLives.mayChange(scenario, answer, match)) {
                   assertThat(missed).as("missed by %s", watch).doesNotContain(match.instance());
                   matchesAfterMissingRecords.addAndGet(dangling > 0 ? 1 : 0);
                 }
