@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;
+import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.server.raft.log.Barriers;
@@ -70,6 +71,14 @@ class VoterTest extends VoterFixture {
     assertThatThrownBy(() -> voter.answer(batch)).isInstanceOf(IOException.class);
     assertThat(voter.flushed()).isNegative();
     assertThat(disk.mark().logged()).isEqualTo(Position.NONE);
+  }
+
+  /** As when a user who has just forced the node asks how that went. */
+  @Test
+  void aVoterThatIsClosingIsUnavailableAndNotBroken() throws IOException {
+    startFollower();
+    voter.close();
+    assertThatThrownBy(() -> voter.describe(Map.of())).isInstanceOf(UnavailableException.class);
   }
 
   /** Or no other member could get a seat until the ledger fell idle. */

@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft.voting;
 
+import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.server.raft.disk.Scrubber;
 import io.cutwatch.server.raft.disk.SnapshotReceiver;
 import io.cutwatch.server.raft.disk.SyncGate;
@@ -299,6 +300,12 @@ public final class Voter implements AutoCloseable {
   }
 
   public PeerState describe(Map<String, Sighting> seen) {
+    Position logged;
+    try {
+      logged = lastLogged();
+    } catch (IllegalStateException closed) {
+      throw new UnavailableException("its Raft server has just stopped");
+    }
     Position applied = Position.of(machine.getLastAppliedTermIndex());
     return new PeerState(
         identity.seat().address(),
@@ -306,7 +313,7 @@ public final class Voter implements AutoCloseable {
         identity.seat().id(),
         Standing.VOTING,
         division.getInfo().getCurrentTerm(),
-        Collections.max(List.of(lastLogged(), applied)),
+        Collections.max(List.of(logged, applied)),
         Sighting.of(applied),
         voters(),
         seen,
