@@ -452,10 +452,18 @@ final class RunRecord {
               finished,
               unconfirmed,
               List.copyOf(listed.values()),
-              List.copyOf(losses),
+              losses.stream().map(this::named).toList(),
               clocks());
     }
     return facts;
+  }
+
+  /** A history may be given up with nothing left that names it, before its host lists it. */
+  private Loss named(Loss loss) {
+    Listed known = loss.history() == null ? null : listed.get(loss.history());
+    return known != null && loss.process().equals(Gap.UNKNOWN_PROCESS)
+        ? new Loss(loss.history(), known.process(), loss.cause())
+        : loss;
   }
 
   Run toRun() {

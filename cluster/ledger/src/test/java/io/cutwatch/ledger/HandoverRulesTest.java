@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
 import io.cutwatch.wire.HistoryLength;
@@ -209,6 +210,14 @@ class HandoverRulesTest {
         .isLessThan(8 * 50_000);
     commands.forEach(this::commit);
     assertThat(state.unrecorded(RUN, lengths)).isEmpty();
+  }
+
+  @Test
+  void aLossOfAnUnknownProcessGetsItsNameFromTheHostsList() {
+    commit(new Command.Lose(RUN, new Loss(HISTORY, Gap.UNKNOWN_PROCESS, "given up")));
+    commit(new Command.FinishRun(RUN, null, List.of(), 2));
+    list(100, List.of());
+    assertThat(state.run(RUN).facts().losses()).containsExactly(new Loss(HISTORY, "p", "given up"));
   }
 
   private void beginLeave(String node) {

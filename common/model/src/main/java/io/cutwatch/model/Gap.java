@@ -20,7 +20,7 @@ public record Gap(
     @Nullable Long toMicros) {
   public static final String WHOLE_RUN = "*";
 
-  /** Stands for the process of a history that is known only from a stamp. */
+  /** Stands for the process of a history that is known only from a stamp or a length. */
   public static final String UNKNOWN_PROCESS = "?";
 
   public static final Gap NO_ROSTER = late(WHOLE_RUN, "roster not known");

@@ -4,6 +4,7 @@ import io.cutwatch.api.Shortage;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Handover;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HostId;
@@ -17,9 +18,6 @@ import java.util.function.Function;
 
 /** What removing a leaver would lose at one moment, and the commands that make gaps of it. */
 public final class LossAcceptance {
-  /** That of a history of which nothing is left that would name it. */
-  public static final String UNKNOWN_PROCESS = "?";
-
   private static final int MAX_LOSSES_PER_COMMAND = 1_000;
 
   private final LedgerView ledger;
@@ -133,7 +131,7 @@ public final class LossAcceptance {
 
   private String processOf(String run, long history) {
     String name = processesByRun.computeIfAbsent(run, this::processesOf).getOrDefault(history, "");
-    return name.isEmpty() ? UNKNOWN_PROCESS : name;
+    return name.isEmpty() ? Gap.UNKNOWN_PROCESS : name;
   }
 
   private Map<Long, String> processesOf(String run) {

@@ -8,7 +8,6 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
-import io.cutwatch.node.handover.LossAcceptance;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.watch.Names;
 import java.util.HashMap;
@@ -57,7 +56,7 @@ final class Losses {
     long history = HistoryIds.parse(id);
     String process =
         processByHistory.getOrDefault(
-            history, health.confirmed().contains(history) ? LossAcceptance.UNKNOWN_PROCESS : null);
+            history, health.confirmed().contains(history) ? Gap.UNKNOWN_PROCESS : null);
     if (process == null) {
       throw unknown("history", id);
     }
