@@ -291,6 +291,35 @@ class LeaveTest {
     assertHasAtLeast(cluster, confirmed);
   }
 
+  /** It is marked as leaving while it is down, so it never fetches that block again. */
+  @Test
+  @Tag("slow")
+  void soCanOneWithADamagedBlock() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    List<StoredHistory> confirmed = stopTheTwoWithCopies(cluster, Disk.FLIPPED_SEGMENT, false);
+    cluster.stopShipper();
+    cluster.stop(1);
+    cluster.start(0, Start.RESTART);
+    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(1)))
+        .hasMessageContaining("only copies");
+    restart(cluster, 1);
+
+    cluster.client.removeMember(cluster.addresses.get(1));
+    assertHasAtLeast(cluster, confirmed);
+  }
+
+  @Test
+  @Tag("slow")
+  void oneWithAFileThatNamesNoLengthsSaysThatItNeedsTheHost() throws Exception {
+    TestCluster cluster = resources.add(new TestCluster(root, 3, null));
+    stopTheTwoWithCopies(cluster, Disk.FLIPPED_TRAILER, false);
+    cluster.stopShipper();
+    restart(cluster, 0);
+
+    assertThatThrownBy(() -> cluster.client.removeMember(cluster.addresses.get(1)))
+        .hasMessageContainingAll("damaged file", "host host");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @Tag("slow")

@@ -229,10 +229,10 @@ public final class Store {
     }
   }
 
-  /** Whether its partitions show every byte that it has helped to confirm, or yet may. */
+  /** Whether its account shows every byte that it has helped to confirm, or yet may. */
   private boolean accountsForAll() {
     return log.unreadable().isEmpty()
-        && catalog.setAside.files().stream().allMatch(DamagedFile::isGone)
+        && catalog.setAside.files().stream().allMatch(file -> file.isGone() || file.run() != null)
         && catalog.streams().stream().noneMatch(stream -> stream.kept > stream.handed());
   }
 

@@ -1,16 +1,18 @@
 package io.cutwatch.store;
 
 import io.cutwatch.store.bytes.Copy;
+import io.cutwatch.store.partitions.DamagedFile;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.HistoryLength;
+import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store's account of the confirmed bytes that it has, for the ledger. Thread-safe. */
@@ -48,16 +50,34 @@ public final class StoreAccount {
     return partitionsOf(run).stream().mapToLong(each -> each.coverage.version()).sum();
   }
 
-  /** In the order of the histories' ids. */
+  /** In the order of the histories' ids. A block that cannot be read was confirmed all the same. */
   public List<HistoryLength> lengths(String run) {
-    List<HistoryLength> lengths = new ArrayList<>();
-    for (Partition partition : partitionsOf(run)) {
-      for (Copy copy : partition.copies()) {
-        lengths.add(new HistoryLength(copy.history(), copy.length(), copy.end()));
+    Map<Long, HistoryLength> lengths = new TreeMap<>();
+    // These first, since a block that is salvaged meanwhile moves from here to its partition.
+    for (DamagedFile file : catalog.setAside.files()) {
+      if (run.equals(file.run())) {
+        for (Message.Range block : file.lacking()) {
+          raise(lengths, new HistoryLength(block.history(), 0, block.offset() + block.length()));
+        }
       }
     }
-    lengths.sort(Comparator.comparingLong(HistoryLength::history));
-    return lengths;
+    for (Partition partition : partitionsOf(run)) {
+      for (Copy copy : partition.copies()) {
+        raise(lengths, new HistoryLength(copy.history(), copy.length(), copy.end()));
+      }
+    }
+    return List.copyOf(lengths.values());
+  }
+
+  private static void raise(Map<Long, HistoryLength> lengths, HistoryLength length) {
+    lengths.merge(
+        length.history(),
+        length,
+        (a, b) ->
+            new HistoryLength(
+                a.history(),
+                Math.max(a.readable(), b.readable()),
+                Math.max(a.confirmed(), b.confirmed())));
   }
 
   /**

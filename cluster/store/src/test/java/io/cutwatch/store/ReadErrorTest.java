@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
@@ -169,10 +170,23 @@ class ReadErrorTest {
     assertThat(node.verifies(HISTORY, length)).isFalse();
   }
 
+  /** It fetches nothing, so it would wait for ever for the file to be mended. */
+  @Test
+  void aLeaverTellsTheLengthsOfBlocksThatItCannotRead() {
+    node.disk.unreadable = (file, position) -> position < PIECE_BYTES;
+    meetTheError();
+    node.beginEpoch(1, SteppedStore.leaver("a"), SteppedStore.member("b"));
+    assertThat(node.verifies(HISTORY, length)).isFalse();
+
+    assertThat(node.mayRecord()).isTrue();
+    assertThat(node.store.account().lengths(RUN))
+        .containsExactly(new HistoryLength(HISTORY, 0, length));
+  }
+
   /** The file may have bytes that no length shows, and that nobody has recorded. */
   @Test
-  void aLeaverWithAnUnreadableBlockDoesNotSayThatItHasToldAll() {
-    node.disk.unreadable = (file, position) -> position == 0;
+  void aLeaverWithAnUnreadableDirectoryDoesNotSayThatItHasToldAll() {
+    node.disk.unreadable = (file, position) -> true;
     meetTheError();
     node.beginEpoch(1, SteppedStore.leaver("a"), SteppedStore.member("b"));
     assertThat(node.mayRecord()).isFalse();

@@ -64,18 +64,22 @@ public final class Leaves {
       String named =
           String.join("; ", lines.subList(0, Math.min(MAX_NAMED, lines.size())))
               + (lines.size() > MAX_NAMED ? "; and " + (lines.size() - MAX_NAMED) + " more" : "");
-      String cause =
-          shortage.silentNodes().isEmpty()
-              ? "no node can account for confirmed history"
-              : "the silent nodes "
-                  + shortage.silentNodes()
-                  + " may have the only copies of confirmed history";
       throw refusal(
           node,
-          cause + " (" + named + ")",
+          causeOf(shortage, node) + " (" + named + ")",
           "Start what is silent and repeat the leave, or delete the run, or see what `%s %s` would give up"
               .formatted(Shortage.REFUSAL, node));
     }
+  }
+
+  private static String causeOf(Shortage shortage, Address leaver) {
+    List<String> silent = shortage.silentNodes();
+    if (shortage.histories().isEmpty() && !silent.contains(leaver.toString())) {
+      return "it has a damaged file or unconfirmed pages, so only the hosts can say how much was confirmed";
+    }
+    return silent.isEmpty()
+        ? "no node can account for confirmed history"
+        : "the silent nodes " + silent + " may have the only copies of confirmed history";
   }
 
   private static BadInputException refusal(Address node, String cause, String advice) {
