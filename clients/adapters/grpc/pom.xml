@@ -74,6 +74,7 @@
                 <include>GrpcVerdictsTest</include>
                 <include>BlockingIteratorTest</include>
                 <include>CallersViewTest</include>
+                <include>MarshallerTest</include>
                 <include>CredentialsTest</include>
                 <include>DrainingServerTest</include>
                 <include>LargeMessageTest</include>

@@ -99,7 +99,9 @@ record Envelope(byte[] stamp, @Nullable InputStream message) {
     byte[] deflated = read(stream, packed - HEAD_BYTES - stamp.length - Short.BYTES);
     try (InputStream inflated = new InflaterInputStream(new ByteArrayInputStream(deflated))) {
       InputStream start = new ByteArrayInputStream(read(inflated, packed));
-      return new Envelope(stamp, new SequenceInputStream(start, stream));
+      // A marshaller may count on one stream that knows its length, as gRPC's does.
+      byte[] whole = new SequenceInputStream(start, stream).readAllBytes();
+      return new Envelope(stamp, new SizedStream(whole));
     }
   }
 

@@ -1,12 +1,15 @@
 package io.cutwatch.grpc;
 
 import io.cutwatch.probe.Probe;
+import io.grpc.Drainable;
+import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.MethodDescriptor.Marshaller;
 import io.grpc.MethodDescriptor.PrototypeMarshaller;
 import io.grpc.MethodDescriptor.ReflectableMarshaller;
 import io.grpc.Status;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.BooleanSupplier;
@@ -104,7 +107,7 @@ class EnvelopeMarshaller<T> implements Marshaller<Object> {
       return withStampOnBoard(outgoing, bare);
     }
     try (bare) {
-      byte[] bytes = bare.readAllBytes();
+      byte[] bytes = bytesOf(bare);
       InputStream enclosed =
           outgoing.mayGrow()
               ? Envelope.around(outgoing.stamp(), bytes)
@@ -115,6 +118,16 @@ class EnvelopeMarshaller<T> implements Marshaller<Object> {
     } catch (IOException e) {
       throw failure("could not write a stamped message", e);
     }
+  }
+
+  /** gRPC never reads a stream that it can drain, so such a stream may not support it. */
+  private static byte[] bytesOf(InputStream message) throws IOException {
+    if (!(message instanceof Drainable drainable)) {
+      return message.readAllBytes();
+    }
+    var bytes = new ByteArrayOutputStream(message instanceof KnownLength ? message.available() : 0);
+    drainable.drainTo(bytes);
+    return bytes.toByteArray();
   }
 
   private InputStream withStampOnBoard(Outgoing outgoing, InputStream bare) {
