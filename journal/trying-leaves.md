@@ -31,9 +31,12 @@ The first 12 rounds struck at a random time, often too late, since most of these
 1. `status` did not show a dead node as leaving, though its disk is the one to keep.
 2. A live leaver with one flipped byte could not leave while any host was silent. It held back its lengths until the file was mended, and a leaver fetches nothing. The refusal said that no node could account for the history, and `remove` offered to abandon the host.
    The file's directory has the lengths, so the store now records those. Having the leaver fetch the block would also do, but needs a second kind of ownership. If the directory is damaged too, it still holds back, and the refusal says why.
-3. One abandoned history that went on growing made 51 commits in 15 s. A change of a run's facts made its lengths urgent, and each such record changed the facts.
+3. An abandoned history that went on growing was recorded at every look, five times a second. A change of a run's facts made its lengths urgent, and each such record changed the facts.
+   This was found by reading. The 51 commits in 15 s that seemed to confirm it proved nothing: the count was 55 after the fix, since the run also made four detections a second. With no detections it is now 8.
 4. A history that was given up with no byte left kept the process `?`, even after its host had listed it. The report then said that the process had not appeared, beside its detections.
 5. `cluster force` exited with 4 after it had worked. Its poll met the Raft log as the forced voter restarted, and got 500 in place of 503.
+
+Each case was played again on real nodes after its fix. The last is a race, so its test is the better evidence.
 
 ## What remains
 
