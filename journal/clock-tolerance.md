@@ -36,7 +36,7 @@ Trimmed history cannot be checked again, so there the first option stands.
 A process that heard of a start was there at that start, on the starter's own clock. That was used only for deaths, and now settles any comparison that the clocks leave open.
 It exposed a fault: a prelude ends with its process's last wall time, so a stamp with the cut's Lamport time seemed to have been sent that late. Within a death's tenth of a second that had gone unnoticed.
 
-A base keeps no receives. So with `AT LEAST`, a checker that starts from one can have a gap, and a later cut, where one that ran through has such a proof. One seed of 2,400 showed that.
+A base keeps no receives. So with `AT LEAST`, a checker that starts from one might have a gap, and a later cut, where one that ran through has such a proof. No test has shown that. One seed of 2,400 was put down to it, wrongly: see [the first opening](outages.md#the-first-opening).
 
 ## Takeovers
 

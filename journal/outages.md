@@ -44,6 +44,15 @@ What remains is a host that has never shipped anything for the run. These two le
 That is measured on one clock, over the lives of the whole run. The first version measured from the latest that the start could be, while each head was judged from its own host's view of the start.
 The property test with skewed hosts found a false alarm in four steps: the dark time lay between the two. The measure now covers every place at which the start may lie.
 
+## The first opening
+
+Where no interval of a cut has a start, `FOR` counts from the first opening among the cut's processes. The search of `AT LEAST` left out a head that was too short, as if other partners could only ask more of it. But a partner that opened sooner asks less.
+
+Seed 1212 of `ClocksTest.withAtLeast` showed two checkers with different cuts. The first guess was a receive that a base had dropped. Shrunk with its failure held fixed, the case had no receive at all: two heads failed together, each checker left out the one that it had indexed first, and one of those matched beside a third process.
+With one clock and three processes, the same fault gave a wrong `never-held`, which `OutagesTest` now has.
+
+So before such a head is left out, the search tries each other process as the opener, once. For a head that is plainly too short, only those that opened soon enough are tried. Leaving out partners one by one instead would have tried every subset. The cost with hundreds of processes has not been measured.
+
 ## Tests
 
 The oracle has its own `Downtime`, and so has `verify`. `WithOutages` gives the existing properties scenarios with short lives and watches with `NOT` and `FOR`: whole histories, kills, trimming, re-arming, `AT LEAST`, shared names, and random cuts for `verify`.

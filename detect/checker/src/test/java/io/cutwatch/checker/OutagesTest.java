@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.scripted.ScriptedProbe;
@@ -190,6 +191,24 @@ class OutagesTest {
 
     assertThat(trace.conclude(first, second).gaps()).isEmpty();
     assertThat(trace.detections).hasSize(detections);
+  }
+
+  /** Beside db-1, the count for db-3 begins at 5 s. Only beside db-2 does it begin at 0. */
+  @Test
+  void aCountedOutageRunsFromTheFirstOpeningInItsOwnCut() {
+    var counting = new ScriptedRun("AT LEAST 2 NOT primary@db-* FOR 10s");
+    ScriptedProbe third = counting.openLive("db-3", "host", 5 * SECOND);
+    ScriptedProbe first = counting.openLive("db-1", "host", 5 * SECOND);
+    ScriptedProbe second = counting.openLive("db-2", "host", 0);
+    lead(first, 8 * SECOND);
+    lead(third, 12 * SECOND);
+    List.of(first, second, third).forEach(process -> process.setWall(KILLED));
+
+    assertThat(counting.conclude(third, first, second).gaps()).isEmpty();
+    assertThat(counting.detections)
+        .flatMap(Detection::cut)
+        .map(CutEntry::process)
+        .containsExactly("db-2", "db-3");
   }
 
   @Test

@@ -83,6 +83,10 @@ final class Durations {
     return new Start(reading, reading, time == 0, null);
   }
 
+  boolean countFromOpening() {
+    return start.isOpening();
+  }
+
   @Nullable Timeline hardestStartFor(Intervals head) {
     return starts.entrySet().stream()
         .filter(each -> !each.getValue().opening())

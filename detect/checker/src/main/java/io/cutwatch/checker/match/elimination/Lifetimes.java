@@ -97,6 +97,13 @@ public final class Lifetimes implements Hazard {
     return lasted.answer() == Answer.NO || (gap != null && watch.wallGaps().has(head, gap));
   }
 
+  /** Whether none of the parts has a start, so that FOR counts from their first opening. */
+  public boolean countFromOpening(List<? extends Intervals> parts) {
+    return watch.limits().hasFor()
+        && parts.stream().allMatch(Intervals::findHead)
+        && new Durations(watch, parts).countFromOpening();
+  }
+
   /** The process whose start asks the most of this head, or null if none has a start. */
   public @Nullable Timeline hardestStartFor(Intervals head, List<? extends Intervals> parts) {
     return parts.stream().allMatch(Intervals::findHead)

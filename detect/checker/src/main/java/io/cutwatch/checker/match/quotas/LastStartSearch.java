@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.quotas;
 
+import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.Timeline;
@@ -14,6 +15,7 @@ import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Distance;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,8 +27,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Seeks a match of one instance whose last start, in a {@link Sweep}'s order, is a given one. */
 final class LastStartSearch {
-  /** What a selection must have, and must do without. */
-  private record Attempt(List<Selection.Candidate> forced, Set<Span> banned) {}
+  /**
+   * What a selection must have, and must do without.
+   *
+   * @param hasOpener one of the forced is there for the time at which its process opened
+   */
+  private record Attempt(List<Selection.Candidate> forced, Set<Span> banned, boolean hasOpener) {
+    Attempt with(Stream<Selection.Candidate> more) {
+      var all = Stream.concat(forced.stream(), more).distinct().toList();
+      return new Attempt(all, banned, hasOpener);
+    }
+
+    Attempt without(Span span) {
+      Set<Span> all = new HashSet<>(banned);
+      all.add(span);
+      return new Attempt(forced, all, hasOpener);
+    }
+
+    Attempt withOpener(Selection.Candidate opener) {
+      return new Attempt(with(Stream.of(opener)).forced, banned, true);
+    }
+  }
 
   /** The demands' intervals, and the local parts that they make. */
   record Match(List<Selection.Candidate> chosen, List<TrackedIntervals> parts) {}
@@ -97,6 +118,7 @@ final class LastStartSearch {
   private final CandidateSources candidateSources;
   private final ArrayList<Selection.Candidate> candidates;
   private final Deque<Attempt> attempts = new ArrayDeque<>();
+  private final Set<List<Selection.Candidate>> triedWithOpener = new HashSet<>();
 
   // Gathering: how many demands are done, the next source of the present one, and its intervals.
   private final int firstDemand;
@@ -261,12 +283,12 @@ final class LastStartSearch {
     if (crowded) {
       branches = new Branches(goal, scope);
     } else if (goal.isBeatenBy(scope.forced())) {
-      attempts.add(new Attempt(scope.forced(), Set.of()));
+      attempts.add(new Attempt(scope.forced(), Set.of(), false));
     } else {
       for (Selection.Candidate each : candidates) {
         if (goal.isBeatenBy(List.of(each))) {
           var forced = Stream.concat(scope.forced().stream(), Stream.of(each)).toList();
-          attempts.add(new Attempt(forced, Set.of()));
+          attempts.add(new Attempt(forced, Set.of(), false));
         }
       }
     }
@@ -316,19 +338,21 @@ final class LastStartSearch {
     Timeline hardest =
         doubt == null ? hardestStartFor(obstacle.head(), chosen) : follower(doubt, chosen, attempt);
     tryWithout(hardest, obstacle.head(), chosen, attempt);
+    if (doubt == null
+        && !attempt.hasOpener
+        && new Lifetimes(tools.watch).countFromOpening(candidateSources.partsOf(chosen))) {
+      tryOtherOpeners(obstacle, chosen, attempt);
+    }
     for (Selection.Candidate each : candidates) {
       if (each.span().timeline != obstacle.head().timeline()
           || attempt.banned.contains(each.span())) {
         continue;
       }
       if (chosen.contains(each)) {
-        Set<Span> banned = new HashSet<>(attempt.banned);
-        banned.add(each.span());
-        attempts.push(new Attempt(attempt.forced, banned));
+        attempts.push(attempt.without(each.span()));
       } else if (tools.watch.limits().whileAlive() && overlapsAll(each.span(), chosen)) {
         // With a further term, the part may have ended by itself before its process died.
-        var forced = Stream.concat(attempt.forced.stream(), Stream.of(each)).toList();
-        attempts.push(new Attempt(forced, attempt.banned));
+        attempts.push(attempt.with(Stream.of(each)));
       }
     }
   }
@@ -372,15 +396,51 @@ final class LastStartSearch {
     if (hardest == null || hardest == head.timeline()) {
       return;
     }
-    Stream<Selection.Candidate> own =
-        chosen.stream().filter(c -> c.span().timeline == head.timeline());
-    var forced = Stream.concat(attempt.forced.stream(), own).distinct().toList();
+    Attempt withHead =
+        attempt.with(chosen.stream().filter(c -> c.span().timeline == head.timeline()));
     for (Selection.Candidate each : chosen) {
-      if (each.span().timeline == hardest && !forced.contains(each)) {
-        Set<Span> banned = new HashSet<>(attempt.banned);
-        banned.add(each.span());
-        attempts.push(new Attempt(forced, banned));
+      if (each.span().timeline == hardest && !withHead.forced.contains(each)) {
+        attempts.push(withHead.without(each.span()));
       }
     }
+  }
+
+  /**
+   * FOR counted from the first opening among the chosen. So a head that is too short may match
+   * beside a process that opened sooner, and one that the clocks leave open beside any other.
+   */
+  private void tryOtherOpeners(
+      Obstacle obstacle, List<Selection.Candidate> chosen, Attempt attempt) {
+    long openedBy = Long.MAX_VALUE;
+    if (obstacle.tooSoon() == Answer.YES || obstacle.awaited() != null) {
+      for (Selection.Candidate each : chosen) {
+        Span span = each.span();
+        long opened = tools.watch.run().clocks().latest(firstOpening(span), 0, Distance.APART);
+        boolean isHead = span.timeline == obstacle.head().timeline();
+        openedBy = Math.min(openedBy, isHead ? Math.min(opened, span.deadline) : opened);
+      }
+    }
+    tools.watch.shard().effort().spend((long) candidates.size() + chosen.size());
+    Set<Selection.Candidate> present = new HashSet<>(chosen);
+    for (Selection.Candidate each : candidates) {
+      Span span = each.span();
+      if ((span.start == 0 || span.timeline.breaks().isRestart(span.start))
+          && firstOpening(span) <= openedBy
+          && !present.contains(each)
+          && !attempt.banned.contains(span)) {
+        Attempt next = attempt.withOpener(each);
+        if (triedWithOpener.add(next.forced)) {
+          attempts.push(next);
+        }
+      }
+    }
+  }
+
+  /** An outage may go back to the opening of a namesake. */
+  private long firstOpening(Span span) {
+    return tools.watch.run().named(span.timeline.process()).stream()
+        .filter(Timeline::isOpened)
+        .mapToLong(namesake -> namesake.wallAt(0))
+        .reduce(span.timeline.wallAt(0), Math::min);
   }
 }
