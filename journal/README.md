@@ -70,6 +70,6 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [load](load.md), [baseline](baseline.md) | the standard load, and the first design's figures on it | |
 | | [shapes](shapes.md) | loads that the product was not tuned to, the rooflines, and the tick | |
 | | [fleet](fleet.md) | a load with a thousand watches, and hundreds of hosts on one machine | |
-| | [simulating-leaves](simulating-leaves.md) | the invariant on confirmed bytes, and what it found | |
+| | [simulating-leaves](simulating-leaves.md), [trying-leaves](trying-leaves.md) | the invariant on confirmed bytes, and what it and real nodes found | |
 | | [layout](layout.md) | which folder may use which | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
