@@ -53,6 +53,23 @@ With one clock and three processes, the same fault gave a wrong `never-held`, wh
 
 So before such a head is left out, the search tries each other process as the opener, once. For a head that is plainly too short, only those that opened soon enough are tried. Leaving out partners one by one instead would have tried every subset. The cost with hundreds of processes has not been measured.
 
+## Outages in late and damaged history
+
+At four times the usual number of seeds, `DamageTest` and `MissingHistoryTest` failed: `NOT lock[17]@w-2 FOR 10us` was not reported although both records of `w-2` were in. The checker was waiting for the other hosts, and was right to.
+These two leave the same records until every host has been heard from:
+
+1. `w-2` opens with the flag down, and is the first of its name. Its interval has no start.
+2. A namesake, whose history has yet to arrive, had the flag up until just before. The interval starts at that fall.
+
+A detection gives that start and is never retracted. With a second term, the start can also decide whether there is a match, and an earlier namesake that never led can make a shorter, earlier interval long enough.
+The two tests dated from before outages, and their scenarios seldom have `NOT` with `FOR`. They now excuse a match only if `UnheardLives` finds that such a life could change it, and only while history is still to come.
+After a loss, `DamageTest` also excuses an outage whose time counts only because a process outside the cut lived. Leaving out every watch with `NOT` and `FOR` would have been shorter, but would have stopped testing them.
+
+Giving `DamageTest` scenarios that are rich in outages then found two real faults, both with logs:
+
+- A life that ended in a gap was taken to end at its last known time. A leader whose last events are missing from a log thus began a false outage. Such a life now has no known end.
+- A host's life began at its first event that changed a flag or carried a message. Until then no process seemed alive, and a true outage ended `never-held`. It now begins at the host's first time.
+
 ## Tests
 
 The oracle has its own `Downtime`, and so has `verify`. `WithOutages` gives the existing properties scenarios with short lives and watches with `NOT` and `FOR`: whole histories, kills, trimming, re-arming, `AT LEAST`, shared names, and random cuts for `verify`.

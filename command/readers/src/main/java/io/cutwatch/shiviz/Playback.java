@@ -56,8 +56,12 @@ final class Playback {
       host.flags.forget().forEach(change -> script.set(change.flag(), change.value(), null));
       send(event);
     } else {
+      boolean isFirstTime = host.micros == Script.NO_TIME && event.micros != Script.NO_TIME;
       host.micros = Math.max(host.micros, event.micros);
       script.at(event.host, host.line, host.micros);
+      if (isFirstTime) {
+        script.alive();
+      }
       // What a probe hears in a gap is not recorded, so leave it first if that is sound.
       leaveGapIfKnown(host);
       event.senders.forEach(sender -> script.receive(sender.message));

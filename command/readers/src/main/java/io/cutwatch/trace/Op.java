@@ -11,5 +11,7 @@ enum Op {
 
   /** Only a {@link Script} has gaps. */
   BEGIN_GAP,
-  END_GAP
+  END_GAP,
+  /** Only gives a time at which the process lived. */
+  ALIVE
 }

@@ -55,6 +55,11 @@ public final class Script {
     add(Op.END_GAP, 0, null);
   }
 
+  /** The process lived at the present time, even if it does nothing else then. */
+  public void alive() {
+    add(Op.ALIVE, 0, null);
+  }
+
   public void end() {
     add(Op.END, 0, null);
   }

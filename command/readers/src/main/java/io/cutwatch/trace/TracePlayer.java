@@ -115,6 +115,7 @@ public final class TracePlayer {
       case RESTART -> script.restart();
       case BEGIN_GAP -> script.beginGap();
       case END_GAP -> script.endGap();
+      case ALIVE -> {}
     }
     player.ended = op == Op.END;
   }

@@ -9,6 +9,7 @@ import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
@@ -53,6 +54,20 @@ class DamageTest {
   @EnumSource
   void allFaultsAtOnce(StampKind kind) {
     check(kind, EnumSet.allOf(Fault.class));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void outagesUnderAllFaults(StampKind kind) {
+    for (Shape shape : List.of(Shape.TINY, Shape.SMALL)) {
+      Seeds.check(
+          100,
+          seed -> WithOutages.of(Scenarios.generate(seed, shape), seed),
+          (scenario, seed) -> {
+            var faults = new RandomFaults(seed, EnumSet.allOf(Fault.class), shape.steps() / 2);
+            survives(scenario, kind, faults, seed);
+          });
+    }
   }
 
   private static void check(StampKind kind, Set<Fault> kinds) {
@@ -191,6 +206,10 @@ class DamageTest {
               .filter(history -> match.cut().containsKey(history.process()))
               .toList();
       boolean cutIsWhole = cut.stream().allMatch(History::whole);
+      if (recording.histories().stream().anyMatch(History::cutOff)
+          && UnheardLives.needsOthersAlive(scenario, watch, match)) {
+        return false;
+      }
       // Vector stamps need no other process's history.
       if (kind == StampKind.VECTOR && cutIsWhole && !anythingLost) {
         return true;

@@ -44,6 +44,31 @@ final class UnheardLives {
     return !numbers(earliest).equals(numbers(cut));
   }
 
+  /** Whether all of the cut may be down, and no life in it lasts through the time that counts. */
+  static boolean needsOthersAlive(Scenario scenario, Watch watch, Match match) {
+    List<Interval> cut = List.copyOf(match.cut().values());
+    if (!cut.stream().allMatch(UnheardLives::holdsWhileDown)) {
+      return false;
+    }
+    long start =
+        cut.stream()
+            .map(Interval::startMicros)
+            .filter(Objects::nonNull)
+            .max(Long::compare)
+            .orElseGet(() -> cut.stream().mapToLong(Interval::openedMicros).min().orElseThrow());
+    long needed = Math.max(start + watch.forMicros(), neededUntil(cut, watch));
+    return cut.stream().noneMatch(each -> livesThrough(start, needed, each, scenario));
+  }
+
+  private static boolean livesThrough(long from, long to, Interval interval, Scenario scenario) {
+    long began =
+        interval.startStep() < 0
+            ? interval.openedMicros()
+            : scenario.steps().get(interval.startStep()).wallMicros();
+    Long alive = interval.life().aliveMicros();
+    return began <= from && alive != null && alive >= to;
+  }
+
   private static long neededUntil(List<Interval> cut, Watch watch) {
     long lasting = requireNonNull(watch.forMicros());
     Stream<Long> ends =

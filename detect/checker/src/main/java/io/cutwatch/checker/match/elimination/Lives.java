@@ -40,9 +40,10 @@ final class Lives {
       return new Reading(process, life.aliveMicros());
     }
 
-    /** A trace hides nothing, but a live process may live on unseen. */
+    /** A live process may live on unseen, and a log may lack the last events of a life. */
     Reading deadBy() {
-      boolean known = life.isOver() || process.isScripted();
+      boolean known =
+          process.isScripted() ? !process.breaks().isInGap(life.end() - 1) : life.isOver();
       return new Reading(process, known ? life.deadByMicros() : Clocks.FOREVER);
     }
 
