@@ -38,6 +38,19 @@ It exposed a fault: a prelude ends with its process's last wall time, so a stamp
 
 A base keeps no receives. So with `AT LEAST`, a checker that starts from one might have a gap, and a later cut, where one that ran through has such a proof. No test has shown that. One seed of 2,400 was put down to it, wrongly: see [the first opening](outages.md#the-first-opening).
 
+## A clock that is set back
+
+A process's times never fall, so after a step back of 30 s they stand still for that long. An overlap of 300 ms between two hosts then ended `never-held` under `FOR 100ms`, with the breach on record:
+one interval seemed to have no length, and its end and its start, being of one host, compared exactly.
+
+| option | outcome |
+| --- | --- |
+| Apply every breach within a host | Rejected. One slow host would turn the real overlaps of all others into gaps |
+| Mark the breaches that have a step, and apply those within a host | Not built. A lone host's breach reaches back to the run's start, so one step of 20 ms would undo all that the clock had decided. It needs the step's own time and size in the ledger |
+| In a match of several hosts, let no length fail in a breach | Chosen. It costs a gap for a short interval where the clocks merely differ |
+
+A match within one host is still wrong across a step (`DifferingClocksTest.norOneOfASingleHost`).
+
 ## Takeovers
 
 A successor that starts within the tolerance of a death cannot be told from an overlap. As a gap, that would fail every crash test of a quick lock between two machines. So the exception for a short unseen stretch is widened by the tolerance, and the report counts its uses.

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes on hosts whose clocks may differ by 10 ms. */
 class DifferingClocksTest {
@@ -99,6 +100,30 @@ class DifferingClocksTest {
     assertThat(run.conclusions.get(0).gaps())
         .map(Gap::reason)
         .allMatch(why -> why.contains("host two"));
+  }
+
+  @Test
+  void aClockThatWasSetBackShortensNoOverlapOfTwoHosts() {
+    for (String terms : FORMS) {
+      assertThat(overlapAfterASetBack(terms, "one")).as(terms).isEqualTo(Verdict.GAP);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the times of one host compare exactly, even across a step of its clock",
+      withExceptions = AssertionError.class)
+  void norOneOfASingleHost() {
+    assertThat(overlapAfterASetBack("up@a AND up@b", "two")).isEqualTo(Verdict.GAP);
+  }
+
+  /** Both hold for 300 ms, but b's clock is set back, so that its times stand still. */
+  private static Verdict overlapAfterASetBack(String terms, String hostOfA) {
+    var run = new ScriptedRun(terms + " FOR 100ms");
+    ScriptedProbe a = hold(run.openLive("a", hostOfA, 0), 100 * MS, 400 * MS);
+    ScriptedProbe b = hold(run.openLive("b", "two", 90 * MS), 90 * MS, 90 * MS);
+    run.goBy(BREACHED);
+    return verdictOf(run, a, b);
   }
 
   @Test

@@ -26,6 +26,7 @@ final class LatestStart {
   private final Clocks clocks;
   private final List<Start> starts;
   private final boolean opening;
+  private final Collection<Start> all;
 
   // Of each host whose start may be the latest, the bounds of its own latest one.
   private final List<Reading> earliest;
@@ -33,6 +34,7 @@ final class LatestStart {
 
   LatestStart(Collection<Start> all, Clocks clocks) {
     this.clocks = clocks;
+    this.all = all;
     opening = all.stream().allMatch(Start::opening);
     starts = all.stream().filter(start -> opening || !start.opening()).toList();
     earliest = contenders(Start::earliest);
@@ -100,7 +102,7 @@ final class LatestStart {
     return new Moment() {
       @Override
       public long earliestOn(Timeline process) {
-        return combine(from, start -> start.earliestOn(process, leastMicros, clocks));
+        return combine(from, start -> earliestAfter(start, leastMicros, process));
       }
 
       @Override
@@ -116,6 +118,21 @@ final class LatestStart {
             : to.stream().allMatch(start -> isReached(start, mostMicros, times));
       }
     };
+  }
+
+  /**
+   * A clock that is set back shortens the intervals of its own host too. So in a breach, no length
+   * rules out a match of several hosts.
+   */
+  private long earliestAfter(Reading start, long laterByMicros, Timeline process) {
+    if (laterByMicros > 0
+        && !clocks.breaches().isEmpty()
+        && start.process().distanceTo(process) == Distance.SAME_HOST
+        && all.stream()
+            .anyMatch(each -> each.latest().process().distanceTo(process) != Distance.SAME_HOST)) {
+      return clocks.earliest(start.micros(), laterByMicros, Distance.SAME_MACHINE);
+    }
+    return start.earliestOn(process, laterByMicros, clocks);
   }
 
   /** Whether one of the times is surely so long after the start, or longer. */
