@@ -33,7 +33,7 @@ be made. A claim that the reader cannot judge [leaves the history unsealed](bugs
 
 On a machine with a load of 200, a correct holder of a file lock was seen alive 15 ms after its successor had the lock: a false alarm under `WHILE ALIVE`, in 1 run of 18 with 24 deaths each.
 The kernel closes a dying process's files one by one. The application's lock went first, and the probe's lock or claim lasted until the process was scheduled again.
-No load is needed if there is much to free. With an unlinked file of 2 GiB the rest took 0.5 to 1.6 s, and each of 4 kills was a false alarm.
+No load is needed if there is much to free. With an unlinked file of 2 GiB the rest took about 0.5 s, and each of 4 kills was a false alarm.
 
 | option | verdict |
 | --- | --- |
@@ -42,7 +42,7 @@ No load is needed if there is much to free. With an unlinked file of 2 GiB the r
 | Test `/proc/PID/exe` at each look, and read the threads' flags only if it is gone | Chosen. Each thread gives up its memory before its files, so the link vanishes before any lock does. One more system call |
 
 The test comes before that of the lock. In the other order, a process that ends between the two passes both.
-A process whose first thread alone has exited has no link either, which is why every thread's flag is read. An exit that takes over a second now leaves an unseen stretch that long, which is a gap if a match depends on it.
+A process whose first thread alone has exited has no link either, which is why every thread's flag is read. At first an exit of over a second was then a gap, as a long unseen stretch. So the seal now takes the first look that found it exiting as the time by which it was dead.
 
 A shipper under another `/proc` has only the lock and the socket, and still sees an exiting process alive.
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.spool.SpoolReader.State;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -50,10 +51,16 @@ class SlowExitTest {
         holder.toHandle().destroyForcibly();
 
         assertThat(lock.lock().isValid()).isTrue();
-        assertThat(shipment.reader.state()).isIn(State.CHANGING, State.DEAD);
+        State found = shipment.reader.state();
+        long foundMicros = WallClock.SYSTEM.getAsLong();
+        assertThat(found).isIn(State.CHANGING, State.DEAD);
 
         holder.waitFor();
         assertThat(shipment.reader.state()).isEqualTo(State.DEAD);
+        assertThat(shipment.reader.seal()).isTrue();
+        if (found == State.CHANGING) {
+          assertThat(shipment.shipAll().death.deadByMicros()).isLessThanOrEqualTo(foundMicros);
+        }
       }
     } finally {
       holder.destroyForcibly().waitFor();

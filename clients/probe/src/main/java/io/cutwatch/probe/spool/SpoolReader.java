@@ -57,6 +57,11 @@ public final class SpoolReader implements AutoCloseable {
   private final boolean fromThisBoot;
   private @Nullable RandomAccessFile unmapped;
 
+  /** When its process was first found exiting, with the history at this commit. */
+  private record Exit(long commit, long foundMicros) {}
+
+  private @Nullable Exit exit;
+
   // Copies of what the header says, where each further field read would be a miss of the cache.
   private long released;
   private long knownLength;
@@ -169,10 +174,11 @@ public final class SpoolReader implements AutoCloseable {
     boolean empty = length() == 0;
     boolean ended = file.state().ended();
     // Asked first, since an exit that has ended by then has also freed the lock.
-    boolean betweenLives = empty || ended || exits.isOwnerExiting();
+    boolean exiting = !ended && exits.isOwnerExiting();
     Owner owner = lock.owner();
     if (owner == Owner.ALIVE) {
-      return betweenLives ? State.CHANGING : State.ALIVE;
+      exit = exiting ? new Exit(commit, foundDeadMicros()) : null;
+      return empty || ended || exiting ? State.CHANGING : State.ALIVE;
     }
     exits.forgetOwner();
     if (commit != file.commitWord()) {
@@ -222,9 +228,10 @@ public final class SpoolReader implements AutoCloseable {
         return false;
       }
       if (!isEnded()) {
+        long deadByMicros = foundDeadMicros();
         new SpoolSink(entry, SpoolFile.open(entry), turn, Long.MAX_VALUE)
             .recover(file::lastSeenMicros)
-            .seal(WallClock.SYSTEM.getAsLong());
+            .seal(deadByMicros);
       }
       return isEnded();
     }
@@ -303,6 +310,13 @@ public final class SpoolReader implements AutoCloseable {
     if (ahead != bytes) { // Storing a reference would mark a card for the collector.
       ahead = bytes;
     }
+  }
+
+  /** A slow exit must not pass for a long time in which the process may have lived. */
+  private long foundDeadMicros() {
+    return exit != null && exit.commit == file.commitWord()
+        ? exit.foundMicros
+        : WallClock.SYSTEM.getAsLong();
   }
 
   private boolean isEnded() {
