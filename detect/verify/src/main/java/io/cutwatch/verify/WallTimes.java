@@ -199,6 +199,10 @@ final class WallTimes {
     Death death = end.death();
     long atMost = Math.max(end.aliveMicros(), death == null ? NO_WALL : death.deadByMicros());
     if (!needed.mayBeReachedBy(new WallTime(clock, atMost))) {
+      if (!clock.clocks().breachesIn(atMost, atMost).isEmpty()) {
+        // A sighting may have shown that it lasted longer than the time that its end then got.
+        throw Objection.unproven(otherwise + ", by a clock that may have been set back");
+      }
       // An outage is measured from the last moment at which a live process may have died.
       boolean exact = !clock.checked() || cut.stream().noneMatch(each -> each.holdsWhileDown);
       throw exact ? Objection.refuted(otherwise) : Objection.unproven(otherwise);

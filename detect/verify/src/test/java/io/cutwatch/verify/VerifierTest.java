@@ -5,6 +5,7 @@ import static io.cutwatch.verify.Verification.Outcome.UNPROVEN;
 import static io.cutwatch.verify.Verification.Outcome.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
@@ -34,6 +35,7 @@ class VerifierTest {
   private final Map<String, ScriptedProbe> probes = new LinkedHashMap<>();
   private final Map<Long, Long> lengths = new HashMap<>();
   private StampKind kind;
+  private Clocks hostClocks = Clocks.EXACT;
 
   @ParameterizedTest
   @EnumSource
@@ -179,6 +181,24 @@ class VerifierTest {
     assertThat(verify(BOTH_UP, died, b)).isEqualTo(VERIFIED);
     assertThat(verify(BOTH_UP + " WHILE ALIVE", died, b)).isEqualTo(REFUTED);
     assertThat(verify("up@b AND up@c WHILE ALIVE", b, lowered)).isEqualTo(VERIFIED);
+  }
+
+  /** The checker saw a's interval open at a later time than its end was then given. */
+  @Test
+  void anEndAfterTheClockWasSetBackRefutesNothing() {
+    kind = StampKind.DIRECT;
+    set("a", true, false);
+    probe("b").setWall(50);
+    set("b", true);
+    CutEntry a = openEntry("a", 1, 1, 2, Map.of("a", 1L));
+    CutEntry b =
+        new CutEntry(
+            "b", history("b"), 1, 1, 2, Map.of("b", 1L), false, true, false, 50L, 50L, null, 0);
+    assertThat(verify(BOTH_UP + " WITHIN 0ms", a, b)).isEqualTo(REFUTED);
+
+    hostClocks = new Clocks(0, List.of(new Clocks.Breach(-100, 100, "it was set back")));
+
+    assertThat(verify(BOTH_UP + " WITHIN 0ms", a, b)).isEqualTo(UNPROVEN);
   }
 
   @Test
@@ -441,6 +461,8 @@ class VerifierTest {
         false,
         lengths,
         (history, offset, length) ->
-            Arrays.copyOfRange(bytes.get(history), (int) offset, (int) offset + length));
+            Arrays.copyOfRange(bytes.get(history), (int) offset, (int) offset + length),
+        Map.of(),
+        hostClocks);
   }
 }
