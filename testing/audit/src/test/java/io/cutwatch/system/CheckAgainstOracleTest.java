@@ -46,9 +46,12 @@ class CheckAgainstOracleTest {
   @MethodSource("seeds")
   void theReportIsTheOracles(long seed) throws IOException, InterruptedException {
     Scenario generated = Scenarios.generate(seed, SHAPE);
-    // A watches file cannot give a time from which a watch applies.
+    // A watches file cannot give a time from which a watch applies, nor one holder's term twice.
     List<Watch> watches =
-        generated.watches().stream().filter(w -> w.sinceMicros() == null).toList();
+        generated.watches().stream()
+            .filter(w -> w.sinceMicros() == null)
+            .map(w -> w.withTerms(w.terms().stream().distinct().toList()))
+            .toList();
     Scenario scenario = new Scenario(generated.steps(), watches);
     Map<String, Answer> answers = Oracle.answers(scenario);
 
