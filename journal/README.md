@@ -72,4 +72,5 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [fleet](fleet.md) | a load with a thousand watches, and hundreds of hosts on one machine | |
 | | [simulating-leaves](simulating-leaves.md), [trying-leaves](trying-leaves.md) | the invariant on confirmed bytes, and what it and real nodes found | |
 | | [layout](layout.md) | which folder may use which | |
+| | [cost-of-the-rules](cost-of-the-rules.md) | what recorded lengths, doubts and clock checks cost the standard load | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
