@@ -84,7 +84,13 @@ So was a multi-lock of semaphore mutexes that another thread released, if the su
 
 The flag still stays true where Kafka is known to have kept the partitions. A consumer that leaves gives up everything in one callback, so a partial revocation is in `poll`.
 A classic consumer whose `unsubscribe` is cut short does not leave, and its close is heard. A callback's own partitions are no proof that it kept them: we first took them for that, and after a failed `unsubscribe`, Kafka 4.4's `close` named them all again while another member had them. So each callback asks for the assignment.
-What remains is that the flag is false from such a failure until Kafka's next call.
+What remains is that the flag is false from such a failure until Kafka's next call, so `NOT owns` can match there and `WITHIN 0ms` cannot.
+
+We came back to that, and it stays as a limit. The two executions in the table above give the adapter the same calls, with the same arguments and the same answers to its questions.
+In one the group still counts the partition, and in the other it does not, so either value of the flag is wrong in one of them.
+Only a third value for one key of one flag would be right in both. That is a new record, which every matcher, the oracle and `verify` would have to know, for one path of one adapter. We did not build it.
+Kafka 4.4's source shows that false is the better of the two values. Before the callback, in both executions, it marks the partitions as about to be revoked, and fetches nothing more from them.
+`whileItsFlagIsDownSuchAMemberIsHandedNoRecord` holds Kafka to that on a real broker.
 
 For Curator we first had a second wrapper, `lockOfAnyThread`, by which the user declared the lock's kind. The default was then a false alarm, so it went.
 The flag now falls before such a release, and rises again after a refusal. Alone, that would show a held multi-lock of mutexes as free for a moment, which a watch with `NOT` reports.

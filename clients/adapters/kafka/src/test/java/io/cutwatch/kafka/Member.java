@@ -74,6 +74,10 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
     failsRevocation = true;
   }
 
+  void stopFailing() {
+    failsRevocation = false;
+  }
+
   void poll() {
     consumer.poll(Duration.ofMillis(20));
   }

@@ -16,6 +16,7 @@ import io.cutwatch.probe.StampKind;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,10 +28,14 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -443,6 +448,45 @@ class PartitionOwnershipTest {
       }
       assertThat(Overlaps.verdict(run, "owns")).isEqualTo(verdict);
     }
+  }
+
+  /** The range assignor gives the only partition to the member whose instance id is first. */
+  @Test
+  @Tag("kafka-4")
+  void whileItsFlagIsDownSuchAMemberIsHandedNoRecord() throws Exception {
+    TopicPartition only = broker.newPartition();
+    try (TestRun run = start();
+        Member z = new Member(run.probe("z"), rangeSettings(only, "z"));
+        var producer =
+            new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.address()),
+                new StringSerializer(),
+                new StringSerializer())) {
+      settle(1, z);
+      try (Member a = new Member(run.probe("a"), rangeSettings(only, "a"))) {
+        z.failNextRevocation();
+        assertThatThrownBy(() -> settle(1, z, a)).hasStackTraceContaining("the application's");
+        producer.send(new ProducerRecord<>(only.topic(), "work")).get();
+        for (int poll = 0; poll < 50; poll++) {
+          z.failNextRevocation();
+          try {
+            assertThat(z.consumer.poll(Duration.ofMillis(20))).isEmpty();
+          } catch (KafkaException repeated) {
+            assertThat(repeated).hasStackTraceContaining("the application's");
+          }
+        }
+        assertThat(z.consumer.assignment()).containsExactly(only);
+        z.stopFailing();
+      }
+    }
+  }
+
+  private Map<String, Object> rangeSettings(TopicPartition partition, String instance) {
+    Map<String, Object> settings =
+        Member.settings(broker.address(), partition.topic(), Protocol.CONSUMER, 45_000);
+    settings.put("group.remote.assignor", "range");
+    settings.put("group.instance.id", instance);
+    return settings;
   }
 
   @Test
