@@ -82,10 +82,19 @@ final class Catalog {
     run.finish(command.nowMicros());
   }
 
+  /** A member keeps its zone if none is given: a founder does not know those of the others. */
   void putMember(Member member) {
-    members.put(member.name(), member);
+    members.merge(member.name(), member, (known, given) -> given.zone().isEmpty() ? known : given);
     leaving.remove(member.name());
     membersChanged();
+  }
+
+  void setZone(String name, String zone) {
+    Member member = members.get(name);
+    if (member != null && !member.zone().equals(zone)) {
+      members.put(name, new Member(name, zone));
+      membersChanged();
+    }
   }
 
   void beginLeave(String name) {

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Trim.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.PutMembers.class),
+  @JsonSubTypes.Type(Command.SetZone.class),
   @JsonSubTypes.Type(Command.BeginLeave.class),
   @JsonSubTypes.Type(Command.RecordLengths.class),
   @JsonSubTypes.Type(Command.ReportLengths.class),
@@ -319,6 +320,9 @@ public sealed interface Command {
 
   /** Adds nodes, all at once. One that was leaving stays. */
   record PutMembers(List<Member> members) implements Command {}
+
+  /** Puts a member in a zone, or in none if that is empty. A leave goes on. */
+  record SetZone(String name, String zone) implements Command {}
 
   /**
    * Marks a member as leaving, so that its copies and its vote go to others. It begins a new epoch

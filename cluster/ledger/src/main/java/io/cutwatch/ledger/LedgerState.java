@@ -153,6 +153,9 @@ public final class LedgerState implements LedgerView {
       put.members().forEach(member -> Refusals.checkName("node", member.name()));
       put.members().forEach(catalog::putMember);
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.SetZone set) {
+      catalog.setZone(set.name(), set.zone());
+      news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.RemoveMember remove) {
       catalog.removeMember(remove.name());
       news.add(LedgerListener::clusterChanged);

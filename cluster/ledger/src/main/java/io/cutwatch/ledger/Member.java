@@ -14,6 +14,10 @@ import java.util.Map;
 public record Member(
     String name, Map<String, String> addresses, @JsonSetter(nulls = Nulls.AS_EMPTY) String zone) {
   public Member(String name) {
-    this(name, Map.of(), "");
+    this(name, "");
+  }
+
+  public Member(String name, String zone) {
+    this(name, Map.of(), zone);
   }
 }

@@ -47,6 +47,19 @@ class HandoverRulesTest {
   }
 
   @Test
+  void aNewZoneIsAnEpochAndOutlastsAFoundersListAndEndsNoLeave() {
+    beginLeave("c");
+    long epoch = state.epoch();
+    commit(new Command.SetZone("c", "west"));
+    commit(new Command.SetZone("c", "west"));
+    commit(new Command.SetZone("stranger", "west"));
+    assertThat(state.epoch()).isEqualTo(epoch + 1);
+    assertThat(state.leaving()).containsExactly("c");
+    commit(new Command.PutMembers(Stream.of("a", "b", "c").map(Member::new).toList()));
+    assertThat(state.members()).extracting(Member::zone).containsExactly("", "", "west");
+  }
+
+  @Test
   void aLeaveNeedsTwoOfTheNodesThatStay() {
     beginLeave("c");
     hasToldAll("c");

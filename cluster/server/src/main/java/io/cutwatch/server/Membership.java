@@ -104,13 +104,26 @@ final class Membership {
       throw new BadInputException(
           config.self() + " is not a member of the cluster; start it with the order to join");
     }
+    announceZone();
     owner.claim(ledger.view().clusterId());
     ledger.haltIfSetBack();
   }
 
+  private void announceZone() {
+    String zone = config.zone();
+    if (zone != null && !ledger.view().members().contains(asMember(config.self()))) {
+      Threads.await(ledger.submit(new Command.SetZone(config.self().toString(), zone)), PATIENCE);
+    }
+  }
+
+  private Member asMember(Address node) {
+    String zone = node.equals(config.self()) ? config.zone() : null;
+    return new Member(node.toString(), zone == null ? "" : zone);
+  }
+
   private void add(List<Address> nodes) {
     if (!members().containsAll(nodes) || (config.start() == NodeConfig.Start.JOIN && isLeaving())) {
-      List<Member> members = nodes.stream().map(node -> new Member(node.toString())).toList();
+      List<Member> members = nodes.stream().map(this::asMember).toList();
       Threads.await(ledger.submit(new Command.PutMembers(members)), PATIENCE);
     }
   }

@@ -6,6 +6,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers what {@code start} asks for
  * @param credential needed beyond loopback
  * @param viewers null to serve no viewers
+ * @param zone shared by the nodes that may fail together; empty for none, null to keep what it has
  */
 public record NodeConfig(
     Address self,
@@ -24,7 +26,9 @@ public record NodeConfig(
     Start start,
     List<Address> peers,
     @Nullable Credential credential,
-    @Nullable ViewerAccess viewers) {
+    @Nullable ViewerAccess viewers,
+    @Nullable String zone) {
+  private static final Pattern ZONE = Pattern.compile("[A-Za-z0-9._-]{0,63}");
 
   /** A lost disk must never pass for a first start, so the user says which start this is. */
   public enum Start {
@@ -39,6 +43,10 @@ public record NodeConfig(
   public NodeConfig {
     Credential.requireBeyondLoopback(self, credential);
     Credential.requireBeyondLoopback(listen, credential);
+    if (zone != null && !ZONE.matcher(zone).matches()) {
+      throw new BadInputException(
+          "a zone's name has up to 63 letters, digits, dots, hyphens and underscores");
+    }
     peers = peers.stream().distinct().toList();
     if (start == Start.INITIALISE && !peers.contains(self)) {
       throw new BadInputException("the founders of a cluster must include this node, " + self);
@@ -46,6 +54,18 @@ public record NodeConfig(
     if (start == Start.JOIN && peers.stream().allMatch(self::equals)) {
       throw new BadInputException("to join a cluster, give the address of one of its nodes");
     }
+  }
+
+  /** A node that names no zone. */
+  public NodeConfig(
+      Address self,
+      Address listen,
+      Path directory,
+      Start start,
+      List<Address> peers,
+      @Nullable Credential credential,
+      @Nullable ViewerAccess viewers) {
+    this(self, listen, directory, start, peers, credential, viewers, null);
   }
 
   /** A node that listens at the address that is its name, and serves no viewers. */
@@ -56,5 +76,9 @@ public record NodeConfig(
       List<Address> peers,
       @Nullable Credential credential) {
     this(self, self, directory, start, peers, credential, null);
+  }
+
+  public NodeConfig inZone(@Nullable String name) {
+    return new NodeConfig(self, listen, directory, start, peers, credential, viewers, name);
   }
 }

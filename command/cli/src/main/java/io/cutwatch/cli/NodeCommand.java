@@ -54,6 +54,13 @@ final class NodeCommand implements Callable<Integer> {
   @Nullable String peers;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "The same for all nodes that may fail together. Default: the zone that it had, or none.")
+  @Nullable String zone;
+
+  @Option(
       names = "--viewers",
       paramLabel = "DIR",
       description = "Also serve the page read-only, with the files of `cutwatch viewers`.")
@@ -94,7 +101,14 @@ final class NodeCommand implements Callable<Integer> {
     Lifetime.endIfTheHeapRunsOut();
     var config =
         new NodeConfig(
-            self, address, directory, start, others, credential.load(), viewerAccess(address));
+            self,
+            address,
+            directory,
+            start,
+            others,
+            credential.load(),
+            viewerAccess(address),
+            zone);
     try (Node node = Node.start(config)) {
       Lifetime.onSignal(
           () -> {
