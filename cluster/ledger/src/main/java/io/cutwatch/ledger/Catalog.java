@@ -24,6 +24,7 @@ final class Catalog {
   final HostRegistry registry = new HostRegistry();
   final Map<String, Member> members = new TreeMap<>();
   final TreeSet<String> leaving = new TreeSet<>();
+  final TreeSet<String> slow = new TreeSet<>();
 
   final HandoverRecord handover = new HandoverRecord();
 
@@ -174,12 +175,23 @@ final class Catalog {
     }
     members.remove(name);
     leaving.remove(name);
+    slow.remove(name);
   }
 
   void removeMember(String name) {
     requireMember(name);
     members.remove(name);
+    slow.remove(name);
     membersChanged();
+  }
+
+  void markSlow(Command.MarkSlow mark) {
+    requireMember(mark.node());
+    if (mark.slow()) {
+      slow.add(mark.node());
+    } else {
+      slow.remove(mark.node());
+    }
   }
 
   private void requireMember(String name) {

@@ -57,6 +57,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Verified.class),
   @JsonSubTypes.Type(Command.FinishLeave.class),
   @JsonSubTypes.Type(Command.EndLeave.class),
+  @JsonSubTypes.Type(Command.MarkSlow.class),
   @JsonSubTypes.Type(Command.RemoveMember.class)
 })
 public sealed interface Command {
@@ -332,6 +333,9 @@ public sealed interface Command {
 
   /** A command that is harmless to repeat, so that its outcome need not be remembered. */
   sealed interface Repeatable extends Command {}
+
+  /** Puts a member among the {@linkplain LedgerView#slow slow} ones, or takes it out. */
+  record MarkSlow(String node, boolean slow) implements Command {}
 
   /**
    * Raises the lengths of histories to what a store has. Deleted runs are passed over.

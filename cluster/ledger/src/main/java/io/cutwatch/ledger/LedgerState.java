@@ -168,6 +168,9 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.FinishLeave leave) {
       catalog.finishLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.MarkSlow mark) {
+      catalog.markSlow(mark);
+      news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.RecordLengths record) {
       catalog.record(record).forEach(run -> news.add(listener -> listener.runChanged(run)));
     } else if (command instanceof Command.ReportLengths report) {
@@ -392,6 +395,11 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized Set<String> leaving() {
     return Set.copyOf(shown().leaving);
+  }
+
+  @Override
+  public synchronized Set<String> slow() {
+    return Set.copyOf(shown().slow);
   }
 
   @Override

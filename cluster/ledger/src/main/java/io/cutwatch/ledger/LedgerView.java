@@ -70,6 +70,9 @@ public interface LedgerView {
   /** The members that are handing their copies and their votes to the others. */
   Set<String> leaving();
 
+  /** The members that sync far more slowly than most voters, or are far from them. */
+  Set<String> slow();
+
   /** As {@code ClusterView.epoch}. */
   long epoch();
 

@@ -226,6 +226,7 @@ public final class Node implements AutoCloseable {
     return new NodeHealth.Quorum(
         serving.get() && status.leader() != null,
         status.role() == LedgerStatus.Role.LEADER,
+        status.role() != LedgerStatus.Role.OBSERVER,
         waitingFor);
   }
 

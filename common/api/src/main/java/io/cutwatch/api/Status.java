@@ -9,6 +9,8 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
   /**
    * A member of the cluster. One that is not {@code up} has 0 for every figure.
    *
+   * @param voter it answers, and counts toward the ledger's majority
+   * @param slow it syncs far more slowly than most voters, or is far from them
    * @param diskUsedBytes by histories
    * @param checkerDiskBytes by its checkers' scratch files and snapshots
    * @param diskFullSeconds until its disk is full at the present rate; null if it is not filling
@@ -19,6 +21,8 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       String address,
       boolean up,
       boolean leader,
+      boolean voter,
+      boolean slow,
       long diskUsedBytes,
       long checkerDiskBytes,
       long diskFreeBytes,

@@ -19,7 +19,7 @@ public record NodeHealth(
    * @param inTouch it has caught up since it started, and knows a leader
    * @param waitingFor in plain words; empty if all is well
    */
-  public record Quorum(boolean inTouch, boolean leader, String waitingFor) {}
+  public record Quorum(boolean inTouch, boolean leader, boolean voter, String waitingFor) {}
 
   /** As in {@link StoreStatus}. */
   public record Store(long diskBytes, int missingCopies, @Nullable String problem) {}

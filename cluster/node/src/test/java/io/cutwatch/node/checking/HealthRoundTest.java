@@ -32,7 +32,7 @@ class HealthRoundTest {
 
   private static NodeHealth node(boolean behind, int missingCopies) {
     return new NodeHealth(
-        new NodeHealth.Quorum(true, false, ""),
+        new NodeHealth.Quorum(true, false, true, ""),
         1,
         0,
         0,

@@ -272,7 +272,7 @@ class JobPlacementTest {
 
   private NodeHealth health(Address node) {
     return new NodeHealth(
-        new NodeHealth.Quorum(true, false, ""),
+        new NodeHealth.Quorum(true, false, true, ""),
         1,
         0,
         0,
