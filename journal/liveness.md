@@ -44,7 +44,25 @@ No load is needed if there is much to free. With an unlinked file of 2 GiB the r
 The test comes before that of the lock. In the other order, a process that ends between the two passes both.
 A process whose first thread alone has exited has no link either, which is why every thread's flag is read. At first an exit of over a second was then a gap, as a long unseen stretch. So the seal now takes the first look that found it exiting as the time by which it was dead.
 
-A shipper under another `/proc` has only the lock and the socket, and still sees an exiting process alive.
+### Under another `/proc`
+
+Such a shipper has only the locks and the socket, and saw an exiting process alive. What helps is the order of an exit. The kernel first walks the descriptors upwards and drops plain POSIX locks.
+Only afterwards does it release the open files, which ends connections, `flock`s, open file description locks and listening sockets, and frees deleted files. Our two exact signs of life were thus among the last to go,
+and the inexact one among the first. So each now has its own job: the lasting sign forbids a seal, and only the plain lock allows a sighting. Python takes a plain lock for this alone.
+
+| option, of which only the first was built | verdict |
+| --- | --- |
+| The plain lock, retaken if the application drops it | Chosen. Retaking was rejected above because a pause in between led to a seal. Here it leads only to a stretch unseen |
+| A thread that waits on the socket, and retakes the lock at once | HotSpot waits at exit for threads in native code. The housekeeper polls instead, and only where there is a socket |
+| A robust futex in the spool, which the kernel marks before any file is closed | Java 17 cannot register one, and it belongs to a thread, not a process |
+| The shipper's `pagemap`, which tells whether another process still maps the spool | Memory goes before files, so it is early enough. But reclaim unmaps a living process's page, and a namesake or the shipper's own sealer maps it too |
+
+Two pairs of executions still look the same through the spool.
+
+| what the shipper sees | one execution | the other | answer |
+| --- | --- | --- | --- |
+| The plain lock goes, and the socket 5 s later | A slow exit, so a successor is right | The process read its spool, was paused, and was killed 5 s later | A gap |
+| A successor starts, and 15 ms later the plain lock goes | The holder was killed, its own record lock on a lower descriptor was freed, and it lost the CPU | It unlocked with its flag up, and was killed 15 ms later | Detected, which is wrong for the first. Ignoring the last sighting would hide the second, and cover only waits shorter than a look |
 
 ## Python's forks and finalizers
 

@@ -147,6 +147,8 @@ class SpoolFile:
         return saved
 
     def mark_timing(self, length: int) -> None:
+        if self._lock:
+            self._lock.retake_if_due()
         if self._load(TIMING) <= length:
             self._words[TIMING // 8] = length + 1
 

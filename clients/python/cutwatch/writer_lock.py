@@ -10,7 +10,8 @@ from . import mapping
 from .own_errors import is_own, suppress_own
 from .ownership import Owner, Ownership
 
-_TURN, _ALIVE = 0, 1
+_TURN, _ALIVE, _PLAIN = 0, 1, 2
+_RETAKE_SECONDS = 0.1
 _PATIENCE_SECONDS = 5
 _FLOCK = struct.Struct("hhqqi4x")
 
@@ -34,6 +35,9 @@ class WriterLock:
     The locks belong to the open file, not to the process, so the application cannot drop them by
     reading its own spool. A mapping keeps that file open if the application closes the descriptor.
     On an overlay file system it does not, and the claim is what shows that the process lives.
+
+    The system frees such locks late in an exit. So a probe also has a plain one, which goes early,
+    and by which a shipper in another container knows not to see it alive any longer.
     """
 
     def __init__(self, spool_file: Path) -> None:
@@ -41,6 +45,7 @@ class WriterLock:
         self._pid = os.getpid()
         self._descriptor = os.open(f"{spool_file}.lock", os.O_RDWR | os.O_CREAT, 0o600)
         self._file = os.fstat(self._descriptor)
+        self._retake_at = 0.0
         _open_locks[self] = 0
 
     @staticmethod
@@ -60,6 +65,14 @@ class WriterLock:
                     lock.close()
             if linked:
                 return lock if owner is Owner.NONE else owner
+
+    def retake_if_due(self) -> None:
+        """The application drops the plain lock if it reads its own spool."""
+        if time.monotonic() >= self._retake_at:
+            self._retake_at = time.monotonic() + _RETAKE_SECONDS
+            if _open_locks.get(self) and self._pid == os.getpid() and self._has_descriptor():
+                with suppress_own(OSError):
+                    self._try_plain()
 
     def close(self) -> None:
         pin = _open_locks.pop(self, None)
@@ -89,7 +102,7 @@ class WriterLock:
                 owner = self._ownership.owner()
                 if owner in (Owner.ALIVE, Owner.UNKNOWN):
                     return owner
-                if owner is Owner.NONE and (not show_alive or self._try(_ALIVE, fcntl.F_WRLCK)):
+                if owner is Owner.NONE and (not show_alive or (self._try_plain() and self._try(_ALIVE, fcntl.F_WRLCK))):
                     self._ownership.erase()
                     return owner
                 self._try(_TURN, fcntl.F_UNLCK)
@@ -100,9 +113,12 @@ class WriterLock:
             time.sleep(0.001)
         return Owner.UNKNOWN
 
-    def _try(self, byte: int, kind: int) -> bool:
+    def _try_plain(self) -> bool:
+        return self._try(_PLAIN, fcntl.F_WRLCK, fcntl.F_SETLK)
+
+    def _try(self, byte: int, kind: int, command: int | None = None) -> bool:
         try:
-            fcntl.fcntl(self._descriptor, fcntl.F_OFD_SETLK, _FLOCK.pack(kind, os.SEEK_SET, byte, 1, 0))
+            fcntl.fcntl(self._descriptor, command or fcntl.F_OFD_SETLK, _FLOCK.pack(kind, os.SEEK_SET, byte, 1, 0))
             return True
         except (BlockingIOError, PermissionError):
             return False

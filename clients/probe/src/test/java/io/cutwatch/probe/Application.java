@@ -54,7 +54,7 @@ enum Application {
     return new ProcessBuilder(words).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 
-  private static List<String> javaCommand(Class<?> main) {
+  static List<String> javaCommand(Class<?> main) {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     return List.of(java, "-cp", System.getProperty("java.class.path"), main.getName());
   }
@@ -70,12 +70,17 @@ enum Application {
 
   /** Returns at once. */
   Process launch(Path root, String... wrapper) throws IOException {
-    assumeTrue(this == JAVA || PythonProbeTest.isPythonInstalled());
     List<String> words = new ArrayList<>(List.of(wrapper));
     words.addAll(
         this == JAVA
             ? javaCommand(Application.class)
             : List.of("python3", "-c", SCRIPT, Integer.toString(CHANGES)));
+    return launch(root, words);
+  }
+
+  /** Runs a command in this language, with the spool in its environment. */
+  Process launch(Path root, List<String> words) throws IOException {
+    assumeTrue(this == JAVA || PythonProbeTest.isPythonInstalled());
     ProcessBuilder command = new ProcessBuilder(words);
     command.environment().put("PYTHONPATH", PythonProbeTest.CLIENT.toString());
     command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);

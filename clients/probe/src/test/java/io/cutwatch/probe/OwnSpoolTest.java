@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +49,7 @@ class OwnSpoolTest {
     "PYTHON,JAVA,false",
     "PYTHON,PYTHON,false"
   })
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aHistoryIsNeitherSealedNorTakenUntilItsProcessDies(
       Application first, Application namesake, boolean otherContainer) throws Exception {
     Process reader = start(first);
@@ -55,7 +57,10 @@ class OwnSpoolTest {
       if (otherContainer) {
         moveToAnotherContainer(Path.of(shipment.entry.file() + ".owner"));
       }
-      for (int look = 0; look < 5; look++) { // More than fill a socket's backlog.
+      while (otherContainer && shipment.reader.state() == State.UNKNOWN) { // Until it locks again.
+        assertThat(shipment.reader.seal()).isFalse();
+      }
+      for (int look = 0; look < 5; look++) {
         assertThat(shipment.reader.state()).isEqualTo(State.ALIVE);
         assertThat(shipment.reader.seal()).isFalse();
       }

@@ -11,34 +11,53 @@ import org.jspecify.annotations.Nullable;
  * journal/liveness.md.
  */
 final class ExitDetector {
+  enum Finding {
+    NOT_EXITING,
+    EXITING,
+
+    /** It is hidden and has lost its plain lock: by exiting, or by opening its spool's files. */
+    MAYBE_EXITING
+  }
+
   private final Path ownerFile;
+  private final SpoolFile file;
+  private final WriterLock lock;
 
   /** The owner's, which vanishes before any of its files is closed. */
   private @Nullable File programLink;
 
-  private boolean ownerIsHidden;
+  /** The owner, if this /proc does not show it. */
+  private @Nullable ProcessIdentity hiddenOwner;
 
-  ExitDetector(SpoolEntry entry) {
-    ownerFile = entry.ownerFile();
+  ExitDetector(SpoolEntry entry, SpoolFile file, WriterLock lock) {
+    this.ownerFile = entry.ownerFile();
+    this.file = file;
+    this.lock = lock;
   }
 
-  /** Costs one system call while the owner lives. False for one that this /proc does not show. */
-  boolean isOwnerExiting() throws IOException {
-    if (ownerIsHidden || (programLink != null && programLink.exists())) {
-      return false;
+  /** Costs one system call while the owner lives. */
+  Finding look() throws IOException {
+    if ((programLink != null && programLink.exists())
+        || (hiddenOwner != null && lock.isHeldPlainlyBy(hiddenOwner))) {
+      return Finding.NOT_EXITING;
     }
+    forgetOwner();
     ProcessIdentity owner = ProcessIdentity.readFrom(ownerFile);
     if (owner == null) {
-      return false;
+      return Finding.NOT_EXITING;
     }
-    ownerIsHidden = !owner.isVisible();
-    programLink = ownerIsHidden ? null : owner.programLink();
-    return !ownerIsHidden && owner.isExiting();
+    if (owner.isVisible()) {
+      programLink = owner.programLink();
+      return owner.isExiting() ? Finding.EXITING : Finding.NOT_EXITING;
+    }
+    hiddenOwner = owner;
+    boolean tookNone = owner.hasLastingLocks() && !file.isProbeSureToLockPlainly();
+    return tookNone || lock.isHeldPlainlyBy(owner) ? Finding.NOT_EXITING : Finding.MAYBE_EXITING;
   }
 
   /** Another process may continue the history. */
   void forgetOwner() {
     programLink = null;
-    ownerIsHidden = false;
+    hiddenOwner = null;
   }
 }

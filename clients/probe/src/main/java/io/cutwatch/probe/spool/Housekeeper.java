@@ -1,16 +1,18 @@
 package io.cutwatch.probe.spool;
 
 import io.cutwatch.probe.internal.Warnings;
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * The one daemon thread of all the probes in a JVM. It spills backlogs and ends gaps. While
- * shippers keep up it never wakes.
+ * shippers keep up it wakes only to retake locks for a shipper in another container.
  */
 final class Housekeeper {
   private static final long RETRY_NANOS = 50_000_000;
+  private static final long RETAKE_NANOS = 500_000_000;
 
   private static final Set<SpoolSink> SINKS = ConcurrentHashMap.newKeySet();
 
@@ -42,14 +44,16 @@ final class Housekeeper {
   private static void run() {
     while (true) {
       boolean retry;
+      boolean retake = false;
       try {
         retry = tendAll();
-      } catch (RuntimeException | Error cannotReport) {
+        retake = WriterLock.retakeMissed();
+      } catch (IOException | RuntimeException | Error cannotReport) {
         retry = true; // The heap is full, or the application's logging throws.
       }
       Thread.interrupted(); // Frameworks interrupt stray threads, after which parking would spin.
-      if (retry) {
-        LockSupport.parkNanos(RETRY_NANOS);
+      if (retry || retake) {
+        LockSupport.parkNanos(retry ? RETRY_NANOS : RETAKE_NANOS);
       } else {
         LockSupport.park();
       }

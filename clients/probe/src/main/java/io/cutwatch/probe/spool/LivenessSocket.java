@@ -14,8 +14,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /**
- * A Unix socket that shows other containers that its process lives. It carries no data and accepts
- * nobody: the kernel refuses a connection only once the process has closed it or died.
+ * A Unix socket that shows other containers that its process lives. It carries no data: the kernel
+ * refuses a connection only once the process has closed it or died.
  */
 final class LivenessSocket implements AutoCloseable {
   private static final int MAX_ADDRESS_BYTES = 100;
@@ -54,6 +54,14 @@ final class LivenessSocket implements AutoCloseable {
       } catch (SocketException backlogFull) {
         return Files.exists(file);
       }
+    }
+  }
+
+  /** Turns away whoever has called, and returns whether anyone had. It never waits. */
+  boolean wasCalled() throws IOException {
+    listener.configureBlocking(false);
+    try (SocketChannel caller = listener.accept()) {
+      return caller != null;
     }
   }
 

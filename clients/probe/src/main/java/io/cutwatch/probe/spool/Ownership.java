@@ -88,6 +88,15 @@ final class Ownership {
     return claimant == null || claimant.equals(ProcessIdentity.readFrom(ownerFile));
   }
 
+  boolean hasSocket() {
+    return socket != null;
+  }
+
+  /** Whether another container has tested this claim, which it does on finding a lock free. */
+  boolean wasTested() throws IOException {
+    return socket != null && socket.wasCalled();
+  }
+
   /** Gives up this claim, if one was made. */
   void release() throws IOException {
     try {

@@ -67,6 +67,7 @@ class SpoolFile {
   private static final int VERSION = 3;
 
   private static final int FIRST_VERSION_WITH_CHECKSUMS = 3;
+  private static final int FIRST_VERSION_WITH_PLAIN_LOCKS = 3;
 
   private static final int VERSION_AT = 8;
   private static final int KIND_AT = 12;
@@ -194,6 +195,10 @@ class SpoolFile {
     }
     map.putInt(VERSION_AT, VERSION);
     release(ARCHIVABLE_AT, 1);
+  }
+
+  boolean isProbeSureToLockPlainly() {
+    return map.getInt(VERSION_AT) >= FIRST_VERSION_WITH_PLAIN_LOCKS;
   }
 
   /** A reader asks only about a block that it has seen to be {@link #spilled}. */

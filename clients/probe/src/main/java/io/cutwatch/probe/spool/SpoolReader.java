@@ -5,6 +5,7 @@ import static io.cutwatch.probe.spool.SpoolFile.BLOCK_BYTES;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
+import io.cutwatch.probe.spool.ExitDetector.Finding;
 import io.cutwatch.probe.spool.Ownership.Owner;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -26,7 +27,7 @@ public final class SpoolReader implements AutoCloseable {
     /** A process is just opening or closing it, or is exiting. Ask again shortly. */
     CHANGING,
 
-    /** This reader cannot see its process, which may have died or only lost its locks. */
+    /** This reader cannot see its process, which may be dead, exiting or only without its locks. */
     UNKNOWN,
 
     /** Its process died without closing it, or changed a flag afterwards. It should be sealed. */
@@ -80,8 +81,8 @@ public final class SpoolReader implements AutoCloseable {
     this.released = file.released();
     this.overflow = new Overflow(entry, file);
     this.marks = new LifeMarks(entry, file);
-    this.exits = new ExitDetector(entry);
     this.lock = new WriterLock(entry);
+    this.exits = new ExitDetector(entry, file, lock);
     try {
       if (!file.isFromThisBoot() && lock.isHeldByProbe()) {
         file.markSeenInThisBoot();
@@ -174,11 +175,14 @@ public final class SpoolReader implements AutoCloseable {
     boolean empty = length() == 0;
     boolean ended = file.state().ended();
     // Asked first, since an exit that has ended by then has also freed the lock.
-    boolean exiting = !ended && exits.isOwnerExiting();
+    Finding found = ended ? Finding.NOT_EXITING : exits.look();
     Owner owner = lock.owner();
     if (owner == Owner.ALIVE) {
-      exit = exiting ? new Exit(commit, foundDeadMicros()) : null;
-      return empty || ended || exiting ? State.CHANGING : State.ALIVE;
+      exit = found == Finding.EXITING ? new Exit(commit, foundDeadMicros()) : null;
+      if (empty || ended || found == Finding.EXITING) {
+        return State.CHANGING;
+      }
+      return found == Finding.NOT_EXITING ? State.ALIVE : State.UNKNOWN;
     }
     exits.forgetOwner();
     if (commit != file.commitWord()) {

@@ -11,7 +11,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Byte 0 is the turn to write, held by a probe or a sealer. Byte 1 is held by a probe alone and
  * shows that it lives. They are apart so that a successor cannot mistake the shipper for a living
- * predecessor.
+ * predecessor. Byte 2 is the plain POSIX lock of a probe whose others belong to an open file.
  *
  * <p>POSIX locks belong to the process, and closing any descriptor of the file drops them all. So
  * the handles of a JVM share one channel, which closes with the last of them. The application may
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class WriterLock implements AutoCloseable {
   private static final int TURN_BYTE = 0;
   private static final int ALIVE_BYTE = 1;
+  private static final int PLAIN_BYTE = 2;
 
   private static final class SharedChannel {
     final FileChannel channel;
@@ -48,6 +51,9 @@ final class WriterLock implements AutoCloseable {
 
   /** Guards every handle too. No call under it waits. */
   private static final Map<Path, SharedChannel> OPEN = new HashMap<>();
+
+  /** The locks of probes that a shipper may be judging from another container. */
+  private static final Set<WriterLock> WITH_SOCKET = new HashSet<>();
 
   private final Path path;
   private final SharedChannel shared;
@@ -101,6 +107,9 @@ final class WriterLock implements AutoCloseable {
       release(turn);
       turn = tryLock(TURN_BYTE, false);
       if (turn != null && ownership.isIntact()) {
+        if (ownership.hasSocket()) {
+          WITH_SOCKET.add(this);
+        }
         return true;
       }
       unlock();
@@ -131,8 +140,42 @@ final class WriterLock implements AutoCloseable {
 
   /** Unlike a claim, a lock cannot be left from an earlier boot. */
   boolean isHeldByProbe() throws IOException {
+    return isAnyHeld(ALIVE_BYTE, ALIVE_BYTE);
+  }
+
+  /** The system frees a plain lock early in an exit, and those of an open file late. */
+  boolean isHeldPlainlyBy(ProcessIdentity owner) throws IOException {
+    return isAnyHeld(owner.hasLastingLocks() ? PLAIN_BYTE : ALIVE_BYTE, PLAIN_BYTE);
+  }
+
+  /**
+   * Takes byte 1 again wherever another container has found it free, since the probe is not seen
+   * alive from there without it. Returns whether that can be needed later.
+   */
+  static boolean retakeMissed() throws IOException {
     synchronized (OPEN) {
-      try (FileLock test = tryLock(ALIVE_BYTE, true)) {
+      for (WriterLock lock : WITH_SOCKET) {
+        if (lock.ownership.wasTested()) {
+          lock.retake();
+        }
+      }
+      return !WITH_SOCKET.isEmpty();
+    }
+  }
+
+  /** The JVM wants a lock released first, which may still be held. Byte 2 stands in meanwhile. */
+  private void retake() throws IOException {
+    try (FileLock standIn = tryLock(PLAIN_BYTE, false)) {
+      if (standIn != null) {
+        release(alive);
+        alive = tryLock(ALIVE_BYTE, false);
+      }
+    }
+  }
+
+  private boolean isAnyHeld(int first, int last) throws IOException {
+    synchronized (OPEN) {
+      try (FileLock test = tryLock(first, last - first + 1, true)) {
         return test == null;
       }
     }
@@ -164,6 +207,7 @@ final class WriterLock implements AutoCloseable {
   }
 
   private void unlock() throws IOException {
+    WITH_SOCKET.remove(this);
     try {
       ownership.release();
     } finally {
@@ -175,8 +219,12 @@ final class WriterLock implements AutoCloseable {
   }
 
   private @Nullable FileLock tryLock(int position, boolean isShared) throws IOException {
+    return tryLock(position, 1, isShared);
+  }
+
+  private @Nullable FileLock tryLock(int position, int size, boolean isShared) throws IOException {
     try {
-      return shared.channel.tryLock(position, 1, isShared);
+      return shared.channel.tryLock(position, size, isShared);
     } catch (OverlappingFileLockException heldInThisJvm) {
       if (shared.handles == 1) {
         shared.handles++; // The holder is in another class loader: never close the file under it.
