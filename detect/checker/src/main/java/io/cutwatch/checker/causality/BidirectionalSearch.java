@@ -74,10 +74,8 @@ final class BidirectionalSearch {
   /**
    * A time of the target, at least {@code least}, that is in the past of the point; or else {@link
    * #NONE} or {@link #GAVE_UP}.
-   *
-   * @param lastReceive a guess at the last receive before the point
    */
-  long find(int from, long time, long lastReceive, int target, long least, int mostTurns) {
+  long find(int from, long time, int target, long least, int mostTurns) {
     this.target = target;
     begin(Math.max(least, time - MAX_SPAN), time);
     long span = latest - earliest;
@@ -92,7 +90,7 @@ final class BidirectionalSearch {
       if (!hasNext(backward, BACK)) {
         return earliest == least ? NONE : GAVE_UP;
       }
-      long found = stepBack(records, turn == 0 ? lastReceive : Window.NO_GUESS);
+      long found = stepBack(records);
       if (found == 0 && hasNext(forward, FORTH)) {
         found = stepForth(records);
       } else if (found == 0 && forwardIsWhole) {
@@ -144,7 +142,7 @@ final class BidirectionalSearch {
   }
 
   /** Returns the time that was sought if the sides have met, or else 0. */
-  private long stepBack(int records, long guess) {
+  private long stepBack(int records) {
     int timeline = backward.topTimeline();
     long rank = backward.topRank();
     boolean goesOn = backward.isTopMarked();
@@ -154,7 +152,7 @@ final class BidirectionalSearch {
       return 0;
     }
     ReceiveWindow receives = frontier.receives(timeline);
-    long next = receives.lastBy(time, goesOn ? nextEntries[2 * timeline + BACK] : guess);
+    long next = receives.lastBy(time, goesOn ? nextEntries[2 * timeline + BACK] : Window.NO_GUESS);
     if (next <= receives.first()) {
       receives = run.numbered(timeline).receivesBy(time);
       next = receives.lastBy(time);

@@ -7,7 +7,6 @@ import io.cutwatch.checker.index.Landmarks;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.index.Window;
 
 /**
  * Quick ways to show that one point follows another, for the commonest question: whether a key's
@@ -51,22 +50,22 @@ public final class Handoffs {
 
   /** Whether the records read so far put the target's time in the past of the point. */
   public boolean follows(Timeline from, long time, Timeline target, long least) {
-    return follows(from.number(), time, Window.NO_GUESS, target.number(), least);
+    return follows(from.number(), time, target.number(), least);
   }
 
-  /** The same by the timelines' numbers, with a guess at the last receive before the point. */
-  public boolean follows(int from, long time, long lastReceive, int target, long least) {
-    return ask(from, time, lastReceive, target, least, Integer.MAX_VALUE);
+  /** The same by the timelines' numbers. */
+  public boolean follows(int from, long time, int target, long least) {
+    return ask(from, time, target, least, Integer.MAX_VALUE);
   }
 
   /**
    * As {@link #follows}, but false unless that is quick to show. A no costs far more than a yes.
    */
   public boolean plainlyFollows(Timeline from, long time, Timeline target, long least) {
-    return ask(from.number(), time, Window.NO_GUESS, target.number(), least, QUICK_TURNS);
+    return ask(from.number(), time, target.number(), least, QUICK_TURNS);
   }
 
-  private boolean ask(int from, long time, long lastReceive, int target, long least, int turns) {
+  private boolean ask(int from, long time, int target, long least, int turns) {
     if (from == target || least >= time) {
       return from == target && least <= time;
     }
@@ -74,7 +73,7 @@ public final class Handoffs {
       return true;
     }
     boolean direct = run.frontier().isDirect(from);
-    long found = direct ? search.find(from, time, lastReceive, target, least, turns) : GAVE_UP;
+    long found = direct ? search.find(from, time, target, least, turns) : GAVE_UP;
     if (found == GAVE_UP && (turns > QUICK_TURNS || !direct)) {
       found = searchCone(run.numbered(from), time, run.numbered(target), least);
     }

@@ -7,7 +7,7 @@ import io.cutwatch.history.HistoryDecoder;
  * its own flags and keys, so it never visits a history for the sake of others.
  *
  * <pre>
- * entry:  timeline and position; type and time; wall time; last receive; the key's number;
+ * entry:  timeline and position; type and time; wall time; the key's number;
  *         then the words of a key that has no number
  * </pre>
  */
@@ -15,9 +15,8 @@ public final class ChangeLog {
   static final int PLACE = 0;
   static final int TYPE_AND_TIME = 1;
   static final int WALL = 2;
-  static final int LAST_RECEIVE = 3;
-  static final int KEY_NUMBER = 4;
-  static final int KEY_TEXT = 5;
+  static final int KEY_NUMBER = 3;
+  static final int KEY_TEXT = 4;
 
   /** The log has room for so many of the largest steps. */
   private static final int STEPS_KEPT = 3;
@@ -175,11 +174,6 @@ public final class ChangeLog {
 
     public long wall() {
       return word(entry + WALL);
-    }
-
-    /** The entry of the process's {@link ReceiveWindow} that came last before the event. */
-    public long lastReceive() {
-      return word(entry + LAST_RECEIVE);
     }
 
     /** As {@link Key#route}, for a keyed flag, but without making the key. */

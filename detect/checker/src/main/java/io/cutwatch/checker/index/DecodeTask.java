@@ -313,9 +313,7 @@ final class DecodeTask implements Runnable {
   }
 
   private void log(Timeline timeline, int type, int flag, Key key) {
-    int unresolved = count - (unresolvedRuns == 0 ? 0 : unresolvedEnds[unresolvedRuns - 1]);
-    long lastReceive = timeline.recentReceives().end() + unresolved - 1;
-    changes.add(timeline.number(), type, flag, key, record, lastReceive);
+    changes.add(timeline.number(), type, flag, key, record);
     eventsRead++;
   }
 

@@ -21,7 +21,7 @@ final class NewChanges {
   }
 
   /** Keeps the event that was just read, if any share follows its log. */
-  void add(int timeline, int type, int flag, Key key, HistoryDecoder record, long lastReceive) {
+  void add(int timeline, int type, int flag, Key key, HistoryDecoder record) {
     int route = FlagNames.isKeyed(flag) ? key.route() : 0;
     if (logs.of(flag, route) == null) {
       return;
@@ -36,7 +36,6 @@ final class NewChanges {
     words[entry + ChangeLog.PLACE] = PackedPoint.of(timeline, record.position());
     words[entry + ChangeLog.TYPE_AND_TIME] = PackedPoint.of(type, record.time());
     words[entry + ChangeLog.WALL] = record.wall();
-    words[entry + ChangeLog.LAST_RECEIVE] = lastReceive;
     words[entry + ChangeLog.KEY_NUMBER] = FlagNames.isKeyed(flag) ? key.number() : 0;
     for (int i = 0; i < textWords; i++) {
       words[entry + ChangeLog.KEY_TEXT + i] = key.word(i);

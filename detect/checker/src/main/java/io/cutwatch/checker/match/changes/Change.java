@@ -7,7 +7,6 @@ import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.index.Window;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
@@ -17,7 +16,6 @@ import io.cutwatch.history.HistoryFormat;
  *
  * @param timeline the process's number, so that reading it is no cache miss
  * @param flag {@link FlagNames#NONE} if it lowers them all
- * @param lastReceive the process's last receive before it, or {@link Window#NO_GUESS}
  */
 public record Change(
     Timeline process,
@@ -27,8 +25,7 @@ public record Change(
     long wall,
     int flag,
     Key key,
-    boolean raises,
-    long lastReceive) {
+    boolean raises) {
 
   static Change at(Timeline process, EventCursor event) {
     return new Change(
@@ -39,8 +36,7 @@ public record Change(
         event.wall(),
         event.flag(),
         event.key(),
-        event.raises(),
-        Window.NO_GUESS);
+        event.raises());
   }
 
   static Change logged(Timeline process, ChangeLog.Reader log) {
@@ -52,8 +48,7 @@ public record Change(
         log.wall(),
         log.flag(),
         log.key(),
-        log.type() == HistoryFormat.RAISE,
-        log.lastReceive());
+        log.type() == HistoryFormat.RAISE);
   }
 
   public boolean clearsFlags() {
@@ -78,7 +73,6 @@ public record Change(
         in.nextLong(),
         in.nextInt(),
         Key.of(in.nextText()),
-        in.nextBoolean(),
-        Window.NO_GUESS);
+        in.nextBoolean());
   }
 }

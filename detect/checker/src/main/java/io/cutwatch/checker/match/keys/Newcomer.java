@@ -4,7 +4,6 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.index.Window;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.DoubtGaps;
 import io.cutwatch.checker.match.elimination.WallLimits;
@@ -19,7 +18,6 @@ public final class Newcomer {
   private final Handoffs handoffs;
   private final DoubtGaps doubts;
   private int process;
-  private long lastReceive;
   private long start;
   private long wall;
 
@@ -36,14 +34,12 @@ public final class Newcomer {
     process = timeline.number();
     start = time;
     wall = limits.wallAt(timeline, time);
-    lastReceive = Window.NO_GUESS;
   }
 
   public void arrive(Change change) {
     process = change.timeline();
     start = change.time();
     wall = limits.wallAt(change.process(), start);
-    lastReceive = change.lastReceive();
   }
 
   boolean follows(Timeline timeline, long time) {
@@ -53,7 +49,7 @@ public final class Newcomer {
   /** A doubt counts as a message from all before it, once the watch may skip what doubts hide. */
   boolean follows(int timeline, long time) {
     return (time < start && isHidden(timeline, time))
-        || handoffs.follows(process, start, lastReceive, timeline, time);
+        || handoffs.follows(process, start, timeline, time);
   }
 
   private boolean isHidden(int timeline, long time) {
