@@ -18,13 +18,17 @@ final class Actor {
   record Stamp(int sender, long time, long[] clock) {}
 
   /**
-   * @param flag as a watch names it, such as {@code lock[7]}; null for a restart or an edge of a
-   *     gap
+   * @param flag as a watch names it, such as {@code lock[7]}; null for a restart, a doubt or an
+   *     edge of a gap
    * @param clock has no entry for the process itself
    */
   record Event(long time, long[] clock, String flag, boolean raised, String note) {}
 
+  /** A record of what it heard. */
+  record Receive(long time, int sender, long sentAt) {}
+
   final int number;
+  final List<Receive> receives = new ArrayList<>();
   final List<Event> events = new ArrayList<>();
   private final boolean direct;
   private final Map<Integer, Integer> peers = new HashMap<>();
@@ -125,10 +129,12 @@ final class Actor {
     split(HistoryFormat.GAP);
     int recorded = length;
     int declared = peerCount;
+    int received = receives.size();
     stamps.forEach(this::accept);
     writeClock();
     length = recorded;
     peerCount = declared;
+    receives.subList(received, receives.size()).clear();
     peers.clear();
     writtenClock = new long[clock.length];
     head(HistoryFormat.SKIP, 0);
@@ -142,6 +148,11 @@ final class Actor {
     head(type, 0);
     varint(1);
     add(new Event(++time, clock, null, false, null));
+  }
+
+  /** It receives a message whose stamp is missing. */
+  void doubt() {
+    split(HistoryFormat.DAMAGE);
   }
 
   void restart() {
@@ -213,6 +224,7 @@ final class Actor {
     varint(2L * peers.get(sender));
     varint((sentAt - time) << 1 ^ (sentAt - time) >> (Long.SIZE - 1));
     time = Math.max(time, sentAt);
+    receives.add(new Receive(time + 1, sender, sentAt));
   }
 
   private void head(int type, long argument) {

@@ -3,20 +3,12 @@ package io.cutwatch.checker.longruns;
 import static io.cutwatch.checker.longruns.Seeds.pick;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.checker.MemoryPageFile;
-import io.cutwatch.checker.TaskRunner;
-import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.ClockEntries;
+import io.cutwatch.checker.causality.ClockSweep;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
-import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.scratch.Loader;
-import io.cutwatch.checker.scratch.Pager;
-import io.cutwatch.checker.scratch.ScratchFile;
-import io.cutwatch.checker.scratch.SpareMemory;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -25,24 +17,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every way of asking what a point has in its past agrees with the point's vector clock. */
 class CausalityTest {
-  private static final int QUESTIONS_PER_TICK = 25;
+  private static final int QUESTIONS_PER_LOOK = 25;
 
-  private final MemoryPageFile pages = new MemoryPageFile();
+  private Indexing index;
   private SplittableRandom random;
   private List<Actor> actors;
-  private Shipping shipping;
-  private ScratchFile file;
-  private RunIndex run;
-  private Handoffs handoffs;
   private boolean hasGaps;
   private int provedNoes;
 
   static LongStream seeds() {
-    return Seeds.first(12);
+    return Seeds.first(24);
   }
 
   static LongStream fewSeeds() {
-    return Seeds.first(6);
+    return Seeds.first(12);
   }
 
   @ParameterizedTest
@@ -59,61 +47,56 @@ class CausalityTest {
 
   private void check(long seed, int gaps) {
     hasGaps = gaps > 0;
-    random = new SplittableRandom(~seed);
-    var traffic = new Traffic(seed, Seeds.kind(seed), pick(random, 4, 20, 100), 40_000, 50, gaps);
-    actors = traffic.actors;
-    shipping = new Shipping(actors, seed, Seeds.mode(seed), 5, pick(random, 0, 3, 30));
-    int oneRestoreIn = pick(random, 10, 50, 1_000);
-    start(null);
-    for (int[] lengths : traffic.ticks) {
-      shipping.ship(lengths, run::offer, run::grew);
-      readAndAsk();
-      if (random.nextInt(oneRestoreIn) == 0) {
-        start(file.snapshot(run::save).finishAndSync());
-      }
-    }
-    shipping.shipAll(run::offer, run::grew);
-    do {
-      readAndAsk();
-    } while (run.hasBacklog());
+    index = new Indexing(seed, gaps);
+    random = index.random;
+    actors = index.actors;
+    index.play(this::look);
     assertThat(provedNoes).isPositive();
   }
 
-  private void start(byte[] snapshot) {
-    file = new ScratchFile(pages);
-    Pager pager = file.newPager(1 << 16, new SpareMemory(0));
-    long memoryBytes = pick(random, 1 << 16, 1 << 19, 32 << 20);
-    if (snapshot == null) {
-      run = new RunIndex(Base.START, shipping, pager.newScratch(), memoryBytes);
-    } else {
-      Loader in = new Loader(snapshot);
-      assertThat(in.nextInt()).as("pagers").isOne();
-      file.load(in);
-      run = new RunIndex(Base.START, shipping, pager.scratch(0), memoryBytes);
-      run.load(in);
-      shipping.tellLengths(run::grew);
+  private void look() {
+    for (int i = 0; i < QUESTIONS_PER_LOOK; i++) {
+      Actor from = index.anyone();
+      Actor.Event point = index.anyEvent(from);
+      for (int left = pick(random, 1, 3); left > 0 && point != null; left--) {
+        ask(from, point, another(from));
+      }
     }
-    actors.forEach(actor -> run.timeline(actor.history()));
-    handoffs = new Handoffs(run, new Effort(pager));
+    if (random.nextInt(5) == 0) {
+      sweep();
+    }
   }
 
-  private void readAndAsk() {
-    run.read(TaskRunner.INLINE);
-    run.review(0);
-    for (int i = 0; i < QUESTIONS_PER_TICK; i++) {
-      Actor from = actors.get(random.nextInt(actors.size()));
-      int read = from.positionAt(timeline(from).known());
-      if (read > 0) {
-        int back = random.nextInt(Math.min(read, pick(random, 1, 10, read)));
-        Actor.Event point = from.events.get(read - 1 - back);
-        for (int left = pick(random, 1, 3); left > 0; left--) {
-          ask(
-              from,
-              point,
-              actors.get((from.number + random.nextInt(1, actors.size())) % actors.size()));
+  private Actor another(Actor actor) {
+    return actors.get((actor.number + random.nextInt(1, actors.size())) % actors.size());
+  }
+
+  private void sweep() {
+    List<Actor> members = actors.subList(0, Math.min(actors.size(), 8));
+    List<Actor.Event> starts = members.stream().map(index::anyEvent).toList();
+    if (starts.contains(null) || !timeline(members.get(0)).isDirect()) {
+      return;
+    }
+    var sweep =
+        new ClockSweep(index.run, index.effort, members.stream().map(this::timeline).toList());
+    members.forEach(member -> sweep.addStart(member.number, starts.get(member.number).time()));
+    index.effort.allow(Integer.MAX_VALUE);
+    assertThat(sweep.advance()).isTrue();
+    for (int i = 0; i < members.size(); i++) {
+      for (Actor other : members) {
+        if (other.number != i && sweep.mayBeLater(i, other.number)) {
+          assertThat(hasGaps || !isPastRead(starts.get(i))).isTrue();
+        } else if (other.number != i) {
+          // As with an entry below, it can count only the events that have been read.
+          long entry = Math.min(starts.get(i).clock()[other.number], timeline(other).known());
+          assertThat(sweep.position(i, other.number)).isEqualTo(other.positionAt(entry));
         }
       }
     }
+  }
+
+  private boolean isPastRead(Actor.Event point) {
+    return actors.stream().allMatch(each -> point.clock()[each.number] <= timeline(each).known());
   }
 
   /** The hardest questions are about the times just around the clock's entry. */
@@ -124,11 +107,11 @@ class CausalityTest {
     long entry = point.clock()[other.number];
     long least = Math.max(1, entry + pick(random, 0, 0, 1, 1, -50, 50, -2_000));
     boolean truth = entry >= least;
-    boolean pastIsRead =
-        actors.stream().allMatch(each -> point.clock()[each.number] <= timeline(each).known());
+    boolean pastIsRead = isPastRead(point);
+    Handoffs handoffs = index.handoffs;
     String question = actor.name() + " at " + time + " follows " + other.name() + " at " + least;
-    if (run.landmarks().show(from.number(), time, target.number(), least)) {
-      assertThat(truth).as("by a landmark, " + question).isTrue();
+    if (handoffs.isKnown(from.number(), time, target.number(), least)) {
+      assertThat(truth).as("with no search, " + question).isTrue();
     }
     switch (random.nextInt(4)) {
       case 0 ->
@@ -162,6 +145,6 @@ class CausalityTest {
   }
 
   private Timeline timeline(Actor actor) {
-    return run.timeline(actor.history());
+    return index.timeline(actor);
   }
 }

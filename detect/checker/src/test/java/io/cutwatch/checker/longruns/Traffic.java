@@ -50,7 +50,7 @@ final class Traffic {
     this(seed, kind, processes, steps, tickCount, 0);
   }
 
-  /** About so many times, a process drops the records of a few receives. */
+  /** About so many times, a process drops the records of a few receives, and one has a doubt. */
   Traffic(long seed, StampKind kind, int processes, int steps, int tickCount, int gaps) {
     this.steps = steps;
     random = new SplittableRandom(seed);
@@ -71,6 +71,7 @@ final class Traffic {
       step();
       if (gaps > 0 && oneIn(steps / gaps)) {
         anyone().acceptInGap(List.of(anyone().stamp(), anyone().stamp()));
+        anyone().doubt();
       }
       if (now % (steps / tickCount) == 0) {
         tick();
