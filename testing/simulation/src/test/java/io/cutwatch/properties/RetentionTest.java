@@ -64,7 +64,7 @@ class RetentionTest {
     assertThat(foundAfterATrim.sum()).isGreaterThan(30);
   }
 
-  private void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
+  void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
     var recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
     var judge = new Judge(scenario);
     List<Verifier.Claim> found = new ArrayList<>();
