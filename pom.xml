@@ -35,6 +35,7 @@
     <module>clients/adapters/grpc</module>
     <module>clients/adapters/kafka</module>
     <module>clients/adapters/curator</module>
+    <module>clients/adapters/locks</module>
     <module>clients/adapters/http</module>
     <module>clients/adapters/opentelemetry</module>
     <module>examples/microraft</module>

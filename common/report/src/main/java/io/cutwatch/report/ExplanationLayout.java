@@ -13,6 +13,7 @@ import io.cutwatch.model.Excerpt.Lane;
 import io.cutwatch.model.Excerpt.Message;
 import io.cutwatch.model.Excerpt.News;
 import io.cutwatch.model.Insight.PartCount;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -48,6 +49,7 @@ final class ExplanationLayout {
     if (detection != null) {
       new DetectionLayout(page, maxRows, hearers(requireNonNull(excerpt)))
           .detection(detection, true);
+      falls(excerpt);
       news(excerpt);
       return;
     }
@@ -64,6 +66,24 @@ final class ExplanationLayout {
     parts(explanation.parts(), watch.terms().size());
     layout.gaps(watch.gaps());
     layout.takeovers(watch.takeovers());
+  }
+
+  private void falls(Excerpt excerpt) {
+    List<String[]> noted = new ArrayList<>();
+    for (Lane lane : excerpt.lanes()) {
+      Interval interval = lane.interval();
+      Event end = interval == null ? null : interval.end();
+      if (end != null && end.note() != null) {
+        noted.add(new String[] {lane.process(), what(end)});
+      }
+    }
+    if (!noted.isEmpty()) {
+      page.heading("Notes at the intervals' ends");
+      var table = new Table("process", "ended by");
+      noted.stream().limit(maxRows).forEach(table::add);
+      page.table(table);
+      Layout.more(page, noted.size() - maxRows);
+    }
   }
 
   private void news(Excerpt excerpt) {

@@ -2,12 +2,14 @@ package io.cutwatch.probe.ownership;
 
 import io.cutwatch.probe.Probe;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ public final class Handovers {
   public static final Duration PATIENCE = Duration.ofMillis(500);
 
   private static final System.Logger LOG = System.getLogger("io.cutwatch.ownership");
+
+  private static final AtomicLong LAST_WARNED = new AtomicLong(Long.MIN_VALUE);
 
   /** No stamp has this in its text. */
   private static final char AFTER_TURN = '~';
@@ -55,7 +59,7 @@ public final class Handovers {
     found.stream()
         .flatMap(each -> each.entries().stream())
         .filter(Handovers::isEntry)
-        .map(entry -> entry.substring(entry.lastIndexOf(AFTER_TURN) + 1))
+        .map(Handovers::stampOf)
         .distinct()
         .forEach(probe::acceptText);
     if (!found.stream().allMatch(Found::isComplete)) {
@@ -76,6 +80,19 @@ public final class Handovers {
   /** Whether stored text has the form of an {@link #entry}. */
   public static boolean isEntry(String text) {
     return text.indexOf(AFTER_TURN) >= 0;
+  }
+
+  /** Whether an {@link #entry} was left behind by another run. */
+  public static boolean isOfAnotherRun(Probe probe, String entry) {
+    try {
+      return probe.isOfAnotherRun(Base64.getUrlDecoder().decode(stampOf(entry)));
+    } catch (IllegalArgumentException damaged) {
+      return false;
+    }
+  }
+
+  private static String stampOf(String entry) {
+    return entry.substring(entry.lastIndexOf(AFTER_TURN) + 1);
   }
 
   /**
@@ -108,8 +125,12 @@ public final class Handovers {
     }
   }
 
-  /** Logs why a stamp could not be read or stored. */
+  /** Logs why a stamp could not be read or stored, at most once a second. */
   public static void warn(String cause) {
+    long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+    if (LAST_WARNED.getAndSet(second) == second) {
+      return;
+    }
     LOG.log(
         System.Logger.Level.WARNING,
         "cutwatch: a handover goes on without its stamp, so a match that depends on it is a gap: "

@@ -1,0 +1,42 @@
+package io.cutwatch.locks;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Keeps stamps in Redis, in the sets {@code cutwatch:stamps:*}, through any client. */
+public final class RedisStamps implements StampStore {
+  /** A client's {@code EVAL}, such as {@code jedis::eval}. */
+  public interface Eval {
+    /** Sends the keys and arguments as plain text, and returns the reply as a list of strings. */
+    Object eval(String script, List<String> keys, List<String> arguments) throws Exception;
+  }
+
+  private static final Duration KEPT = Duration.ofDays(7);
+
+  private static final String SCRIPT =
+      """
+      redis.call('SADD', KEYS[1], ARGV[2])
+      for i = 3, #ARGV do redis.call('SREM', KEYS[1], ARGV[i]) end
+      redis.call('EXPIRE', KEYS[1], ARGV[1])
+      return redis.call('SMEMBERS', KEYS[1])
+      """;
+
+  private final Eval client;
+
+  public RedisStamps(Eval client) {
+    this.client = client;
+  }
+
+  @Override
+  public List<String> exchange(String lock, String added, List<String> removed) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(Long.toString(KEPT.toSeconds()), added));
+    arguments.addAll(removed);
+    Object reply = client.eval(SCRIPT, List.of("cutwatch:stamps:" + lock), arguments);
+    if (reply instanceof Collection<?> all && all.stream().allMatch(String.class::isInstance)) {
+      return all.stream().map(String.class::cast).toList();
+    }
+    throw new IllegalStateException("the Redis client must give a list of strings, not " + reply);
+  }
+}

@@ -1,0 +1,16 @@
+package io.cutwatch.locks;
+
+import java.util.List;
+
+/** Keeps a small set of entries for each lock. Thread-safe. */
+public interface StampStore {
+  /**
+   * Adds one entry and removes others, in no transaction of the program's. It may block, and may be
+   * repeated. Nobody may see the removals without the addition.
+   *
+   * @param lock hexadecimal digits and dashes
+   * @param added printable ASCII, as all entries are. It is not among those removed
+   * @return the lock's entries, with all that earlier calls left. It may lack this call's changes
+   */
+  List<String> exchange(String lock, String added, List<String> removed) throws Exception;
+}

@@ -1,0 +1,248 @@
+package io.cutwatch.locks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.api.Verdict;
+import io.cutwatch.harness.Boardless;
+import io.cutwatch.harness.Overlaps;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.locks.StampedLocks.Action;
+import io.cutwatch.locks.StampedLocks.Held;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.StampKind;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The rule of a handover, over a store that fails as each test says. The test is the lock. */
+@Timeout(120)
+class StampedLocksTest {
+  private static final Action<RuntimeException> NOTHING = () -> {};
+
+  private final Map<String, Set<String>> stored = new HashMap<>();
+
+  private synchronized List<String> exchange(String lock, String added, List<String> removed) {
+    Set<String> entries = stored.computeIfAbsent(lock, absent -> new HashSet<>());
+    entries.add(added);
+    removed.forEach(entries::remove);
+    return List.copyOf(entries);
+  }
+
+  private synchronized List<String> entries() {
+    return stored.values().stream().flatMap(Set::stream).toList();
+  }
+
+  private synchronized void wipe() {
+    stored.clear();
+  }
+
+  @Test
+  void aPathThatForgotTheLockIsNotOrderedByIt() {
+    try (TestRun run = start()) {
+      takeTurn(locks(run.probe("a")));
+      run.probe("careless").keyedFlag("lock").set("k", true);
+      run.probe("careless").keyedFlag("lock").set("k", false);
+      takeTurn(locks(run.probe("b")));
+      assertThat(Overlaps.found(run, "lock"))
+          .containsExactlyInAnyOrder("k a+careless", "k b+careless");
+      assertThat(entries()).as("entries do not pile up").hasSize(1);
+    }
+  }
+
+  @Test
+  void anInnerReleaseLeavesTheLockHeld() {
+    try (TestRun run = start()) {
+      StampedLocks a = locks(run.probe("a"));
+      Held<RuntimeException> outer = a.acquired("k", NOTHING);
+      List<String> claimed = entries();
+      takeTurn(a);
+      assertThat(entries()).isEqualTo(claimed);
+      takeTurn(locks(run.probe("b")));
+      CompletableFuture.runAsync(outer::close).join();
+      takeTurn(locks(run.probe("c")));
+      takeTurn(a);
+      assertThat(Overlaps.found(run, "lock")).containsExactly("k a+b");
+    }
+  }
+
+  @Test
+  void theStampIsStoredBeforeTheReleaseEvenIfTheWorkFailsOnAnInterruptedThread() {
+    try (TestRun run = start()) {
+      StampedLocks a = locks(run.probe("a"));
+      StampedLocks b = locks(run.probe("b"));
+      IOException failure = new IOException("the program's");
+      Action<IOException> work =
+          () -> {
+            Thread.currentThread().interrupt();
+            throw failure;
+          };
+      assertThatThrownBy(() -> a.run("k", () -> {}, () -> takeTurn(b), work)).isSameAs(failure);
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  @Test
+  void aFailedAcquireHoldsNothingAndReleasesNothing() {
+    try (TestRun run = start()) {
+      List<String> calls = new ArrayList<>();
+      Action<IOException> refused =
+          () -> {
+            throw new IOException("timed out");
+          };
+      StampedLocks a = locks(run.probe("a"));
+      assertThatThrownBy(
+              () -> a.run("k", refused, () -> calls.add("release"), () -> calls.add("work")))
+          .hasMessage("timed out");
+      assertThat(calls).isEmpty();
+      assertThat(entries()).isEmpty();
+    }
+  }
+
+  @Test
+  void withNoRunOnlyTheProgramsCodeRunsAndEachReleaseOnce() {
+    List<String> calls = new ArrayList<>();
+    StampedLocks locks = locks(Probe.open("a"));
+    assertThat(locks.call("k", () -> calls.add("acquire"), () -> calls.add("release"), () -> 7))
+        .isEqualTo(7);
+    Held<RuntimeException> held = locks.acquired("k", () -> calls.add("once"));
+    held.close();
+    held.close();
+    assertThat(calls).containsExactly("acquire", "release", "once");
+    assertThat(entries()).isEmpty();
+  }
+
+  @Test
+  void aHolderOnAnotherHostThatLeftOnlyItsClaimIsADoubt() {
+    try (TestRun run = start()) {
+      var isAway = new AtomicBoolean();
+      locks(Boardless.of(run.probe("a")), isAway::get)
+          .run("k", NOTHING, NOTHING, () -> isAway.set(true));
+      takeTurn(locks(run.probe("b")));
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+      isAway.set(false);
+    }
+  }
+
+  @Test
+  void soIsOneThatLeftNothingInAnOutageThatItsSuccessorSaw() {
+    try (TestRun run = start()) {
+      var isAway = new AtomicBoolean();
+      var hasReconnected = new AtomicBoolean();
+      StampedLocks b = locks(Boardless.of(run.probe("b")), isAway::get);
+      takeTurn(b);
+      isAway.set(true);
+      b.run("other", NOTHING, NOTHING, NOTHING);
+      takeTurn(locks(Boardless.of(run.probe("a")), () -> !hasReconnected.get()));
+      isAway.set(false);
+      takeTurn(b);
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+      hasReconnected.set(true);
+    }
+  }
+
+  @Test
+  void aStampThatCouldNotBeStoredArrivesOnceTheStoreIsBack() throws Exception {
+    try (TestRun run = start()) {
+      var isAway = new AtomicBoolean(true);
+      takeTurn(locks(Boardless.of(run.probe("a")), isAway::get));
+      isAway.set(false);
+      while (entries().isEmpty()) {
+        Thread.sleep(10);
+      }
+      takeTurn(locks(run.probe("b")));
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  @Test
+  void aSilentStoreHoldsUpNobodyAndHidesNoOverlapInRealTime() {
+    var answers = new CountDownLatch(1);
+    StampStore silent =
+        (lock, added, removed) -> {
+          answers.await();
+          return List.of();
+        };
+    try (TestRun run = start()) {
+      var b = new StampedLocks(run.probe("b"), "lock", silent);
+      new StampedLocks(run.probe("a"), "lock", silent)
+          .run("k", NOTHING, NOTHING, () -> takeTurn(b));
+      assertThat(Overlaps.found(run, "lock")).containsExactly("k a+b");
+    } finally {
+      answers.countDown();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noFailureOrLossOfTheStoreRaisesAFalseAlarm(StampKind kind) {
+    Random random = new Random(kind.ordinal());
+    var hasEnded = new AtomicBoolean();
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")), kind)) {
+      for (int turn = 0; turn < 200; turn++) {
+        var isAway = new AtomicBoolean(random.nextInt(8) == 0);
+        boolean failsLater = isAway.get() || random.nextInt(8) == 0;
+        locks(run.probe("p" + random.nextInt(10)), () -> isAway.get() && !hasEnded.get())
+            .run("k" + turn / 8, NOTHING, NOTHING, () -> isAway.set(failsLater));
+        if (random.nextInt(10) == 0) {
+          wipe();
+        }
+      }
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+    } finally {
+      hasEnded.set(true);
+    }
+  }
+
+  @Test
+  void whatAnEarlierRunLeftDoesNoHarm() {
+    try (TestRun earlier = start()) {
+      takeTurn(locks(earlier.probe("a")));
+      locks(earlier.probe("b")).acquired("k", NOTHING);
+    }
+    try (TestRun run = start()) {
+      IntStream.range(0, 3).forEach(i -> takeTurn(locks(run.probe("p" + i))));
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+      assertThat(entries()).hasSize(1);
+    }
+  }
+
+  private static void takeTurn(StampedLocks locks) {
+    locks.run("k", NOTHING, NOTHING, NOTHING);
+  }
+
+  private StampedLocks locks(Probe probe) {
+    return locks(probe, () -> false);
+  }
+
+  private StampedLocks locks(Probe probe, BooleanSupplier isAway) {
+    return new StampedLocks(
+        probe,
+        "lock",
+        (lock, added, removed) -> {
+          if (isAway.getAsBoolean()) {
+            throw new IOException("the store is away");
+          }
+          return exchange(lock, added, removed);
+        });
+  }
+
+  private static TestRun start() {
+    return TestRun.start(List.of(Overlaps.of("lock")));
+  }
+}
