@@ -49,7 +49,20 @@ one interval seemed to have no length, and its end and its start, being of one h
 | Mark the breaches that have a step, and apply those within a host | Not built. A lone host's breach reaches back to the run's start, so one step of 20 ms would undo all that the clock had decided. It needs the step's own time and size in the ledger |
 | In a match of several hosts, let no length fail in a breach | Chosen. It costs a gap for a short interval where the clocks merely differ |
 
-A match within one host is still wrong across a step (`DifferingClocksTest.norOneOfASingleHost`).
+That left a match within one host wrong: set back, `FOR` missed an overlap with no gap, and set forward, it was met too soon. So the second option was built after all, as a **jump** with its own stretch, size and hosts.
+
+| choice | why |
+| --- | --- |
+| A jump is not a mark on a breach | Breaches of all hosts are joined, a lone host's reaches back to the run's start, and a clock that is set by less than the tolerance makes none, though its own host has no tolerance |
+| It has a size | Rounding to the stretch's ends, as for a breach, misses an interval that starts before a jump of an hour and ends after it: both times are sound, and the length is not. And a jump of 20 ms in a shipper's absence of an hour would undo the whole hour |
+| It widens both ways, whichever way the clock went | A probe follows the new setting up to 10 ms late, so even a jump forward can put two processes' times in the wrong order |
+| It names the host as histories do | The machine alone would spoil every host of a `soak`. Only the clock of the time that is reckoned from matters, since the tolerance covers the way to the other clock |
+| Pruning allows for every host's jumps | It has no host at hand, and must only be at least as wide as the judging |
+
+The shipper looked at its clock ten times a second and shipped a hundred times, so a false detection would mostly have been stored before the jump was. It now looks before each batch.
+
+`norOneOfASingleHost` gave the checker a breach with no host, and wanted a gap, while the test beside it wanted none under the same breach. No rule tells those apart but by a guess, so it now gives the jump that a shipper would.
+`ClocksTest.withAClockThatIsSet` sets a clock in random executions, and judges by the true times. Its first seed found a further place: the time for which any process lived, by which an outage is counted, was still taken as exact.
 
 ## Takeovers
 

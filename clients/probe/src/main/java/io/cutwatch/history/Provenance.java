@@ -2,6 +2,7 @@ package io.cutwatch.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -16,6 +17,9 @@ public record Provenance(long machine, long spool, long bootMicros) {
   /** Two readings of one clock's {@link #bootMicros} differ by far less. */
   private static final long READING_ERROR_MICROS = 500;
 
+  /** Among the keys of hosts, stands for any history that has only its host's name. */
+  public static final long ANY_NAMED_HOST = 0;
+
   /** For a history that has only its host's name. */
   public static Provenance named(String host) {
     return new Provenance(
@@ -27,7 +31,12 @@ public record Provenance(long machine, long spool, long bootMicros) {
     return machine * 31 + spool;
   }
 
-  /** Whether one shipper has both. Their times then compare exactly, whatever other hosts do. */
+  /** Whether it may be from a host with one of these keys. */
+  public boolean isAmong(List<Long> hosts) {
+    return hosts.contains(host()) || (spool == 0 && hosts.contains(ANY_NAMED_HOST));
+  }
+
+  /** Whether one shipper has both. Other hosts' clocks then do not matter to them. */
   public boolean isSameHost(Provenance other) {
     return host() == other.host();
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
@@ -238,7 +239,12 @@ public sealed interface Command {
 
   /** As {@link io.cutwatch.wire.HostRequest.ReportClock}. */
   record ReportClock(
-      String run, String host, List<Long> references, Clocks.@Nullable Breach breach, long breachId)
+      String run,
+      String host,
+      List<Long> references,
+      Clocks.@Nullable Breach breach,
+      long breachId,
+      @Nullable ClockJump jump)
       implements Command {}
 
   /** Records for good that the rest of a history, or a process that never appeared, is lost. */

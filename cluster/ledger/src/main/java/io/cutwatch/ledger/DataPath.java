@@ -18,7 +18,8 @@ public final class DataPath {
     if (request instanceof HostRequest.Register r) {
       return new Command.RegisterHost(r.host().name(), r.host().spool(), r.earlierSpools());
     } else if (request instanceof HostRequest.ReportClock r) {
-      return new Command.ReportClock(r.run(), r.host(), r.references(), r.breach(), r.breachId());
+      return new Command.ReportClock(
+          r.run(), r.host(), r.references(), r.breach(), r.breachId(), r.jump());
     } else if (request instanceof HostRequest.Retire r) {
       return new Command.RetireHost(r.host().name(), r.host().spool(), r.runs(), r.stays());
     } else if (request instanceof HostRequest.ListHistories r) {

@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.watch.Names;
@@ -25,6 +26,7 @@ final class RunClocks {
   private final long toleranceMicros;
   private final Map<String, Lasting> lastingByHost = new TreeMap<>();
   private List<Breach> ended = List.of();
+  private List<ClockJump> jumps = List.of();
 
   /** Two hosts have been compared if they share one of these, or each does with a third. */
   private final Map<String, TreeSet<Long>> referencesByHost = new TreeMap<>();
@@ -40,6 +42,9 @@ final class RunClocks {
           .computeIfAbsent(report.host(), host -> new TreeSet<>())
           .addAll(report.references());
     }
+    if (report.jump() != null && !jumps.contains(report.jump())) {
+      add(report.jump());
+    }
     Breach breach = report.breach();
     if (breach == null) {
       return;
@@ -47,11 +52,20 @@ final class RunClocks {
     Lasting lasting = lastingByHost.get(report.host());
     if (breach.toMicros() == Long.MAX_VALUE) {
       // It takes the place of one that an earlier shipper of the host never ended.
-      Breach whole = lasting == null ? breach : join(lasting.breach(), breach);
+      Breach whole = lasting == null ? breach : lasting.breach().join(breach);
       lastingByHost.put(report.host(), new Lasting(report.breachId(), whole));
     } else if (lasting != null && lasting.id() == report.breachId()) {
       lastingByHost.remove(report.host());
       end(new Breach(lasting.breach().fromMicros(), breach.toMicros(), lasting.breach().cause()));
+    }
+  }
+
+  private void add(ClockJump jump) {
+    List<ClockJump> all = new ArrayList<>(jumps);
+    all.add(jump);
+    jumps = new ArrayList<>(ClockJump.joined(all));
+    if (jumps.size() > MAX_ENDED) {
+      jumps.set(0, jumps.remove(0).join(jumps.get(0)));
     }
   }
 
@@ -60,7 +74,7 @@ final class RunClocks {
     all.add(breach);
     ended = joined(all);
     if (ended.size() > MAX_ENDED) {
-      ended.set(0, join(ended.remove(0), ended.get(0)));
+      ended.set(0, ended.remove(0).join(ended.get(0)));
     }
   }
 
@@ -77,7 +91,7 @@ final class RunClocks {
               + Names.excerpt(Collections.min(referencesByHost.keySet()));
       all.add(new Breach(-Clocks.FOREVER, Long.MAX_VALUE, cause));
     }
-    return new Clocks(toleranceMicros, joined(all));
+    return new Clocks(toleranceMicros, joined(all), jumps);
   }
 
   private Set<String> notComparedWithTheFirst() {
@@ -103,18 +117,11 @@ final class RunClocks {
         breaches.stream().sorted(Comparator.comparingLong(Breach::fromMicros)).toList()) {
       int last = joined.size() - 1;
       if (last >= 0 && next.fromMicros() <= joined.get(last).toMicros()) {
-        joined.set(last, join(joined.get(last), next));
+        joined.set(last, joined.get(last).join(next));
       } else {
         joined.add(next);
       }
     }
     return joined;
-  }
-
-  private static Breach join(Breach first, Breach second) {
-    return new Breach(
-        Math.min(first.fromMicros(), second.fromMicros()),
-        Math.max(first.toMicros(), second.toMicros()),
-        first.cause());
   }
 }

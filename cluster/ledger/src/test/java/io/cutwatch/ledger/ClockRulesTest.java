@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.RunFacts;
@@ -24,7 +25,7 @@ class ClockRulesTest {
   @Test
   void aRunFromAnOlderLogTakesClocksToAgree() {
     commit(new Command.StartRun("old", null, HOSTS, List.of(), 1));
-    commit(new Command.ReportClock("old", "a", List.of(), new Breach(1, LASTS, "set"), 1));
+    commit(new Command.ReportClock("old", "a", List.of(), new Breach(1, LASTS, "set"), 1, null));
 
     assertThat(state.run("old").facts().clocks()).isEqualTo(Clocks.EXACT);
     assertThat(facts().clocks()).isEqualTo(new Clocks(5_000, List.of()));
@@ -92,17 +93,31 @@ class ClockRulesTest {
         .containsExactly(new Breach(-Clocks.FOREVER, LASTS, cause));
   }
 
+  @Test
+  void jumpsTakeBoundedRoomAndNoneIsLostOrCountedTwice() {
+    for (long at = 100; at <= 50_000; at += 100) {
+      var jump = new ClockJump(new Breach(at, at + 10, "set"), 3, List.of(7L));
+      commit(new Command.ReportClock("r", "a", List.of(), null, 0, jump));
+      commit(new Command.ReportClock("r", "a", List.of(), null, 0, jump));
+    }
+
+    assertThat(facts().clocks().jumps()).hasSizeLessThan(100);
+    assertThat(facts().clocks().latest(0, 60_000, Clocks.Distance.SAME_HOST)).isEqualTo(61_500);
+  }
+
   private void finishWith(List<List<Long>> references) {
     commit(new Command.FinishRun("r", null, List.of(), 2));
     for (int i = 0; i < HOSTS.size(); i++) {
       assertThat(facts().clocks().breaches()).isEmpty();
-      commit(new Command.ReportClock("r", HOSTS.get(i), references.get(i), null, 0));
+      commit(new Command.ReportClock("r", HOSTS.get(i), references.get(i), null, 0, null));
       commit(new Command.ListHistories("r", HOSTS.get(i), List.of(), true));
     }
   }
 
   private void report(String host, long id, long from, long to) {
-    commit(new Command.ReportClock("r", host, List.of(), new Breach(from, to, "of " + host), id));
+    commit(
+        new Command.ReportClock(
+            "r", host, List.of(), new Breach(from, to, "of " + host), id, null));
   }
 
   private RunFacts facts() {

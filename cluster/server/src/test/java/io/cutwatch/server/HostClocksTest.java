@@ -35,7 +35,7 @@ class HostClocksTest extends HostFixture {
   @Test
   void hostsThatShareAClockNeedNoToleranceThoughTheirShippersComeLate() throws Exception {
     cluster.client.startRun(RUN, START.tolerating(Duration.ofMinutes(1)));
-    takeTurns();
+    takeTurns("other");
     ship("one", "one");
     ship("other", "other");
     finish(RUN);
@@ -47,7 +47,7 @@ class HostClocksTest extends HostFixture {
   @Test
   void aClockThatWasSetWhileNoShipperRanIsABreach() throws Exception {
     cluster.client.startRun(RUN, START);
-    takeTurns();
+    takeTurns("other");
     setBootStartBack("other", 5_000);
     ship("one", "one");
     ship("other", "other");
@@ -59,6 +59,22 @@ class HostClocksTest extends HostFixture {
         .singleElement()
         .matches(
             breach -> breach.cause().startsWith("the clock of host \"other\" was set forward"));
+  }
+
+  @Test
+  void aClockThatWasSetLeavesOpenAPairOfItsOwnHost() throws Exception {
+    cluster.client.startRun(RUN, START.tolerating(Duration.ofHours(1)));
+    takeTurns("one");
+    setBootStartBack("one", 600_000);
+
+    ship("one", "one");
+    finish(RUN);
+
+    assertThat(clocks().breaches()).isEmpty();
+    assertThat(finalWatch(RUN).verdict()).isEqualTo(INCOMPLETE);
+    assertThat(finalWatch(RUN).gaps())
+        .isNotEmpty()
+        .allMatch(gap -> gap.reason().contains("host \"one\" was set forward"));
   }
 
   @Test
@@ -77,9 +93,9 @@ class HostClocksTest extends HostFixture {
         .hasMessageContaining("clock tolerance");
   }
 
-  private void takeTurns() throws InterruptedException {
+  private void takeTurns(String spoolOfB) throws InterruptedException {
     try (Probe a = open(RUN, "one", "a");
-        Probe b = open(RUN, "other", "b")) {
+        Probe b = open(RUN, spoolOfB, "b")) {
       for (Probe probe : List.of(a, b)) {
         probe.flag("leader").set(true);
         probe.flag("leader").set(false);

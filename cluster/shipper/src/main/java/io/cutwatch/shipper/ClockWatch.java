@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches a host's wall clock: for steps against the monotonic clock, and by round trips to the
+ * Watches a host's wall clock: for jumps against the monotonic clock, and by round trips to the
  * timekeepers. Those are the first two stores that answer, in an order that all hosts share.
  */
 final class ClockWatch {
@@ -71,12 +71,12 @@ final class ClockWatch {
     if (latest == null || run == null) {
       return;
     }
-    lookForStep();
+    lookForJump();
     RunClock watched =
         runs.computeIfAbsent(
             run.name(), name -> new RunClock(this, name, run.clockToleranceMicros()));
     if (creation != null) {
-      watched.checkStepSince(creation.wallMicros(), creation.bootMicros());
+      watched.spoolWasCreated(creation.wallMicros(), creation.bootMicros());
     }
     links().forEach(link -> link.askIfDue(!watched.wasComparedBy(link)));
   }
@@ -90,7 +90,7 @@ final class ClockWatch {
     if (watched == null) {
       return true;
     }
-    lookForStep();
+    lookForJump();
     return watched.giveAccount();
   }
 
@@ -109,7 +109,7 @@ final class ClockWatch {
     }
     if (clock.millis() >= lookAtMillis) {
       lookAtMillis = clock.millis() + LOOK_MILLIS;
-      lookForStep();
+      lookForJump();
       dial(stores);
     }
     for (TimekeeperLink link : timekeepers.links()) {
@@ -136,13 +136,14 @@ final class ClockWatch {
     timekeepers.keep(wanted);
   }
 
-  void lookForStep() {
+  void lookForJump() {
     long beforeWallMicros = lookedAtWallMicros;
     lookedAtWallMicros = clock.wallMicros();
     Provenance now = Objects.requireNonNull(source.get());
     if (!now.sharesClock(provenance())) {
+      long earlierBootMicros = provenance().bootMicros();
       latest = now;
-      runs.values().forEach(run -> run.clockWasSet(beforeWallMicros));
+      runs.values().forEach(run -> run.clockWasSet(beforeWallMicros, earlierBootMicros));
       timekeepers.links().forEach(TimekeeperLink::clockWasSet);
     }
   }
@@ -159,6 +160,9 @@ final class ClockWatch {
 
   /** Whether pages should wait a moment, lest a checker trust times that are in a breach. */
   boolean holdsBackPages() {
+    if (!runs.isEmpty()) {
+      lookForJump();
+    }
     for (RunClock run : runs.values()) {
       if (run.holdsBackPages()) {
         return true;

@@ -36,7 +36,7 @@ final class LocalSpools implements Spools {
   private final UnshippedMarks marks;
   private final String listedFile;
   private final DirectoryWatch watch;
-  private final long machine;
+  private Provenance provenance;
   private List<String> runNames = List.of();
   private int staleMappings;
 
@@ -47,7 +47,7 @@ final class LocalSpools implements Spools {
     marks = new UnshippedMarks(root.path);
     watch = new DirectoryWatch(root.path);
     try {
-      machine = Host.machine();
+      provenance = Host.provenance(root.path);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -55,7 +55,7 @@ final class LocalSpools implements Spools {
 
   @Override
   public Provenance clock() {
-    return new Provenance(machine, 0, Host.bootMicros());
+    return new Provenance(provenance.machine(), provenance.spool(), Host.bootMicros());
   }
 
   @Override
@@ -231,6 +231,8 @@ final class LocalSpools implements Spools {
       if (entry == null) {
         throw new NoSuchFileException("the spool of history " + id);
       }
+      // A root that was deleted and made again is another host.
+      provenance = Host.provenance(root.path);
       return new LocalHistory(this, entry);
     }
 

@@ -1,11 +1,13 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.history.Provenance;
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
 import io.cutwatch.wire.HostRequest;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -33,10 +35,15 @@ final class RunClock {
   private static final long SECOND_ANSWER_MILLIS = 2_000;
 
   /** A spool's header has whole milliseconds, and older probes rounded both clocks. */
-  private static final long STEP_ERROR_MICROS = 2_000;
+  private static final long JUMP_ERROR_MICROS = 2_000;
 
   /** Those who share a clock almost always have its time of boot in one such span. */
   private static final long BOOT_SPAN_MICROS = 100_000;
+
+  /** A probe goes on by the old setting for up to 10 ms. */
+  private static final long PROBE_LAG_MICROS = 20_000;
+
+  private static final int JUMPS_REMEMBERED = 64;
 
   final String name;
 
@@ -51,6 +58,10 @@ final class RunClock {
   private final Map<TimekeeperLink, Long> soundAtMicros = new HashMap<>();
 
   private final Set<Long> references = new LinkedHashSet<>();
+
+  /** Every spool from before a jump shows it, and it is reported once. */
+  private final List<Long> bootsBeforeJumps = new ArrayList<>();
+
   private int referencesReported;
   private long uncomparedSinceMillis;
 
@@ -80,22 +91,54 @@ final class RunClock {
   }
 
   /** It was set at some time after this one. */
-  void clockWasSet(long beforeWallMicros) {
+  void clockWasSet(long beforeWallMicros, long earlierBootMicros) {
+    reportJump(beforeWallMicros, earlierBootMicros);
     comparedBy.clear();
     uncomparedSinceMillis = clock.millis();
     // A clock that has been compared with no other may have been wrong until now.
-    checkStepSince(metAnother ? beforeWallMicros : -Clocks.FOREVER, bootMicros);
+    checkJumpSince(metAnother ? beforeWallMicros : -Clocks.FOREVER, bootMicros);
   }
 
-  /** A spool's header gives these too, so a step shows though no shipper ran at the time. */
-  void checkStepSince(long sinceWallMicros, long earlierBootMicros) {
-    long step = watch.provenance().bootMicros() - earlierBootMicros;
-    if (Math.abs(step) > Math.max(toleranceMicros, STEP_ERROR_MICROS)) {
-      String how = (step > 0 ? " was set forward by " : " was set back by ") + inMillis(step);
-      breached(
-          sinceWallMicros,
-          Math.abs(step) + toleranceMicros,
-          "the clock of " + host(watch.host) + how);
+  /** A spool's header gives these too, so a jump shows though no shipper ran at the time. */
+  void spoolWasCreated(long wallMicros, long earlierBootMicros) {
+    if (bootsBeforeJumps.stream()
+        .allMatch(boot -> Math.abs(boot - earlierBootMicros) > JUMP_ERROR_MICROS)) {
+      reportJump(wallMicros, earlierBootMicros);
+    }
+    checkJumpSince(wallMicros, earlierBootMicros);
+  }
+
+  /** The host's own times have no tolerance, so this tells of a jump that is no breach too. */
+  private void reportJump(long sinceWallMicros, long earlierBootMicros) {
+    long jump = watch.provenance().bootMicros() - earlierBootMicros;
+    if (Math.abs(jump) <= JUMP_ERROR_MICROS) {
+      return;
+    }
+    bootsBeforeJumps.add(earlierBootMicros);
+    if (bootsBeforeJumps.size() > JUMPS_REMEMBERED) {
+      bootsBeforeJumps.remove(0);
+    }
+    long from = sinceWallMicros + Math.min(0, jump) - JUMP_ERROR_MICROS;
+    long to = clock.wallMicros() - Math.min(0, jump) + PROBE_LAG_MICROS;
+    var found =
+        new ClockJump(
+            new Clocks.Breach(from, to, causeOf(jump)),
+            Math.abs(jump) + JUMP_ERROR_MICROS,
+            List.of(watch.provenance().host(), Provenance.ANY_NAMED_HOST));
+    holdBackUntilMillis = clock.millis() + HOLD_BACK_MILLIS;
+    report(null, found);
+  }
+
+  private String causeOf(long jumpMicros) {
+    String how = jumpMicros > 0 ? " was set forward by " : " was set back by ";
+    return "the clock of " + host(watch.host) + how + inMillis(jumpMicros);
+  }
+
+  private void checkJumpSince(long sinceWallMicros, long earlierBootMicros) {
+    long jump = watch.provenance().bootMicros() - earlierBootMicros;
+    if (Math.abs(jump) > Math.max(toleranceMicros, JUMP_ERROR_MICROS)) {
+
+      breached(sinceWallMicros, Math.abs(jump) + toleranceMicros, causeOf(jump));
     }
   }
 
@@ -123,7 +166,7 @@ final class RunClock {
     }
     if (breach != null && clock.millis() - breachShownAtMillis >= CALM_MILLIS) {
       long toMicros = clock.wallMicros() + marginMicros;
-      report(new Clocks.Breach(breach.fromMicros(), toMicros, breach.cause()));
+      report(new Clocks.Breach(breach.fromMicros(), toMicros, breach.cause()), null);
       breach = null;
       marginMicros = 0;
     }
@@ -144,14 +187,14 @@ final class RunClock {
       long fromMicros = Math.max(-Clocks.FOREVER, sinceWallMicros - 2 * byMicros);
       breach =
           new Clocks.Breach(fromMicros, Long.MAX_VALUE, breach == null ? cause : breach.cause());
-      report(breach);
+      report(breach, null);
     }
   }
 
-  private void report(Clocks.Breach found) {
+  private void report(Clocks.@Nullable Breach found, @Nullable ClockJump jump) {
     uncommittedBreaches++;
     watch.requests.accept(
-        new HostRequest.ReportClock(name, watch.host, List.of(), found, breachId),
+        new HostRequest.ReportClock(name, watch.host, List.of(), found, breachId, jump),
         () -> uncommittedBreaches--);
   }
 
@@ -172,7 +215,7 @@ final class RunClock {
     if (referencesReported < references.size()) {
       referencesReported = references.size();
       watch.requests.accept(
-          new HostRequest.ReportClock(name, watch.host, List.copyOf(references), null, 0),
+          new HostRequest.ReportClock(name, watch.host, List.copyOf(references), null, 0, null),
           () -> {});
     }
     return true;

@@ -79,7 +79,7 @@ final class TimekeeperLink extends DialledLink {
   }
 
   private void take(Message.ClockAnswer answer, long heardAtWallMicros) {
-    watch.lookForStep();
+    watch.lookForJump();
     var trip = ClockReading.ofRoundTrip(askedAtWallMicros, answer.micros(), heardAtWallMicros);
     reading = reading == null ? trip : reading.then(trip);
     long errorMicros = (reading.highMicros() - reading.lowMicros()) / 2;

@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.Provenance;
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.store.Timekeeper;
@@ -194,6 +195,35 @@ class ClockWatchTest {
         .matches(breach -> breach.contains(EPOCH) && breach.contains(EPOCH + 3_600 * SECOND));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {5_000, -5_000, 20 * SECOND, -20 * SECOND})
+  void aJumpIsReportedBeforeAnyLaterPageWithItsOwnTimeAndSize(long byMicros) {
+    Host one = new Host("one", 0).inRun();
+    pass(10 * SECOND + 5_000);
+
+    one.aheadMicros = byMicros;
+    one.watch.holdsBackPages();
+
+    assertThat(one.jumps()).hasSize(1);
+    ClockJump jump = one.jumps().get(0);
+    assertThat(jump.hosts()).contains(one.watch.provenance().host());
+    assertThat(jump.sizeMicros() - Math.abs(byMicros)).isBetween(0L, 2_000L);
+    assertThat(jump.stretch())
+        .matches(it -> it.contains(one.wallMicros()) && it.contains(one.wallMicros() - byMicros))
+        .matches(it -> it.toMicros() - it.fromMicros() < Math.abs(byMicros) + SECOND / 5);
+  }
+
+  @Test
+  void manySpoolsFromBeforeAJumpReportItOnce() {
+    pass(10 * SECOND);
+    Host one = new Host("one", SECOND);
+    for (int spool = 0; spool < 5; spool++) {
+      one.watch.spoolOpened(RUN, new Spools.Creation(EPOCH + spool, EPOCH));
+    }
+
+    assertThat(one.jumps()).singleElement().matches(it -> it.stretch().contains(EPOCH + SECOND));
+  }
+
   @Test
   void hostsMeetAtLaterStoresWhileTheFirstAreDown() {
     nodes.subList(0, 3).forEach(node -> node.down = true);
@@ -293,6 +323,10 @@ class ClockWatchTest {
           .map(HostRequest.ReportClock::breach)
           .filter(Objects::nonNull)
           .toList();
+    }
+
+    List<ClockJump> jumps() {
+      return reports.stream().map(HostRequest.ReportClock::jump).filter(Objects::nonNull).toList();
     }
 
     Set<Long> references() {

@@ -2,6 +2,9 @@ package io.cutwatch.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * How far the wall clocks of a run's hosts can be trusted, and so what a time on one host says of
@@ -9,8 +12,10 @@ import java.util.List;
  *
  * @param toleranceMicros the most by which the clocks of two machines differ, outside a breach
  * @param breaches in the order of their starts
+ * @param jumps likewise. All are allowed for, unless {@link #ofHost} has left out those of other
+ *     hosts
  */
-public record Clocks(long toleranceMicros, List<Breach> breaches) {
+public record Clocks(long toleranceMicros, List<Breach> breaches, List<ClockJump> jumps) {
   /** Those of a trace, whose times are taken as they are written. */
   public static final Clocks EXACT = new Clocks(0, List.of());
 
@@ -32,11 +37,20 @@ public record Clocks(long toleranceMicros, List<Breach> breaches) {
     public boolean contains(long wallMicros) {
       return fromMicros <= wallMicros && wallMicros < toMicros;
     }
+
+    boolean touches(long firstMicros, long lastMicros) {
+      return fromMicros <= lastMicros && firstMicros < toMicros;
+    }
+
+    public Breach join(Breach other) {
+      return new Breach(
+          Math.min(fromMicros, other.fromMicros), Math.max(toMicros, other.toMicros), cause);
+    }
   }
 
   /** Where two histories were written. */
   public enum Distance {
-    /** Their times compare exactly. */
+    /** Their times compare exactly, unless that clock was set. */
     SAME_HOST,
     /** Two hosts on one machine. They need no tolerance, but a breach applies. */
     SAME_MACHINE,
@@ -52,6 +66,21 @@ public record Clocks(long toleranceMicros, List<Breach> breaches) {
 
   public Clocks {
     breaches = breaches.stream().sorted(Comparator.comparingLong(Breach::fromMicros)).toList();
+    jumps = ClockJump.joined(jumps);
+  }
+
+  public Clocks(long toleranceMicros, List<Breach> breaches) {
+    this(toleranceMicros, breaches, List.of());
+  }
+
+  /** For reckoning from the times of one host, which says whether it is among some. */
+  public Clocks ofHost(Predicate<List<Long>> isAmong) {
+    return jumps.isEmpty()
+        ? this
+        : new Clocks(
+            toleranceMicros,
+            breaches,
+            jumps.stream().filter(jump -> isAmong.test(jump.hosts())).toList());
   }
 
   /** Whether a time on one history is surely before a time on another, or surely not. */
@@ -68,22 +97,67 @@ public record Clocks(long toleranceMicros, List<Breach> breaches) {
    */
   public long earliest(long wallMicros, long laterByMicros, Distance distance) {
     return distance == Distance.SAME_HOST
-        ? wallMicros + laterByMicros
-        : startOfBreach(startOfBreach(wallMicros) + laterByMicros - toleranceAt(distance));
+        ? ownEarliest(wallMicros, laterByMicros)
+        : startOfBreach(
+            ownEarliest(startOfBreach(wallMicros), laterByMicros) - toleranceAt(distance));
   }
 
   /** The most that it may have shown. */
   public long latest(long wallMicros, long laterByMicros, Distance distance) {
     return distance == Distance.SAME_HOST
-        ? wallMicros + laterByMicros
-        : endOfBreach(endOfBreach(wallMicros) + laterByMicros + toleranceAt(distance));
+        ? ownLatest(wallMicros, laterByMicros)
+        : endOfBreach(ownLatest(endOfBreach(wallMicros), laterByMicros) + toleranceAt(distance));
   }
 
   /** Those that have some time from the one to the other. */
   public List<Breach> breachesIn(long fromMicros, long toMicros) {
-    return breaches.stream()
-        .filter(breach -> breach.fromMicros <= toMicros && fromMicros < breach.toMicros)
+    return breaches.stream().filter(breach -> breach.touches(fromMicros, toMicros)).toList();
+  }
+
+  /** As {@link #breachesIn}, for the stretches of jumps. */
+  public List<Breach> jumpsIn(long fromMicros, long toMicros) {
+    return jumps.stream()
+        .map(ClockJump::stretch)
+        .filter(stretch -> stretch.touches(fromMicros, toMicros))
         .toList();
+  }
+
+  /** The breaches, and then the jumps that made none of them. */
+  public List<Breach> breachesAndJumpsIn(long fromMicros, long toMicros) {
+    List<Breach> found = breachesIn(fromMicros, toMicros);
+    Stream<Breach> others =
+        jumpsIn(fromMicros, toMicros).stream()
+            .filter(jump -> found.stream().noneMatch(each -> each.cause.equals(jump.cause)));
+    return Stream.concat(found.stream(), others).toList();
+  }
+
+  /**
+   * How far jumps may have moved the clock while it counted some time.
+   *
+   * @param end where the count ends, if it is made so much longer
+   */
+  public long errorOfCount(long fromMicros, LongUnaryOperator end) {
+    long error = 0;
+    for (ClockJump jump : jumps) {
+      error += jump.stretch().touches(fromMicros, end.applyAsLong(error)) ? jump.sizeMicros() : 0;
+    }
+    return error;
+  }
+
+  private long ownEarliest(long wallMicros, long laterByMicros) {
+    long bound = wallMicros + laterByMicros;
+    for (int i = jumps.size() - 1; i >= 0; i--) {
+      bound = jumps.get(i).lower(bound, wallMicros, laterByMicros);
+    }
+    return bound;
+  }
+
+  private long ownLatest(long wallMicros, long laterByMicros) {
+    long bound = wallMicros + laterByMicros;
+    for (int i = 0; i < jumps.size(); i++) {
+      bound = jumps.get(i).raise(bound, wallMicros, laterByMicros);
+    }
+    return bound;
   }
 
   private long toleranceAt(Distance distance) {

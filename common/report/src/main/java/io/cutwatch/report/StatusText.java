@@ -29,6 +29,7 @@ public final class StatusText {
           .append(run.spread() > 1 ? shares(run, status.nodes()) : "")
           .append(retention(run.retention()))
           .append(breaches(run.clocks()))
+          .append(smallJumps(run.clocks()))
           .append(processes(run.processes()))
           .append(run.offRoster().isEmpty() ? "" : "  " + Layout.offRoster(run.offRoster()) + "\n");
     }
@@ -128,6 +129,15 @@ public final class StatusText {
                         : ", until " + Units.time(breach.toMicros()) + ": ")
                     + SafeText.of(breach.cause())
                     + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private static String smallJumps(Clocks clocks) {
+    return clocks.breachesAndJumpsIn(Long.MIN_VALUE, Long.MAX_VALUE).stream()
+        .skip(clocks.breaches().size())
+        .limit(MAX_ROWS)
+        .map(
+            jump -> "  By " + Units.time(jump.toMicros()) + ", " + SafeText.of(jump.cause()) + "\n")
         .collect(Collectors.joining());
   }
 

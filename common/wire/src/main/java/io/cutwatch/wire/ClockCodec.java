@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +46,22 @@ final class ClockCodec {
     out.text(report.run()).text(report.host()).list(report.references(), out::signed);
     out.flag(breach != null);
     if (breach != null) {
-      out.signed(breach.fromMicros()).signed(breach.toMicros()).text(breach.cause());
+      write(breach, out);
     }
-    out.signed(report.breachId());
+    ClockJump jump = report.jump();
+    out.signed(report.breachId()).flag(jump != null);
+    if (jump != null) {
+      write(jump.stretch(), out);
+      out.signed(jump.sizeMicros()).list(jump.hosts(), out::signed);
+    }
+  }
+
+  private static void write(Clocks.Breach breach, Encoder out) {
+    out.signed(breach.fromMicros()).signed(breach.toMicros()).text(breach.cause());
+  }
+
+  private static Clocks.Breach breach(Decoder in) {
+    return new Clocks.Breach(in.signed(), in.signed(), in.text());
   }
 
   static HostRequest report(Decoder in) {
@@ -55,8 +69,9 @@ final class ClockCodec {
         in.text(),
         in.text(),
         in.list(in::signed),
-        in.flag() ? new Clocks.Breach(in.signed(), in.signed(), in.text()) : null,
-        in.signed());
+        in.flag() ? breach(in) : null,
+        in.signed(),
+        in.flag() ? new ClockJump(breach(in), in.signed(), in.list(in::signed)) : null);
   }
 
   static void write(@Nullable ClockOffset offset, Encoder out) {

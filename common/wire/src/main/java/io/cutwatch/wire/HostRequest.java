@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.RunFacts;
 import java.util.List;
@@ -75,7 +76,12 @@ public sealed interface HostRequest {
    * @param breach one that lasts, or the end of the one with this id
    */
   record ReportClock(
-      String run, String host, List<Long> references, Clocks.@Nullable Breach breach, long breachId)
+      String run,
+      String host,
+      List<Long> references,
+      Clocks.@Nullable Breach breach,
+      long breachId,
+      @Nullable ClockJump jump)
       implements OfRun {}
 
   /**

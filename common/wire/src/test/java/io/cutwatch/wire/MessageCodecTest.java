@@ -3,6 +3,7 @@ package io.cutwatch.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
@@ -80,11 +81,17 @@ class MessageCodecTest {
           new Message.ClockQuestion(
               "h", -7, new ClockReading(5, -3, 9, ClockReading.NEVER), List.of("r")),
           new Message.ClockAnswer(-1, 2, 3, List.of(new ClockDifference("r", "g", 4, 5))),
-          new Message.Request(3, new HostRequest.ReportClock("r", "h", List.of(-1L, 2L), null, 0)),
+          new Message.Request(
+              3, new HostRequest.ReportClock("r", "h", List.of(-1L, 2L), null, 0, null)),
           new Message.Request(
               3,
               new HostRequest.ReportClock(
-                  "r", "h", List.of(), new Clocks.Breach(-5, Long.MAX_VALUE, "set"), 8)),
+                  "r",
+                  "h",
+                  List.of(),
+                  new Clocks.Breach(-5, Long.MAX_VALUE, "set"),
+                  8,
+                  new ClockJump(new Clocks.Breach(3, 9, "back"), 4, List.of(-7L, 0L)))),
           new Message.SpoolUse(600, 1L << 33, 12, "no access", new ClockOffset("n", -4, 1)));
 
   @Test

@@ -3,7 +3,9 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.Conclusion;
@@ -15,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes on hosts whose clocks may differ by 10 ms. */
 class DifferingClocksTest {
@@ -105,24 +106,62 @@ class DifferingClocksTest {
   @Test
   void aClockThatWasSetBackShortensNoOverlapOfTwoHosts() {
     for (String terms : FORMS) {
-      assertThat(overlapAfterASetBack(terms, "one")).as(terms).isEqualTo(Verdict.GAP);
+      assertThat(overlapAfterASetBack(terms, "one", BREACHED)).as(terms).isEqualTo(Verdict.GAP);
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the times of one host compare exactly, even across a step of its clock",
-      withExceptions = AssertionError.class)
   void norOneOfASingleHost() {
-    assertThat(overlapAfterASetBack("up@a AND up@b", "two")).isEqualTo(Verdict.GAP);
+    for (String terms : FORMS) {
+      assertThat(
+              overlapAfterASetBack(terms, "two", set("two", -FIVE_MINUTES, 110 * MS, FIVE_MINUTES)))
+          .as(terms)
+          .isEqualTo(Verdict.GAP);
+    }
+  }
+
+  /** All is on host one, with the same first interval. A clock is set by 30 ms, in 40 ms. */
+  @ParameterizedTest
+  @CsvSource({
+    "FOR 50ms,    140, one, 150, GAP",
+    "FOR 50ms,    110, one, 150, DETECTED",
+    "FOR 50ms,    140, two, 150, DETECTED",
+    "FOR 50ms,    140, one, 50,  DETECTED",
+    "FOR 50ms,    140, one, 210, DETECTED",
+    "FOR 50ms,    160, one, 150, GAP",
+    "FOR 50ms,    160, two, 150, NEVER_HELD",
+    "FOR 50ms,    185, one, 150, NEVER_HELD",
+    "WITHIN 50ms, 260, one, 210, GAP",
+    "WITHIN 50ms, 281, one, 210, NEVER_HELD",
+    "WITHIN 50ms, 251, two, 210, NEVER_HELD",
+    "WITHIN 50ms, 250, one, 205, GAP",
+    "WITHIN 50ms, 250, two, 205, DETECTED",
+    "WHILE ALIVE, 295, one, 280, GAP",
+    "WHILE ALIVE, 305, one, 280, GAP",
+    "WHILE ALIVE, 305, two, 280, NEVER_HELD",
+  })
+  void aClockThatIsSetLeavesOpenOnlyWhatItCouldChange(
+      String limit, long startMillis, String setHost, long setMillis, Verdict expected) {
+    Clocks clocks = set(setHost, setMillis * MS, (setMillis + 40) * MS, 30 * MS);
+    for (String terms : FORMS) {
+      var run = new ScriptedRun(terms + " " + limit);
+      assertThat(play(run, clocks, "one", startMillis * MS)).as(terms).isEqualTo(expected);
+      assertThat(run.conclusions.get(0).gaps()).allMatch(gap -> gap.reason().endsWith("was set"));
+    }
+  }
+
+  private static Clocks set(String host, long fromMicros, long toMicros, long byMicros) {
+    var stretch = new Breach(fromMicros, toMicros, host + " was set");
+    var jump = new ClockJump(stretch, byMicros, List.of(Provenance.named(host).host()));
+    return new Clocks(10 * MS, List.of(), List.of(jump));
   }
 
   /** Both hold for 300 ms, but b's clock is set back, so that its times stand still. */
-  private static Verdict overlapAfterASetBack(String terms, String hostOfA) {
+  private static Verdict overlapAfterASetBack(String terms, String hostOfA, Clocks clocks) {
     var run = new ScriptedRun(terms + " FOR 100ms");
     ScriptedProbe a = hold(run.openLive("a", hostOfA, 0), 100 * MS, 400 * MS);
     ScriptedProbe b = hold(run.openLive("b", "two", 90 * MS), 90 * MS, 90 * MS);
-    run.goBy(BREACHED);
+    run.goBy(clocks);
     return verdictOf(run, a, b);
   }
 

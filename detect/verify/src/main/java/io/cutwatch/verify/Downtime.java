@@ -111,7 +111,9 @@ final class Downtime {
           other.history == own.history
               ? other.birth > own.birth
               : own.clock.latest(end, tie) > own.seenMicros;
-      until = outlives ? Math.min(until, own.clock.earliest(other.born(), 0)) : until;
+      long born =
+          other.history == own.history ? other.bornMicros : own.clock.earliest(other.born(), 0);
+      until = outlives ? Math.min(until, born) : until;
     }
     return Math.max(until, own.seenMicros);
   }

@@ -23,6 +23,11 @@ record HostClock(Provenance provenance, boolean checked, Clocks clocks) {
         : new HostClock(Provenance.named(""), false, tape.clocks);
   }
 
+  /** For reckoning from a time of this clock. */
+  Clocks ownView() {
+    return clocks.ofHost(provenance::isAmong);
+  }
+
   Distance distanceTo(HostClock other) {
     if (provenance.isSameHost(other.provenance)) {
       return Distance.SAME_HOST;
@@ -32,12 +37,12 @@ record HostClock(Provenance provenance, boolean checked, Clocks clocks) {
 
   /** The least that this clock may have shown, so long after that time. */
   long earliest(WallTime time, long laterByMicros) {
-    return clocks.earliest(time.micros(), laterByMicros, distanceTo(time.clock()));
+    return time.clock().ownView().earliest(time.micros(), laterByMicros, distanceTo(time.clock()));
   }
 
   /** The most that it may have shown. */
   long latest(WallTime time, long laterByMicros) {
-    return clocks.latest(time.micros(), laterByMicros, distanceTo(time.clock()));
+    return time.clock().ownView().latest(time.micros(), laterByMicros, distanceTo(time.clock()));
   }
 
   /** Whether this clock showed one time before the other clock showed another, in real time. */
@@ -46,6 +51,6 @@ record HostClock(Provenance provenance, boolean checked, Clocks clocks) {
         && other.checked
         && wall != NO_WALL
         && otherWall != NO_WALL
-        && clocks.order(wall, otherWall, distanceTo(other)) == Clocks.Order.BEFORE;
+        && other.ownView().order(wall, otherWall, distanceTo(other)) == Clocks.Order.BEFORE;
   }
 }

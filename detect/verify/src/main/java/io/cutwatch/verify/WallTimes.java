@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.LongStream;
@@ -131,7 +132,11 @@ final class WallTimes {
   private static long blackout(Downtime downtime, Deadline start, long lastingMicros) {
     WallTime earliest = start.bound((clock, time) -> clock.earliest(time, 0));
     WallTime latest = start.bound((clock, time) -> clock.latest(time, 0));
-    return downtime.blackout(earliest, lastingMicros + latest.micros() - earliest.micros());
+    long counted = lastingMicros + latest.micros() - earliest.micros();
+    LongUnaryOperator end =
+        more -> earliest.micros() + counted + more + downtime.blackout(earliest, counted + more);
+    return downtime.blackout(
+        earliest, counted + earliest.clock().ownView().errorOfCount(earliest.micros(), end));
   }
 
   /** If no interval has a start, it is the first opening. */
@@ -199,7 +204,7 @@ final class WallTimes {
     Death death = end.death();
     long atMost = Math.max(end.aliveMicros(), death == null ? NO_WALL : death.deadByMicros());
     if (!needed.mayBeReachedBy(new WallTime(clock, atMost))) {
-      if (!clock.clocks().breachesIn(atMost, atMost).isEmpty()) {
+      if (!clock.ownView().breachesAndJumpsIn(atMost, atMost).isEmpty()) {
         // A sighting may have shown that it lasted longer than the time that its end then got.
         throw Objection.unproven(otherwise + ", by a clock that may have been set back");
       }

@@ -2,6 +2,7 @@ package io.cutwatch.oracle;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,26 @@ public record Skew(Map<String, Integer> hosts, List<Long> offsetsMicros) {
 
   public String hostOf(String process) {
     return "host-" + hosts.get(process);
+  }
+
+  /** As seen, if one host's clock is also set by so much just before the step with this index. */
+  public Scenario asSeenIfSet(Scenario truth, String host, int index, long byMicros) {
+    List<Step> steps = new ArrayList<>(asSeen(truth).steps());
+    steps
+        .subList(index, steps.size())
+        .replaceAll(
+            step ->
+                hostOf(step.process()).equals(host)
+                    ? new Step(
+                        step.process(), step.op(), requireNonNull(step.wallMicros()) + byMicros)
+                    : step);
+    return new Scenario(steps, truth.watches());
+  }
+
+  public static Skew ofOneHost(List<String> processes) {
+    Map<String, Integer> hosts = new HashMap<>();
+    processes.forEach(process -> hosts.put(process, 0));
+    return new Skew(hosts, List.of(0L));
   }
 
   /** Every step must have a time. */

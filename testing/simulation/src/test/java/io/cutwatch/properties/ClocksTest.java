@@ -2,6 +2,8 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.history.Provenance;
+import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.Conclusion;
@@ -40,6 +42,7 @@ class ClocksTest {
   private final LongAdder detections = new LongAdder();
   private final LongAdder gaps = new LongAdder();
   private final LongAdder neverHeld = new LongAdder();
+  private boolean setsAClock;
 
   @ParameterizedTest
   @EnumSource
@@ -61,6 +64,15 @@ class ClocksTest {
         seed ->
             WithOutages.watching(
                 withLimits(Scenarios.generate(seed, shapeOf(seed)), seed), seed, 10));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void withAClockThatIsSet(StampKind kind) {
+    setsAClock = true;
+    withVariablesOrWithout(kind);
+    withAtLeast(kind);
+    withOutages(kind);
   }
 
   private static Shape shapeOf(long seed) {
@@ -117,9 +129,23 @@ class ClocksTest {
           trouble == 0
               ? new Breach(Long.MIN_VALUE, Long.MAX_VALUE, "far off")
               : new Breach(from, from + random.nextInt(200), "idle");
-      clocks = new Clocks(tolerance, trouble < 2 ? List.of(breach) : List.of());
-      Skew skew = Skew.draw(truth.roster(), trouble == 0 ? 1_000 : tolerance, random);
-      seen = skew.asSeen(truth);
+      boolean alone = setsAClock && trouble > 2;
+      Skew skew =
+          alone
+              ? Skew.ofOneHost(truth.roster())
+              : Skew.draw(truth.roster(), trouble == 0 ? 1_000 : tolerance, random);
+      if (setsAClock) {
+        // Beside other hosts, the slowest clock stays within the tolerance unless all is a breach.
+        long by =
+            alone || trouble == 0 ? random.nextInt(-150, 150) : random.nextLong(tolerance + 1);
+        var stretch = new Breach(from + Math.min(0, by) - 10, from + Math.max(0, by) + 1, "set");
+        var jump = new ClockJump(stretch, Math.abs(by), List.of(Provenance.named("host-0").host()));
+        clocks = new Clocks(tolerance, trouble < 2 ? List.of(breach) : List.of(), List.of(jump));
+        seen = skew.asSeenIfSet(truth, "host-0", (int) (from - 1_000_000) / 10, by);
+      } else {
+        clocks = new Clocks(tolerance, trouble < 2 ? List.of(breach) : List.of());
+        seen = skew.asSeen(truth);
+      }
       recording =
           new Recording(
               seen,
@@ -188,8 +214,11 @@ class ClocksTest {
             .as("instances of %s under %s", watch, clocks)
             .isEqualTo(answer.instances());
       }
-      if (clocks.breaches().isEmpty() && !Runs.findsOutages(watch)) {
-        long margin = 2 * clocks.toleranceMicros();
+      if (clocks.breaches().isEmpty() && !Runs.findsOutages(watch) && (whole || !setsAClock)) {
+        long margin =
+            2
+                * (clocks.toleranceMicros()
+                    + clocks.jumps().stream().mapToLong(ClockJump::sizeMicros).sum());
         if (!watch.whileAlive()) {
           assertThat(reported)
               .as("what passes %s by more than %s", watch, clocks)
@@ -200,6 +229,7 @@ class ClocksTest {
         }
       }
       if (whole
+          && !setsAClock
           && clocks.breaches().isEmpty()
           && watch.withinMicros() == null
           && watch.forMicros() == null) {

@@ -46,14 +46,14 @@ public final class Host {
   }
 
   /** That of a history which starts now under this spool root. */
-  static Provenance provenance(Path root) throws IOException {
+  public static Provenance provenance(Path root) throws IOException {
     String directory =
         Files.getAttribute(root, "unix:dev") + " " + Files.getAttribute(root, "unix:ino");
     return new Provenance(machine(), Hash.of(0, directory), WallClock.bootMicros());
   }
 
   /** As {@link Provenance#machine}. */
-  public static long machine() throws IOException {
+  private static long machine() throws IOException {
     return Hash.of(0, boot());
   }
 

@@ -95,7 +95,7 @@ final class Reports {
         gaps,
         terms,
         conclusion == null ? 0 : conclusion.takeovers(),
-        run.facts().clocks().breaches(),
+        run.facts().clocks().breachesAndJumpsIn(Long.MIN_VALUE, Long.MAX_VALUE),
         watch.detections(),
         List.of());
   }

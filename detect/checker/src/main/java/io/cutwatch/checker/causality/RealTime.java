@@ -24,7 +24,9 @@ public final class RealTime {
   public boolean isBefore(TimedPoint one, TimedPoint other) {
     return hasClock(one.timeline(), one.latestWall())
         && hasClock(other.timeline(), other.earliestWall())
-        && run.clocks()
+        && other
+                .timeline()
+                .ownView(run.clocks())
                 .order(
                     one.latestWall(),
                     other.earliestWall(),
@@ -47,7 +49,10 @@ public final class RealTime {
     if (!hasClock(point.timeline(), point.latestWall()) || process.isScripted()) {
       return NO_WALL;
     }
-    return run.clocks().latest(point.latestWall(), 0, point.timeline().distanceTo(process)) + 1;
+    return process
+            .ownView(run.clocks())
+            .latest(point.latestWall(), 0, point.timeline().distanceTo(process))
+        + 1;
   }
 
   /**

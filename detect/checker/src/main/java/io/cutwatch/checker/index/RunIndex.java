@@ -479,8 +479,7 @@ public final class RunIndex {
 
   public void save(Saver out) {
     flagNames.save(out);
-    out.put(clocks.toleranceMicros()).put(clocks.breaches().size());
-    clocks.breaches().forEach(b -> out.put(b.fromMicros()).put(b.toMicros()).put(b.cause()));
+    SavedClocks.save(clocks, out);
     out.put(timelines.stream().mapToLong(Timeline::history).toArray(), timelines.size());
     timelines.forEach(timeline -> timeline.save(out));
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
@@ -490,7 +489,7 @@ public final class RunIndex {
 
   public void load(Loader in) {
     flagNames.load(in);
-    clocks = loadClocks(in);
+    clocks = SavedClocks.load(in);
     for (long history : in.nextLongs()) {
       timeline(history);
     }
@@ -504,14 +503,5 @@ public final class RunIndex {
     for (int left = in.nextInt(); left > 0; left--) {
       raisedFirst(new FirstRaise(numbered(in.nextInt()), in.nextInt(), in.nextLong()));
     }
-  }
-
-  private static Clocks loadClocks(Loader in) {
-    long tolerance = in.nextLong();
-    List<Clocks.Breach> breaches = new ArrayList<>();
-    for (int left = in.nextInt(); left > 0; left--) {
-      breaches.add(new Clocks.Breach(in.nextLong(), in.nextLong(), in.nextText()));
-    }
-    return new Clocks(tolerance, breaches);
   }
 }

@@ -244,6 +244,11 @@ public final class Timeline extends IndexedRecords {
     return provenance.sharesClock(other.provenance) ? Distance.SAME_MACHINE : Distance.APART;
   }
 
+  /** The run's clocks, for reckoning from a time of this history. */
+  public Clocks ownView(Clocks clocks) {
+    return clocks.ofHost(provenance::isAmong);
+  }
+
   /** Equal for the histories of one host. */
   public List<Long> host() {
     return List.of(provenance.machine(), provenance.spool());

@@ -393,24 +393,27 @@ public final class WatchChecker {
   private List<Gap> breachesInTrimmed() {
     Clocks clocks = run.clocks();
     WallLimits limits = context.limits();
-    if (clocks.breaches().isEmpty() || origin.base().isEmpty() || !context.usesWallClock()) {
+    if ((clocks.breaches().isEmpty() && clocks.jumps().isEmpty())
+        || origin.base().isEmpty()
+        || !context.usesWallClock()) {
       return List.of();
     }
     boolean armed = context.hasEnded() || assignment.spec().sinceMicros() != null;
-    if (!armed && run.opened().stream().map(Timeline::host).distinct().count() <= 1) {
-      return List.of();
-    }
+    boolean oneClock = !armed && run.opened().stream().map(Timeline::host).distinct().count() <= 1;
     long cut = origin.base().cutoffs().stream().mapToLong(Cutoff::wall).max().orElseThrow();
     long reach =
         clocks.toleranceMicros() + (limits.hasSlack() ? Math.max(0, limits.slackMicros()) : 0);
     long since = Objects.requireNonNullElse(assignment.spec().sinceMicros(), Long.MIN_VALUE);
-    return clocks.breachesIn(since, cut + reach).stream()
-        .map(
-            breach ->
-                Gap.trimmed(
-                    Gap.WHOLE_RUN, Gap.reasonOfClocks(clocks.toleranceMicros(), breach), null))
-        .distinct()
-        .toList();
+    return (oneClock
+            ? clocks.jumpsIn(since, cut + reach)
+            : clocks.breachesAndJumpsIn(since, cut + reach))
+        .stream()
+            .map(
+                breach ->
+                    Gap.trimmed(
+                        Gap.WHOLE_RUN, Gap.reasonOfClocks(clocks.toleranceMicros(), breach), null))
+            .distinct()
+            .toList();
   }
 
   private List<TermCount> counts(Suggestions suggestions) {

@@ -7,6 +7,7 @@ import io.cutwatch.model.Gap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,14 @@ record Blackout(long leastMicros, long mostMicros, @Nullable Gap death) {
                 life.lastSeen().earliestOn(clock, 0, clocks));
     Moment late = start.atLatest();
     long width = late.latestOn(clock) - late.earliestOn(clock);
-    Dark most = measure(late.earliestOn(clock), countedMicros + width, lives.stream().map(surely));
+    long from = late.earliestOn(clock);
+    long counted = countedMicros + width;
+    LongFunction<Dark> longerBy = more -> measure(from, counted + more, lives.stream().map(surely));
+    long error =
+        clock
+            .ownView(clocks)
+            .errorOfCount(from, more -> from + counted + more + longerBy.apply(more).micros);
+    Dark most = longerBy.apply(error);
     if (most.micros == 0) {
       return new Blackout(0, 0, null);
     }
@@ -48,7 +56,7 @@ record Blackout(long leastMicros, long mostMicros, @Nullable Gap death) {
             new Cover(
                 life.born().earliestOn(clock, 0, clocks), life.deadBy().latestOn(clock, 0, clocks));
     Moment early = start.atEarliest();
-    long shared = countedMicros - (early.latestOn(clock) - early.earliestOn(clock));
+    long shared = countedMicros - error - (early.latestOn(clock) - early.earliestOn(clock));
     Dark least = measure(early.latestOn(clock), shared, lives.stream().map(perhaps));
     Gap death =
         lives.stream()

@@ -170,7 +170,8 @@ final class Durations {
     if (until == null || head.startWall() <= onNodesClock(until).earliestOn(head.timeline())) {
       return Lasted.YES;
     }
-    return Lasted.unknown(WallGaps.ofClocks(clocks, head.timeline(), head.startWall(), until));
+    return Lasted.unknown(
+        WallGaps.ofClocks(clocks, head.timeline(), head.startWall(), until, until));
   }
 
   private Lasted lastsUntil(Intervals head, Moment needed, @Nullable Gap otherDeath) {
@@ -277,7 +278,13 @@ final class Durations {
     if (cause == null && !clocks.equals(Clocks.EXACT)) {
       long earliest = needed.earliestOn(process);
       long from = Math.min(endMicros, start.plus(0).earliestOn(process));
-      cause = WallGaps.ofClocks(clocks, process, earliest, Math.min(from, earliest));
+      cause =
+          WallGaps.ofClocks(
+              clocks,
+              process,
+              earliest,
+              Math.min(from, earliest),
+              Math.max(endMicros, start.plus(0).latestOn(process)));
     }
     return Lasted.unknown(cause);
   }
@@ -323,8 +330,9 @@ final class Durations {
   private boolean isInBreach(Reading started, Stretch stretch) {
     long from = Math.min(started.micros(), stretch.seenMicros);
     long to = Math.max(started.micros() + clocks.toleranceMicros(), stretch.seenMicros);
-    return started.process().distanceTo(stretch.process) != Distance.SAME_HOST
-        && !clocks.breachesIn(from, to).isEmpty();
+    return started.process().distanceTo(stretch.process) == Distance.SAME_HOST
+        ? !stretch.process.ownView(clocks).jumpsIn(from, to).isEmpty()
+        : !clocks.breachesIn(from, to).isEmpty();
   }
 
   /**

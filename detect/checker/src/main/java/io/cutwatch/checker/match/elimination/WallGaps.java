@@ -51,11 +51,14 @@ public final class WallGaps {
         death.deadByMicros());
   }
 
-  /** For a comparison that reaches from one of these times to the other. */
-  static Gap ofClocks(Clocks clocks, Timeline process, long micros, long otherMicros) {
+  /** For a comparison that reaches from one of two times to the other, reckoned from a start. */
+  static Gap ofClocks(
+      Clocks clocks, Timeline process, long micros, long otherMicros, long startMicros) {
     long from = Math.min(micros, otherMicros);
     long to = Math.max(micros, otherMicros);
-    List<Clocks.Breach> breaches = clocks.breachesIn(from, to + 2 * clocks.toleranceMicros());
+    List<Clocks.Breach> breaches =
+        clocks.breachesAndJumpsIn(from, to + 2 * clocks.toleranceMicros());
+    breaches = breaches.isEmpty() ? clocks.jumpsIn(from, startMicros) : breaches;
     Clocks.Breach breach = breaches.isEmpty() ? null : breaches.get(breaches.size() - 1);
     String reason = Gap.reasonOfClocks(clocks.toleranceMicros(), breach);
     Long since = to < process.wallAt(0) ? null : to;
