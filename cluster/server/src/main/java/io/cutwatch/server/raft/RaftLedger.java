@@ -42,9 +42,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ledger of a cluster, on Apache Ratis. Three nodes vote, or five once there are that many
- * members; the others observe. To be offered a new seat, a node must be a {@link
- * io.cutwatch.ledger.Member} whose name is its address.
+ * The ledger of a cluster, on Apache Ratis. Three or five nodes {@linkplain
+ * io.cutwatch.server.raft.voting.Seating vote}; the others observe. To be offered a new seat, a
+ * node must be a {@link io.cutwatch.ledger.Member} whose name is its address.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Its callbacks pass every outcome on.
 public final class RaftLedger implements Ledger {
@@ -67,6 +67,7 @@ public final class RaftLedger implements Ledger {
   private final EarlyElection election;
   private final KnownPeers knownPeers;
   private final Supervisor supervisor;
+  private final CommitTimer timer;
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable Acceptor acceptor;
 
@@ -95,8 +96,10 @@ public final class RaftLedger implements Ledger {
             reverseForwarder,
             submitter::resendAll,
             stop);
+    Path synced = config.directory().resolve("scratch").resolve("timed-sync");
+    timer = new CommitTimer(self, synced, this, this::status, rpc, stop);
     requestHandler =
-        new RequestHandler(supervisor, knownPeers, submitter, reverseForwarder, election);
+        new RequestHandler(supervisor, knownPeers, submitter, reverseForwarder, election, timer);
   }
 
   /** Returns once the ledger listens. It finds its cluster in the background. */
@@ -121,6 +124,7 @@ public final class RaftLedger implements Ledger {
     ledger.threads.add(Daemons.named("ledger-supervise").newThread(ledger.supervisor));
     ledger.threads.add(Daemons.named("ledger-observe").newThread(ledger.supervisor.observer()));
     ledger.threads.add(Daemons.named("ledger-witness").newThread(ledger::bearWitness));
+    ledger.threads.add(Daemons.named("ledger-time").newThread(ledger.timer));
     ledger.threads.forEach(Thread::start);
     return ledger;
   }

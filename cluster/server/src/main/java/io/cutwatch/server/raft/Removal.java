@@ -11,7 +11,7 @@ import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
 import io.cutwatch.server.raft.log.Voters;
-import io.cutwatch.server.raft.voting.Leadership;
+import io.cutwatch.server.raft.voting.Seating;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.time.Duration;
@@ -105,9 +105,9 @@ final class Removal {
 
   private boolean isSucceeded() {
     Voters voters = supervisor.voters();
-    int staying = Leadership.staying(ledger.view()).size();
+
     return voters.previous().isEmpty()
         && !voters.addresses().contains(node)
-        && voters.current().size() >= Math.min(Leadership.wantedVoters(staying), staying);
+        && Seating.of(ledger.view()).areEnough(voters.current().size());
   }
 }

@@ -27,13 +27,16 @@ final class RequestHandler implements Acceptor.Handler {
   private final Submitter submitter;
   private final ReverseForwarder reverseForwarder;
   private final EarlyElection election;
+  private final CommitTimer timer;
 
   RequestHandler(
       Supervisor supervisor,
       KnownPeers knownPeers,
       Submitter submitter,
       ReverseForwarder reverseForwarder,
-      EarlyElection election) {
+      EarlyElection election,
+      CommitTimer timer) {
+    this.timer = timer;
     this.election = election;
     this.supervisor = supervisor;
     this.knownPeers = knownPeers;
@@ -65,6 +68,8 @@ final class RequestHandler implements Acceptor.Handler {
   private CompletableFuture<?> answer(Request request) throws IOException, InterruptedException {
     if (request instanceof Request.Greet greet) {
       return CompletableFuture.completedFuture(answerGreeting(greet));
+    } else if (request instanceof Request.CommitTime) {
+      return CompletableFuture.completedFuture(timer.latestNanos());
     }
     Supervisor.Office office = supervisor.requireOffice();
     Voter voter = office.voter();

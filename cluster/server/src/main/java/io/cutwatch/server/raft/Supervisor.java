@@ -215,8 +215,7 @@ final class Supervisor implements Runnable {
         if (voter.equals(dispensable)) {
           throw new IOException("its snapshot is damaged");
         }
-        leadership.checkOwnDisk();
-        leadership.checkReachable();
+        leadership.look();
         reverseForwarder.look(voter);
         if (seating.isDone() && !voter.isSeated()) {
           if (!seating.join()) {

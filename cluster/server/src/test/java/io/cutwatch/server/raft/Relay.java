@@ -10,9 +10,11 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /** Passes loopback connections on to one address, until it falls silent like a firewall. */
 public final class Relay implements AutoCloseable {
@@ -20,6 +22,7 @@ public final class Relay implements AutoCloseable {
   private final ServerSocket listener;
   private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
   private volatile boolean silent;
+  private volatile Duration delay = Duration.ZERO;
   private volatile List<String> triggers = List.of();
 
   Relay(Address target) {
@@ -43,6 +46,11 @@ public final class Relay implements AutoCloseable {
 
   Address address() {
     return new Address(Address.LOOPBACK, listener.getLocalPort());
+  }
+
+  /** From now on, bytes take so much longer, each way. */
+  void delay(Duration extra) {
+    delay = extra;
   }
 
   /** From now on, bytes vanish. */
@@ -92,6 +100,7 @@ public final class Relay implements AutoCloseable {
       to.setTcpNoDelay(true);
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         triggered |= hasTrigger(buffer, count);
+        LockSupport.parkNanos(delay.toNanos());
         if (!silent && !triggered) {
           to.getOutputStream().write(buffer, 0, count);
         }

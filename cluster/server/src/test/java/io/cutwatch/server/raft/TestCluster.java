@@ -134,6 +134,14 @@ final class TestCluster implements AutoCloseable {
     relay(address(from), address(to)).silence();
   }
 
+  /** Puts a node so far from all others, for the ledger's own requests. */
+  void roundTrip(int node, Duration time) {
+    for (Address other : addresses) {
+      relay(address(node), other).delay(time.dividedBy(2));
+      relay(other, address(node)).delay(time.dividedBy(2));
+    }
+  }
+
   private Relay relay(Address from, Address to) {
     return relays.computeIfAbsent(List.of(from, to), pair -> new Relay(to.ledger()));
   }

@@ -13,7 +13,7 @@ import io.cutwatch.server.raft.log.Rpc;
 import io.cutwatch.server.raft.log.Seat;
 import io.cutwatch.server.raft.log.StopSignal;
 import io.cutwatch.server.raft.log.Voters;
-import io.cutwatch.server.raft.voting.Leadership;
+import io.cutwatch.server.raft.voting.Seating;
 import io.cutwatch.server.raft.voting.Voter.Ticket;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -143,7 +143,7 @@ public final class Candidacy {
       if (group == null && seats.size() == founders.size()) {
         seats.sort(Comparator.comparing(Seat::id));
         group = UUID.nameUUIDFromBytes(Codec.encode(seats));
-        List<Seat> seated = seats.stream().limit(Leadership.wantedVoters(seats.size())).toList();
+        List<Seat> seated = seats.stream().limit(Seating.wantedOf(seats.size())).toList();
         knownPeers.learn(group, new Voters(seated, List.of()));
       }
       if (group != null) {
@@ -204,7 +204,9 @@ public final class Candidacy {
           voters.addresses().contains(config.self())
               || pauses % PAUSES_BETWEEN_APPLICATIONS == 0
               || (pauses % 10 == 0
-                  && voters.current().size() < Leadership.wantedVoters(replica.state()));
+                  && Seating.of(replica.state())
+                      .beside(config.self(), voters.addresses(), leader)
+                      .isPresent());
       boolean offered =
           worthAsking && rpc.agrees(leader, new Request.Apply(group, config.self(), null));
       // The old files go only once a quorum has shown that it can do without them.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Append.class),
   @JsonSubTypes.Type(Request.Collect.class),
   @JsonSubTypes.Type(Request.Ping.class),
+  @JsonSubTypes.Type(Request.CommitTime.class),
   @JsonSubTypes.Type(Request.CheckLeader.class),
   @JsonSubTypes.Type(Request.Stand.class),
   @JsonSubTypes.Type(Request.Fetch.class),
@@ -45,6 +46,9 @@ public sealed interface Request {
 
   /** Answered with whether the voter has this id and leads. It waits for no lock or disk. */
   record Ping(String leader) implements Request {}
+
+  /** Answered with the nanoseconds that a sync and a round trip last took the node. */
+  record CommitTime() implements Request {}
 
   /**
    * Asks a follower to ping its leader, which has this id. Answered with {@link Checked}.
