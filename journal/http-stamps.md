@@ -33,7 +33,23 @@ Before JDK 23 the server sends headers at once, so no stamp in them covers a bod
 | Hold only those of a declared length, for 10 ms at most | Built first, since a chunked response is the one whose client may wait for the headers. But a client in another library accepts only the headers' stamp, and got false alarms |
 | Hold all until the body begins to leave, for 10 ms at most | Chosen. Later JDKs hold them by themselves, and a stream of events sends them with its first `flush`. A chunk of under 4 KiB leaves only at the close, so such a response is `covered` too |
 
-**Cost.** A client in another library gets no stamp for a body that comes over 10 ms after its headers, where the limit was 100 ms. It must look at `cutwatch-body`.
+**Cost.** A client in another library gets no stamp for a body that comes over 10 ms after its headers, where the limit was 100 ms. That was a false alarm, until the stamp itself came to say so.
+
+## Peers in other libraries
+
+Such a peer makes one call, `acceptText` of `cutwatch-stamp`, either before it reads the body or after. So the warning must be in that text, and must outlast the call.
+
+| option | result |
+| --- | --- |
+| Hold the headers for 100 ms again | Not built. It only moves the edge, and delays more |
+| Send `ff` there, and the true stamp in a second header | Not built. Even a flag that fell before the headers would be a gap. And a doubt covers only what ended before it, so a client that accepts first and reads later would keep its false alarm |
+| Name the series in the text, and have the probe follow it on the board | Not built. It is exact only for Java on one host, needs a mark for each series' end, and needs the next row anyway |
+| End the text in `~`. The probe accepts the stamp, and records a doubt before each later change and stamp | Chosen. The OpenTelemetry adapter had that mode already |
+
+`aLateBodyIsADoubtToAClientInAnotherLibrary` was a detection in all four cases, and is now a gap. A flag that falls before the headers still ends `never-held`, and an overlap in real time is still detected.
+Streamed requests have the mark too, for servers in other libraries. A probe of an earlier release takes the text for a damaged stamp.
+
+**Cost.** After one such message, the peer's overlaps that only could have happened are gaps, for the rest of its life. No shorter time is sound: a client that has read the whole body, and one that reads its last byte an hour later, make the same calls.
 
 ## What the board did not replace
 

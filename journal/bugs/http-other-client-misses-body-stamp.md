@@ -12,4 +12,4 @@ Found by the tester of `clients`, a model. It is the twin of [the stamp for a bo
 
 **Test.** `ResponseBodyTest.aClientInAnotherLibraryNeedsOnlyTheOneHeader` and `aProxysOwnStampIsNotPutOffByTheHeadersThatItCopied`.
 
-**Later.** The second header is gone. For a body that leaves after its headers, such a client [must record a doubt](../http-stamps.md#holding-the-headers).
+**Later.** The second header is gone. That brought the false alarm back for a body that leaves after its headers. Its stamp is now [marked as partial](../http-stamps.md#peers-in-other-libraries), which makes it a doubt.

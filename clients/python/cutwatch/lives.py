@@ -27,6 +27,9 @@ class Life(Protocol):
     def accept_lost(self) -> None:
         ...
 
+    def expect_rest(self, partial: bytes) -> bool:
+        """The rest of this stamp's message will come unseen. Returns False if that orders nothing in this run."""
+
     def close(self) -> None:
         ...
 
@@ -57,6 +60,9 @@ class Unrecorded:
 
     def accept_lost(self) -> None:
         pass
+
+    def expect_rest(self, partial: bytes) -> bool:
+        return False
 
     def close(self) -> None:
         pass
@@ -114,6 +120,9 @@ class Child:
 
     def accept_lost(self) -> None:
         self._life().accept_lost()
+
+    def expect_rest(self, partial: bytes) -> bool:
+        return self._life().expect_rest(partial)
 
     def close(self) -> None:
         if self._born:

@@ -16,6 +16,8 @@ from .teardown import survives_teardown
 
 STAMP_HEADER = "cutwatch-stamp"
 
+_PARTIAL_MARK = b"~"
+
 T = TypeVar("T")
 
 
@@ -49,6 +51,7 @@ class Probe(_Handle):
         self._open_in_child = open_in_child
         self._on_close = on_close
         self._flag_type, self._keyed_flag_type = Flag, KeyedFlag
+        self._hears_unseen = False
         self._names: dict[str, None] = {}
         # By process, from the one that opened the probe down to its latest descendant that has used it.
         self._lives: dict[object, Life] = {this_process(): recorder or Unrecorded(UNREADABLE if enabled else b"")}
@@ -66,6 +69,7 @@ class Probe(_Handle):
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
         """The stamp for an outgoing message, or to store for whoever must wait for this process."""
+        self._doubt_unseen()
         return self._call(lambda life: life.stamp(None))
 
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp("_w"))
@@ -80,14 +84,20 @@ class Probe(_Handle):
 
     @survives_teardown(lambda probe, *_, **__: probe._give_up())
     def accept_text(self, stamp: str | bytes | None) -> None:
-        """As accept, for the text form. Some libraries give a header's text as bytes."""
+        """As accept, for the text form. Some libraries give a header's text as bytes.
+
+        A partial stamp ends in "~": more of its message comes later. Every later change and stamp follows a doubt.
+        """
+        marked = stamp.encode(errors="replace") if isinstance(stamp, str) else bytes(stamp or b"")
+        text = marked.removesuffix(_PARTIAL_MARK)
         try:
-            text = stamp.encode() if isinstance(stamp, str) else bytes(stamp or b"")
             decoded = base64.b64decode(text + b"=" * (-len(text) % 4), b"-_", validate=True)
         except ValueError as error:
             if not is_own(error):
                 raise
             decoded = UNREADABLE
+        if text != marked and self._call(lambda life: life.expect_rest(decoded)):
+            self._hears_unseen = True
         self.accept(decoded)
 
     @survives_teardown(lambda probe, *_, **__: probe._give_up())
@@ -102,6 +112,8 @@ class Probe(_Handle):
     @survives_teardown(lambda probe, *_, **__: None)
     def close(self) -> None:
         """Ends the history. Call it after the last change and the last receive, since later ones are gaps."""
+        self._doubt_unseen()
+        self._hears_unseen = False
         self._call(lambda life: life.close())
         self._on_close(self)
 
@@ -122,11 +134,16 @@ class Probe(_Handle):
         text = None if note is None else storable(note)
         raised = bool(value)
         try:
+            self._doubt_unseen()
             self._call(lambda life: life.set(name, key, raised, text))
         except BaseException:  # As from a signal handler. The state has ended all the same.
             if not raised:
                 self._call(lambda life: life.set(name, key, False, text))
             raise
+
+    def _doubt_unseen(self) -> None:
+        if self._hears_unseen:
+            self._call(lambda life: life.accept_lost())
 
     def _accept(self, stamp: bytes | None, link: Link | None) -> None:
         copy = bytes(stamp or b"")
@@ -192,6 +209,7 @@ class Channel(_Handle):
 
     @survives_teardown(lambda channel, *_, **__: channel._probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
+        self._probe._doubt_unseen()
         # A channel's differences build on the parent's clock, so a child sends whole stamps on it.
         return self._probe._call(lambda life: life.stamp(self._link if self._process is this_process() else None))
 

@@ -10,7 +10,7 @@ from .atomic import Forked, Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
 from .history import DAMAGE_DOUBT, GAP_UNRECORDED, Identity, Record, Sink, State, Writer
 from .own_errors import is_own
-from .stamps import UNREADABLE, OtherRun
+from .stamps import UNREADABLE, OtherRun, RunKeys
 
 FlagId = tuple[str, str | None]
 """A name and a key."""
@@ -51,6 +51,7 @@ class Recorder:
     ) -> None:
         self._identity = identity
         self._sink = sink
+        self._keys = RunKeys(run)
         self._state = Versioned(state)
         self._clock: DirectClock | VectorClock = (
             DirectClock(run, identity.history) if identity.direct else VectorClock(run, identity.history, saved)
@@ -161,6 +162,12 @@ class Recorder:
 
         if not self._record(draft):
             self._heard_late()
+
+    def expect_rest(self, partial: bytes) -> bool:
+        if self._keys.is_of_another_run(partial):
+            return False
+        self._sink.set_heard_late(True)  # A kill may come between the rest and the next call.
+        return True
 
     def note_gap(self, cause: int = GAP_UNRECORDED) -> None:
         """Records that something is missing here. The next call goes on from it."""

@@ -3,6 +3,7 @@
 from typing import NoReturn
 
 from . import encoding
+from .own_errors import suppress_own
 
 UNREADABLE = b"\xff"
 """Sent when the true stamp cannot be."""
@@ -26,6 +27,14 @@ class RunKeys:
     def __init__(self, run: str) -> None:
         self.vector = encoding.hash64(1, run.encode())
         self.direct = encoding.hash64(2, run.encode())
+
+    def is_of_another_run(self, stamp: bytes) -> bool:
+        try:
+            with suppress_own(ValueError):
+                self.refuse(stamp)
+        except OtherRun:
+            return True
+        return False
 
     def refuse(self, stamp: bytes) -> NoReturn:
         """Raises OtherRun for a sound stamp of another run, of either kind, and ValueError for any other."""

@@ -46,6 +46,23 @@ class ProbeTest(unittest.TestCase):
     def histories(self) -> list[Path]:
         return list(self.root.glob("*.run/*.spool"))
 
+    def test_after_a_partial_stamp_a_doubt_precedes_each_change_and_stamp(self) -> None:
+        probe = self.open("b")
+        probe.accept_text(self.open("a").stamp_text() + "~")
+        self.assertEqual([time_of(probe), time_of(probe)], [1, 2])
+        probe.flag("x").set(True)
+        self.assertEqual(time_of(probe), 5)
+        self.assertTrue(is_tainted(probe))
+        probe.close()
+        restarted = self.open("b")
+        self.assertEqual([time_of(probe), time_of(restarted), time_of(restarted)], [7, 10, 10])
+
+    def test_a_partial_stamp_of_another_run_is_no_doubt(self) -> None:
+        probe = self.open("b")
+        with open_probe("a", run="another", spool=self.root) as stranger:
+            probe.accept_text(stranger.stamp_text() + "~")
+        self.assertFalse(is_tainted(probe))
+
     def test_it_marks_a_new_history_where_a_shipper_has_asked(self) -> None:
         self.open("a")
         (earlier,) = self.histories()

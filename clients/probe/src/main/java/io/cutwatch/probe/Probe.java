@@ -28,6 +28,12 @@ public interface Probe extends AutoCloseable {
   String STAMP_HEADER = "cutwatch-stamp";
 
   /**
+   * Ends the text of a <b>partial</b> stamp: more of its message leaves later, as a streamed body
+   * does. A receiver that calls {@link #acceptLost} after each later piece may cut this off.
+   */
+  String PARTIAL_MARK = "~";
+
+  /**
    * Opens a probe that is configured by the environment; see {@link ProbeBuilder}.
    *
    * @throws IllegalArgumentException if a name or a setting is invalid
@@ -80,7 +86,10 @@ public interface Probe extends AutoCloseable {
   /** As {@link #accept(byte[])}, consuming all the remaining bytes of the buffer. */
   void accept(@Nullable ByteBuffer from);
 
-  /** As {@link #accept(byte[])}, for the text form. */
+  /**
+   * As {@link #accept(byte[])}, for the text form. One that ends in {@link #PARTIAL_MARK} also has
+   * the effect of {@link #acceptLostFromNowOn}.
+   */
   void acceptText(@Nullable String stamp);
 
   /**
@@ -91,8 +100,9 @@ public interface Probe extends AutoCloseable {
   void acceptLost();
 
   /**
-   * For adapters that are not told when a signal arrives. Until the probe closes, it calls {@link
-   * #acceptLost} before each change of a flag and each stamp.
+   * For adapters that are not told when a signal arrives. The probe calls {@link #acceptLost}
+   * before each change of a flag, each stamp and its close. A restart that continues its history
+   * starts with a doubt.
    */
   void acceptLostFromNowOn();
 

@@ -99,7 +99,7 @@ class StampsTest {
 
   @ParameterizedTest
   @EnumSource
-  void aStandingDoubtComesBeforeEachChangeAndEachStamp(StampKind kind) {
+  void aStandingDoubtComesBeforeEachChangeEachStampAndTheClose(StampKind kind) {
     ScriptedProbe process = ScriptedProbe.open("run", "a", 0xa, kind);
     Probe probe = process.probe();
     Flag leader = probe.flag("leader");
@@ -113,7 +113,8 @@ class StampsTest {
     byte[] last = probe.stamp();
 
     assertThat(DecodedHistory.of(process).records)
-        .endsWith("doubt", "raise leader", "doubt", "raise lock[7]", "doubt", "doubt", "closed");
+        .endsWith(
+            "doubt", "raise leader", "doubt", "raise lock[7]", "doubt", "doubt", "doubt", "closed");
     assertThat(last).as("a stamp after the close").hasSizeGreaterThan(1);
   }
 

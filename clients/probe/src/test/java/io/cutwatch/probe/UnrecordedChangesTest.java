@@ -86,6 +86,33 @@ class UnrecordedChangesTest {
 
   @ParameterizedTest
   @EnumSource
+  void theRestOfAPartialStampsMessageMayComeUntilTheNextLife(StampKind kind) throws IOException {
+    try (Probe probe = Shipment.probe(root, "a", kind).open()) {
+      probe.acceptText(probe.stampText() + Probe.PARTIAL_MARK);
+    }
+    Shipment.probe(root, "a", kind).open().close();
+
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().last(6))
+          .containsExactly("doubt", "closed", "restart", "damage", "resume", "closed");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPartialStampOfAnotherRunIsNoDoubt(StampKind kind, @TempDir Path other) throws IOException {
+    try (Probe probe = Shipment.probe(root, "a", kind).open();
+        Probe stranger = Shipment.probe(other, "b", kind).run("another").open()) {
+      probe.acceptText(stranger.stampText() + Probe.PARTIAL_MARK);
+    }
+
+    try (Shipment shipment = new Shipment(root, "a")) {
+      assertThat(shipment.shipAll().records).endsWith("closed").doesNotContain("damage");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void receivesAfterTheCloseAreOneDamageHoweverManyRestartsFollow(StampKind kind)
       throws IOException {
     Probe probe = Shipment.probe(root, "a", kind).open();

@@ -82,10 +82,8 @@ final class StampedClient extends HttpClient {
             .allMatch(b -> SETTLED.matcher(b.getClass().getName()).matches());
     HttpRequest.Builder stamped =
         HttpRequest.newBuilder(
-                request, (name, value) -> !name.equalsIgnoreCase(Incoming.TARGET_HEADER))
-            .setHeader(Probe.STAMP_HEADER, probe.stampText())
-            .setHeader(
-                Outgoing.BODY_HEADER, isSettled ? Outgoing.COVERED : "0"); // No board has it.
+            request, (name, value) -> !name.equalsIgnoreCase(Incoming.TARGET_HEADER));
+    Outgoing.stampRequest(probe, stamped::setHeader, isSettled);
     if (followRedirects() != Redirect.NEVER) {
       stamped.setHeader(Incoming.TARGET_HEADER, serverOf(request));
     }

@@ -143,6 +143,68 @@ class ResponseBodyTest {
         0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "5, false", "5, true"})
+  void aLateBodyIsADoubtToAClientInAnotherLibrary(int declaredLength, boolean acceptsFirst)
+      throws Exception {
+    Handover.assertGapAtTaker(
+        handover -> {
+          CountDownLatch heard = new CountDownLatch(1);
+          HttpHandler handler =
+              exchange -> {
+                try (exchange) {
+                  exchange.sendResponseHeaders(200, declaredLength);
+                  if (Runtime.version().feature() >= 23) {
+                    exchange.getResponseBody().flush();
+                  }
+                  Handover.await(heard);
+                  handover.release();
+                  exchange.getResponseBody().write(YOURS);
+                }
+              };
+          try (Site site = Site.jdk(handover.giver(), handler)) {
+            var response = Site.client(null).send(site.request(), BodyHandlers.ofInputStream());
+            String stamp = response.headers().firstValue(Probe.STAMP_HEADER).orElseThrow();
+            if (acceptsFirst) {
+              requireNonNull(handover.taker()).acceptText(stamp);
+            }
+            heard.countDown();
+            assertThat(response.body()).hasBinaryContent(YOURS);
+            if (!acceptsFirst) {
+              requireNonNull(handover.taker()).acceptText(stamp);
+            }
+            handover.take();
+          }
+        },
+        0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, NEVER_HELD", "false, DETECTED"})
+  void thatDoubtIsNoGapWhereNoAnswerDependsOnTheBody(boolean releases, Verdict verdict)
+      throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                try (exchange) {
+                  if (releases) {
+                    handover.release();
+                  }
+                  exchange.sendResponseHeaders(200, 0);
+                  exchange.getResponseBody().flush();
+                  exchange.getResponseBody().write(YOURS);
+                }
+              };
+          try (Site site = Site.jdk(handover.giver(), handler)) {
+            site.getInAnotherLibrary(requireNonNull(handover.taker()));
+            handover.take();
+          }
+        },
+        verdict,
+        0);
+  }
+
   @Test
   void aProxysOwnStampIsNotPutOffByTheHeadersThatItCopied() throws Exception {
     assertOutcome(

@@ -188,6 +188,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   @Override
   public final void close() {
+    aboutToBeUsed();
     end(MARK_CLOSED, HistoryFormat.NO_WALL);
   }
 
@@ -213,12 +214,23 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   @Override
   public final void acceptText(@Nullable String stamp) {
-    accept(Stamps.fromText(stamp));
+    if (stamp == null || !stamp.endsWith(PARTIAL_MARK)) {
+      accept(Stamps.fromText(stamp));
+      return;
+    }
+    byte[] partial = Stamps.fromText(stamp.substring(0, stamp.length() - PARTIAL_MARK.length()));
+    accept(partial);
+    if (partial != null && !isOfAnotherRun(partial)) {
+      acceptLostFromNowOn();
+    }
   }
 
   @Override
   public final void acceptLostFromNowOn() {
-    hearsUnseen = true;
+    if (!hearsUnseen) {
+      locked(sink::markHeardLate); // A kill may come between a signal and the next call.
+      hearsUnseen = true;
+    }
   }
 
   @Override

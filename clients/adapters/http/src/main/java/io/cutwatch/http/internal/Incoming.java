@@ -29,10 +29,15 @@ public final class Incoming {
     this.probe = probe;
     String stamp = headers.apply(Probe.STAMP_HEADER);
     String body = headers.apply(Outgoing.BODY_HEADER);
-    probe.acceptText(stamp);
     isStamped = stamp != null;
-    boolean goesOn = isStamped && body != null && body.matches("\\p{XDigit}{1,16}");
-    firstId = goesOn ? Long.parseUnsignedLong(body, 16) : null;
+    if (stamp != null && stamp.endsWith(Probe.PARTIAL_MARK)) {
+      probe.acceptText(stamp.substring(0, stamp.length() - Probe.PARTIAL_MARK.length()));
+      boolean hasSeries = body != null && body.matches("\\p{XDigit}{1,16}");
+      firstId = hasSeries ? Long.parseUnsignedLong(body, 16) : Outgoing.NO_SERIES;
+    } else {
+      probe.acceptText(stamp);
+      firstId = null;
+    }
   }
 
   /** A client repeats a request's stamp after a redirect, without what that has told it. */

@@ -11,9 +11,12 @@ import java.util.function.BiConsumer;
  */
 public final class Outgoing {
   /** Has the series' first id in hex, or {@link #COVERED}. */
-  public static final String BODY_HEADER = "cutwatch-body";
+  static final String BODY_HEADER = "cutwatch-body";
 
-  public static final String COVERED = "covered";
+  /** An id that no board has. */
+  static final long NO_SERIES = 0;
+
+  private static final String COVERED = "covered";
 
   private final Probe probe;
   private final long firstId = ThreadLocalRandom.current().nextLong();
@@ -27,8 +30,19 @@ public final class Outgoing {
   /** Unless this stamp is the last, {@link #post} must come before each later piece leaves. */
   public void stampHeaders(BiConsumer<String, String> headers, boolean isLast) {
     post(!isLast);
-    headers.accept(Probe.STAMP_HEADER, probe.stampText());
-    headers.accept(BODY_HEADER, isLast ? COVERED : Long.toHexString(firstId));
+    stamp(probe, headers, isLast ? COVERED : Long.toHexString(firstId));
+  }
+
+  /** A request has no series, so each later piece of its body is a doubt. */
+  public static void stampRequest(Probe probe, BiConsumer<String, String> headers, boolean isLast) {
+    stamp(probe, headers, isLast ? COVERED : Long.toHexString(NO_SERIES));
+  }
+
+  /** The mark is for a peer in another library, which may look at no other header. */
+  private static void stamp(Probe probe, BiConsumer<String, String> headers, String body) {
+    String stamp = probe.stampText();
+    headers.accept(Probe.STAMP_HEADER, body.equals(COVERED) ? stamp : stamp + Probe.PARTIAL_MARK);
+    headers.accept(BODY_HEADER, body);
   }
 
   public void post() {
