@@ -2,6 +2,7 @@ package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
+import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
@@ -20,18 +21,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Times one checker on a recorded run, and checks its answers. Arguments: the directory; {@code
- * live} (page by page) or {@code backlog} (all at once); threads; memory in MiB; and a pattern for
- * the names of the watches to check.
+ * live} (page by page), {@code scattered} (each page in parts, as from many hosts) or {@code
+ * backlog} (all at once); threads; memory in MiB; and a pattern for the names of the watches to
+ * check.
  */
 public final class ReplayRun implements Findings {
+  private static final int SCATTERED_HOSTS = 30;
+
   private final Recording recording;
   private final Pattern watches;
   private final List<ByteBuffer> histories = new ArrayList<>();
@@ -40,6 +47,9 @@ public final class ReplayRun implements Findings {
   private final Histogram shipmentMicros = new Histogram(2);
   private int concluded;
   private long stepNanos;
+
+  /** The part of {@link #stepNanos} that each kind of task took, and that taking the input did. */
+  private final Map<String, Long> stageNanos = new LinkedHashMap<>();
 
   /** The CPU time that making the pages took, which is no part of checking. */
   private long pagingNanos;
@@ -58,15 +68,16 @@ public final class ReplayRun implements Findings {
   public static void main(String[] args) throws IOException, ClassNotFoundException {
     ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
-    Urgency urgency = args[1].equals("live") ? Urgency.FIRST : Urgency.BEHIND;
+    int hosts = Map.of("backlog", 0, "scattered", SCATTERED_HOSTS).getOrDefault(args[1], 1);
+    Urgency urgency = hosts > 0 ? Urgency.FIRST : Urgency.BEHIND;
     var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency);
     long memoryBytes = Long.parseLong(args[3]) << 20;
     Path scratch = Files.createTempDirectory("cutwatch-replay");
     long before = cpuNanos();
     try (DiskPageFile file = new DiskPageFile(scratch)) {
-      var resources = new Checker.Resources(replay::read, file, memoryBytes, runner);
+      var resources = new Checker.Resources(replay::read, file, memoryBytes, replay.timed(runner));
       Checker checker = Checker.at(Base.START, resources, replay);
-      replay.play(checker, args[1].equals("live"));
+      replay.play(checker, hosts);
       replay.print(
           checker,
           cpuNanos() - before - replay.pagingNanos,
@@ -77,6 +88,26 @@ public final class ReplayRun implements Findings {
     }
   }
 
+  private TaskRunner timed(TaskRunner runner) {
+    return new TaskRunner() {
+      @Override
+      public int parallelism() {
+        return runner.parallelism();
+      }
+
+      @Override
+      public void runAll(List<? extends Runnable> tasks) {
+        time(tasks.get(0).getClass().getSimpleName(), () -> runner.runAll(tasks));
+      }
+    };
+  }
+
+  private void time(String stage, Runnable work) {
+    long began = System.nanoTime();
+    work.run();
+    stageNanos.merge(stage, System.nanoTime() - began, Long::sum);
+  }
+
   private ByteBuffer bytesOf(long history) {
     return histories.get((int) places.get(history));
   }
@@ -85,14 +116,17 @@ public final class ReplayRun implements Findings {
     bytesOf(history).get((int) offset, into, 0, length);
   }
 
-  private void play(Checker checker, boolean live) {
+  private void play(Checker checker, int hosts) {
     List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
     recording.watchesNamed(watches).forEach(checker::addWatch);
     List<int[]> shipments = recording.lengths();
-    for (int i = 0; live && i < shipments.size(); i++) {
-      Pieces page = page(i == 0 ? new int[0] : shipments.get(i - 1), shipments.get(i));
-      work(checker, () -> checker.offer(page), i);
+    for (int i = 0; i < shipments.size(); i++) {
+      for (int host = 0; host < hosts; host++) {
+        Pieces page =
+            page(i == 0 ? new int[0] : shipments.get(i - 1), shipments.get(i), host, hosts);
+        work(checker, () -> checker.offer(page), i + (double) host / hosts);
+      }
     }
     Runnable tellAll =
         () -> places.forEachLong((id, place) -> checker.historyGrew(id, bytesOf(id).limit(), 0));
@@ -105,16 +139,18 @@ public final class ReplayRun implements Findings {
     work(checker, () -> checker.factsChanged(finished), shipments.size() + 1);
   }
 
-  private Pieces page(int[] before, int[] after) {
+  private Pieces page(int[] before, int[] after, int host, int hosts) {
     long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    int[] from = Arrays.copyOf(before, after.length);
-    long[] ids = new long[after.length];
-    long[] offsets = new long[after.length];
-    int[] starts = new int[after.length];
-    int[] lengths = new int[after.length];
-    byte[] bytes = new byte[(int) (sum(after) - sum(from))];
+    int[] from = before.length == after.length ? before : Arrays.copyOf(before, after.length);
+    int first = after.length * host / hosts;
+    int end = after.length * (host + 1) / hosts;
+    long[] ids = new long[end - first];
+    long[] offsets = new long[end - first];
+    int[] starts = new int[end - first];
+    int[] lengths = new int[end - first];
+    byte[] bytes = new byte[IntStream.range(first, end).map(i -> after[i] - from[i]).sum()];
     int count = 0;
-    for (int place = 0, start = 0; place < after.length; place++) {
+    for (int place = first, start = 0; place < end; place++) {
       if (after[place] > from[place]) {
         ids[count] = recording.histories().get(place).id();
         offsets[count] = from[place];
@@ -128,14 +164,10 @@ public final class ReplayRun implements Findings {
     return new Pieces(count, ids, offsets, starts, lengths, new long[count], bytes);
   }
 
-  private static long sum(int[] lengths) {
-    return Arrays.stream(lengths).asLongStream().sum();
-  }
-
-  private void work(Checker checker, Runnable input, int shipment) {
-    long nowNanos = shipment * recording.shipmentMicros() * 1000;
+  private void work(Checker checker, Runnable input, double shipment) {
+    long nowNanos = (long) (shipment * recording.shipmentMicros() * 1000);
     long began = System.nanoTime();
-    input.run();
+    time("input", input);
     while (checker.step(nowNanos + System.nanoTime() - began)) {
       Thread.onSpinWait();
     }
@@ -165,6 +197,10 @@ public final class ReplayRun implements Findings {
         checker.bytesReadAgain() / 1_000_000,
         heap >> 20,
         scratchBytes >> 20);
+    stageNanos.put("the rest", stepNanos - stageNanos.values().stream().mapToLong(n -> n).sum());
+    System.out.print("ns elapsed a message:");
+    stageNanos.forEach((stage, nanos) -> System.out.printf(" %s %.1f;", stage, nanos / messages));
+    System.out.println();
   }
 
   /** Of the whole JVM, so that the collector and the compiler count. */
