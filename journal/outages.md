@@ -34,10 +34,29 @@ An outage rests on absence: no restart, and no namesake. The first idea was to c
 So a shipper now says twice a second of each ended history that it has not grown, and an outage waits until every history has been heard of half a second past it, which covers the finding of a new spool.
 A history that its host has listed as ended is not waited for, or a host that had left in good order would hold up every outage.
 
-What remains is a host that has never shipped anything for the run. These two leave the same records for as long as it stays away:
+## Hosts that have shipped nothing
+
+Histories speak only for the hosts that have one. That left two wrong answers. A name that came back on a host with no history yet was reported as an outage. And where the only living process was on such a host, the time did not count, and a true outage was ruled out for good.
+The same held for a host whose histories had all ended and been listed, and for a new history that reached a checker over half a second after its host's older ones, which travel to other stores.
+
+| option | outcome |
+| --- | --- |
+| Decide outages only at the finish | Rejected. The watch is meant to be live |
+| An empty history for each host, to carry its heartbeat | Rejected. Stores, lists, reports and bases would each have to leave it out |
+| Each idle host commits a heartbeat to the ledger | Rejected. With 300 hosts and 16 runs, that is thousands of commits a second while nothing happens |
+| A roll call, when a checker needs one | Chosen. It costs one commit for each host, and only when an outage reaches its length or a life begins under such a watch |
+
+The answer gives the host's time, and the histories that it has not named or listed before. The checker reads those before it decides. Calls are at least half a second apart, and none is made while the last is unanswered, so an absent host causes no traffic.
+The roll is kept beside the run's facts, not in them: their version is in stored conclusions, and an old log must count it as it did.
+
+A host may still be unknown to the cluster. So the checker notes the latest time for which it took the lives to be complete, and checks such watches again if an earlier birth turns up. A base notes which lives each of them knew, so that a life in a trimmed blackout is a gap.
+
+What remains is a report that cannot be taken back. These two leave the same records, in the histories and in the ledger, for as long as the second host has no shipper:
 
 1. The primary dies, and nobody takes over.
-2. The primary dies, and a process of its name leads on a new host, whose shipper has yet to start.
+2. The primary dies, and a process of its name leads on a host that has not registered, and that the run does not name.
+
+The first must be reported while it lasts, so the second is too.
 
 ## Time in which nothing lives
 

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.ListHistories.class),
   @JsonSubTypes.Type(Command.DoubtList.class),
   @JsonSubTypes.Type(Command.ReportClock.class),
+  @JsonSubTypes.Type(Command.CallRoll.class),
+  @JsonSubTypes.Type(Command.AnswerRoll.class),
   @JsonSubTypes.Type(Command.Lose.class),
   @JsonSubTypes.Type(Command.LoseAll.class),
   @JsonSubTypes.Type(Command.AbandonHost.class),
@@ -285,6 +287,21 @@ public sealed interface Command {
 
   /** Made by {@link ConclusionBatches}. If one is refused, those before it stand. */
   record ConcludeAll(String run, List<Conclude> conclusions) implements Repeatable {}
+
+  /** Asks the hosts of a live run which histories they have. */
+  record CallRoll(String run, long number) implements Repeatable {}
+
+  /** As {@code HostRequest.AnswerRoll}. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record AnswerRoll(
+      String run,
+      String host,
+      long spool,
+      long call,
+      long throughMicros,
+      byte[] lengths,
+      boolean complete)
+      implements Repeatable {}
 
   /**
    * Raises {@link Run#spread}. It is dropped if that is as high already, or if the run is gone or

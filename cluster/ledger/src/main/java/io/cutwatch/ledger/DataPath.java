@@ -33,6 +33,15 @@ public final class DataPath {
           r.epoch(),
           HistoryLength.pack(r.lengths()),
           r.complete());
+    } else if (request instanceof HostRequest.AnswerRoll r) {
+      return new Command.AnswerRoll(
+          r.run(),
+          r.host().name(),
+          r.host().spool(),
+          r.call(),
+          r.throughMicros(),
+          HistoryLength.pack(r.lengths()),
+          r.complete());
     } else if (request instanceof HostRequest.DoubtList r) {
       return new Command.DoubtList(
           r.run(), r.host().name(), r.host().spool(), r.cause(), r.unlessListed());
@@ -53,7 +62,8 @@ public final class DataPath {
               finished ? ledger.awaitedHosts(run.name()) : List.of(),
               run.startedMicros(),
               ledger.deliveringHosts(run.name()),
-              run.facts().clocks().toleranceMicros()));
+              run.facts().clocks().toleranceMicros(),
+              run.rollCall().number()));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

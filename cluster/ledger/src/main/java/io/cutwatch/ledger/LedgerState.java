@@ -216,6 +216,12 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.ReportClock report) {
       catalog.run(report.run()).reportClock(report);
       return report.run();
+    } else if (command instanceof Command.CallRoll call) {
+      catalog.run(call.run()).callRoll(call.number());
+      return call.run();
+    } else if (command instanceof Command.AnswerRoll answer) {
+      catalog.run(answer.run()).answerRoll(answer);
+      return answer.run();
     } else if (command instanceof Command.Lose lose) {
       catalog.run(lose.run()).lose(lose.loss());
       return lose.run();

@@ -1,6 +1,7 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,8 @@ public record Run(
     List<RunWatch> watches,
     long detections,
     int spread,
-    @Nullable Retention retention) {
+    @Nullable Retention retention,
+    RollCall rollCall) {
   public Optional<RunWatch> findWatch(String watch) {
     return watches.stream().filter(candidate -> candidate.name().equals(watch)).findFirst();
   }

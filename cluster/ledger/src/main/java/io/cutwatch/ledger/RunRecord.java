@@ -7,6 +7,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
@@ -64,6 +65,11 @@ final class RunRecord {
   private long factsVersion = 1;
   private long lastWatchId;
   private int spread = 1;
+
+  /** Null before the first call, and after the finish. */
+  private @Nullable RunRoll roll;
+
+  private transient @Nullable RollCall rollCall;
   private transient @Nullable RunFacts facts;
   private transient @Nullable Map<Long, WatchRecord> watchesById;
   private transient @Nullable Set<Object> lost;
@@ -111,6 +117,7 @@ final class RunRecord {
   void finish(long nowMicros) {
     if (finishedMicros == null) {
       finishedMicros = nowMicros;
+      roll = null;
       factsChanged();
     }
   }
@@ -238,13 +245,13 @@ final class RunRecord {
     }
   }
 
-  /** This and the like return whether the run's facts have changed. */
+  /** This and the like return whether the run's facts or its roll call have changed. */
   boolean hostRegistered(HostId host, List<Long> earlierSpools) {
     boolean wasAwaited = spools.awaitsName(host.name());
     boolean joins = finishedMicros == null && (!onlyNamedHosts || spools.isNamed(host.name()));
     spools.register(host, earlierSpools, joins);
     lengths.hostRegistered(host, earlierSpools);
-    return spools.awaitsName(host.name()) != wasAwaited && hostsChanged();
+    return (roll != null || spools.awaitsName(host.name()) != wasAwaited) && hostsChanged();
   }
 
   boolean hostRetired(HostId host) {
@@ -253,7 +260,7 @@ final class RunRecord {
         retiredHosts.add(host.name());
       }
       spools.release(host);
-      return false;
+      return hostsChanged();
     }
     return confirm(host);
   }
@@ -276,7 +283,7 @@ final class RunRecord {
     return factsVersion != before;
   }
 
-  private boolean isListed(Map.Entry<Long, Long> length) {
+  boolean isListed(Map.Entry<Long, Long> length) {
     Listed known = listed.get(length.getKey());
     return known != null && known.length() >= length.getValue();
   }
@@ -395,10 +402,33 @@ final class RunRecord {
 
   /** Hosts come and go during a run, but are part of its facts only from the finish on. */
   private boolean hostsChanged() {
+    rollCall = null;
     if (finishedMicros != null) {
       factsChanged();
     }
-    return finishedMicros != null;
+    return finishedMicros != null || roll != null;
+  }
+
+  void callRoll(long number) {
+    if (finishedMicros == null) {
+      roll = roll == null ? new RunRoll() : roll;
+      roll.call(number, this);
+      rollCall = null;
+    }
+  }
+
+  void answerRoll(Command.AnswerRoll answer) {
+    if (roll != null) {
+      roll.take(answer);
+      rollCall = null;
+    }
+  }
+
+  private RollCall rollCall() {
+    if (rollCall == null) {
+      rollCall = roll == null ? RollCall.NOT_CALLED : roll.toRollCall(awaitedHosts());
+    }
+    return rollCall;
   }
 
   void countDetections(int added, int largestBytes) {
@@ -424,6 +454,7 @@ final class RunRecord {
   private void factsChanged(int changes) {
     factsVersion += changes;
     facts = null;
+    rollCall = null;
     losesUnlisted = null;
     watches.values().forEach(WatchRecord::reopenAll);
   }
@@ -476,6 +507,7 @@ final class RunRecord {
         current,
         detections,
         spread,
-        retention == null ? null : retention.toRetention());
+        retention == null ? null : retention.toRetention(),
+        rollCall());
   }
 }

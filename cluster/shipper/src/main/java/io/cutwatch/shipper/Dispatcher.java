@@ -62,6 +62,7 @@ public final class Dispatcher {
   private final RunIntake intake;
   private final Retirement retirement;
   private final LengthReports lengthReports;
+  private final RollAnswers rollAnswers;
   private @Nullable String cluster;
   private Placement placement = new Placement(List.of());
   private boolean routed;
@@ -89,6 +90,7 @@ public final class Dispatcher {
     intake = new RunIntake(this, spools, onlyRun, world.endedKept());
     retirement = new Retirement(this, intake);
     lengthReports = new LengthReports(this, intake);
+    rollAnswers = new RollAnswers(this, intake);
     warnings = new Warnings(clock);
     streams = new Streams(world.streamNumbers(), world.windowBytes(), spoolTrouble);
     router = new Router(this, world.dialer(), stores);
@@ -106,6 +108,7 @@ public final class Dispatcher {
     if (upkeep || !viewHandled) {
       findRuns(!viewHandled ? Depth.FRESH : now >= reportAtMillis ? Depth.REVIEW : Depth.GLANCE);
       viewHandled = true;
+      answerRollCalls();
     }
     clockWatch.tick(views.current(), placement.stores());
     intake.runs().forEach(run -> attempt(() -> run.discover(false)));
@@ -207,6 +210,19 @@ public final class Dispatcher {
     }
   }
 
+  private void answerRollCalls() {
+    ClusterView view = views.current();
+    if (view == null) {
+      return;
+    }
+    List<ClusterView.Run> calling = rollAnswers.calling(view);
+    if (!calling.isEmpty()) {
+      long throughMicros = clock.wallMicros();
+      findRuns(Depth.FRESH);
+      calling.forEach(run -> attempt(() -> rollAnswers.answer(run, view, throughMicros)));
+    }
+  }
+
   private final class ViewListener implements Views.Listener {
     @Override
     public void viewChanged(ClusterView view, boolean setBack) {
@@ -247,6 +263,7 @@ public final class Dispatcher {
     intake.close();
     requests.clear();
     lengthReports.startOver();
+    rollAnswers.startOver();
     retirement.startOver();
   }
 

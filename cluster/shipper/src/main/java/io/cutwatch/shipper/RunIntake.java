@@ -63,6 +63,10 @@ final class RunIntake {
     return runs.values();
   }
 
+  @Nullable RunShipping run(String name) {
+    return runs.get(name);
+  }
+
   /** Why some spools are not shipped, or nothing. */
   String problem() {
     return heldBack.values().stream().findFirst().orElse("");

@@ -130,7 +130,8 @@ final class TestCluster implements AutoCloseable {
                 List.of(),
                 ClusterView.Run.UNKNOWN_START,
                 hosts,
-                Clocks.DEFAULT_TOLERANCE_MICROS));
+                Clocks.DEFAULT_TOLERANCE_MICROS,
+                0));
     publish();
   }
 

@@ -37,7 +37,8 @@ final class HostViews {
                   awaited,
                   run.startedMicros(),
                   delivering,
-                  run.clockToleranceMicros()));
+                  run.clockToleranceMicros(),
+                  run.rollCall()));
     }
     List<HostId> hosts = registered.getOrDefault(host, List.of());
     return new ClusterView(

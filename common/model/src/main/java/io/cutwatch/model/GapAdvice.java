@@ -130,6 +130,10 @@ final class GapAdvice {
                   + " flag."
                   + FOR_GOOD),
           rule(
+              "it lived while no other process did.*",
+              "Start the shipper before its host's processes, or name the host with `--hosts`."
+                  + FOR_GOOD),
+          rule(
               "too many separate processes share names.*",
               "Keep each process's spool directory across its restarts, or give each start a name"
                   + " of its own."),

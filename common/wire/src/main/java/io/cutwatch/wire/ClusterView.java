@@ -55,6 +55,7 @@ public record ClusterView(
    *
    * @param startedMicros tells it from a namesake that a restore has undone
    * @param deliveringHosts have listed some history, and have yet to ship its end
+   * @param rollCall the number of the latest, which each host answers once, or 0
    */
   public record Run(
       String name,
@@ -62,7 +63,8 @@ public record ClusterView(
       List<HostId> awaitedHosts,
       long startedMicros,
       List<HostId> deliveringHosts,
-      long clockToleranceMicros) {
+      long clockToleranceMicros,
+      long rollCall) {
     /** The ledger keeps only the name of a deleted run. */
     public static final long UNKNOWN_START = 0;
 
@@ -71,7 +73,7 @@ public record ClusterView(
     }
 
     public Run(String name, RunState state, List<HostId> awaitedHosts, long startedMicros) {
-      this(name, state, awaitedHosts, startedMicros, List.of(), Clocks.DEFAULT_TOLERANCE_MICROS);
+      this(name, state, awaitedHosts, startedMicros, List.of(), Clocks.DEFAULT_TOLERANCE_MICROS, 0);
     }
 
     /** Whether a later view can have this in its place, with no restore in between. */

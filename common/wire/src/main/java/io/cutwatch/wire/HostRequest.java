@@ -55,6 +55,22 @@ public sealed interface HostRequest {
       String run, HostId host, long epoch, List<HistoryLength> lengths, boolean complete)
       implements OfRun {}
 
+  /**
+   * The answer to a run's roll call.
+   *
+   * @param lengths of the histories that the host had at this time on its clock, but for those that
+   *     it has named or listed
+   * @param complete this is the last part
+   */
+  record AnswerRoll(
+      String run,
+      HostId host,
+      long call,
+      long throughMicros,
+      List<HistoryLength> lengths,
+      boolean complete)
+      implements OfRun {}
+
   /** The rest of a history will never arrive. */
   record ReportLoss(String run, RunFacts.Loss loss) implements OfRun {}
 

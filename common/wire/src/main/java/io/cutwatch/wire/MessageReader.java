@@ -92,6 +92,7 @@ public final class MessageReader {
               new HostRequest.ListHistories(
                   in.text(), host(), in.list(this::listed), in.flag(), in.list(this::history)));
       case REPORT_LENGTHS -> new Message.Request(in.number(), reportOfLengths());
+      case ANSWER_ROLL -> new Message.Request(in.number(), answerToRoll());
       case REPORT_LOSS ->
           new Message.Request(in.number(), new HostRequest.ReportLoss(in.text(), loss()));
       case CLOCK_QUESTION -> ClockCodec.question(versioned());
@@ -111,6 +112,11 @@ public final class MessageReader {
   private HostRequest reportOfLengths() {
     return new HostRequest.ReportLengths(
         in.text(), host(), in.length(), HistoryLength.unpack(in.bytes()), in.flag());
+  }
+
+  private HostRequest answerToRoll() {
+    return new HostRequest.AnswerRoll(
+        in.text(), host(), in.length(), in.signed(), HistoryLength.unpack(in.bytes()), in.flag());
   }
 
   private Decoder versioned() {
@@ -146,6 +152,7 @@ public final class MessageReader {
         in.list(this::host),
         in.signed(),
         in.list(this::host),
+        in.length(),
         in.length());
   }
 

@@ -30,7 +30,8 @@ enum MessageType {
   DOUBT_LIST(27),
   CONFIRM_VIEW(28),
   RUNS(29),
-  REPORT_LENGTHS(30);
+  REPORT_LENGTHS(30),
+  ANSWER_ROLL(31);
 
   private static final MessageType[] ALL = values();
 

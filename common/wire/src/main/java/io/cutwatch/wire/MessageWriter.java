@@ -98,6 +98,7 @@ public final class MessageWriter {
     out.text(run.name()).number(run.state().ordinal());
     out.list(run.awaitedHosts(), this::host).signed(run.startedMicros());
     out.list(run.deliveringHosts(), this::host).number(run.clockToleranceMicros());
+    out.number(run.rollCall());
   }
 
   private Encoder host(HostId host) {
@@ -130,6 +131,10 @@ public final class MessageWriter {
           h ->
               out.number(h.history()).text(h.process()).number(h.length()).signed(h.aliveMicros()));
       out.flag(r.complete()).list(r.undelivered(), out::number);
+    } else if (request instanceof HostRequest.AnswerRoll r) {
+      type(MessageType.ANSWER_ROLL).number(id).text(r.run());
+      host(r.host()).number(r.call()).signed(r.throughMicros());
+      out.bytes(HistoryLength.pack(r.lengths())).flag(r.complete());
     } else if (request instanceof HostRequest.ReportLengths r) {
       type(MessageType.REPORT_LENGTHS).number(id).text(r.run());
       host(r.host()).number(r.epoch()).bytes(HistoryLength.pack(r.lengths())).flag(r.complete());

@@ -40,7 +40,7 @@ class MessageCodecTest {
                   List.of(new ClusterView.Member("n1", new Address("[::1]", 7001), true, "east")),
                   List.of(
                       new ClusterView.Run(
-                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST), 5)),
+                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST), 5, 3)),
                   List.of(HOST))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))), NOW, 4),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
@@ -72,6 +72,10 @@ class MessageCodecTest {
                   4,
                   List.of(new HistoryLength((1L << 48) - 1, 0, 9), new HistoryLength(2, 5, 7)),
                   true)),
+          new Message.Request(
+              9,
+              new HostRequest.AnswerRoll(
+                  "a", HOST, 3, 77, List.of(new HistoryLength(2, 0, 7)), true)),
           new Message.Request(
               4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
           new Message.Request(

@@ -12,6 +12,7 @@ import io.cutwatch.checker.explain.MissInquiry;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.checker.match.results.Gaps;
 import io.cutwatch.checker.match.results.RunGaps;
@@ -27,6 +28,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Pieces;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.model.WatchSpec;
@@ -212,8 +214,20 @@ public final class Checker {
     Clocks before = run.clocks();
     run.setFacts(facts);
     if (!before.equals(facts.clocks())) {
-      watches.restartThoseOnWallClock();
+      watches.restartThose(WatchChecker::dependsOnClocks);
     }
+  }
+
+  /**
+   * A checker that is never told this takes the run to have no hosts but those of its histories.
+   */
+  public void rollIsNow(RollCall roll) {
+    run.attendance().take(roll);
+  }
+
+  /** Whether a watch waits for the hosts to say which processes they have started. */
+  public boolean wantsRollCall() {
+    return run.attendance().wantsRollCall();
   }
 
   /**
@@ -256,6 +270,9 @@ public final class Checker {
       run.read(runner);
     }
     run.review(nowNanos);
+    if (run.attendance().takeRefutation()) {
+      watches.restartThose(WatchChecker::findsOutages);
+    }
     shards.forEach(shard -> shard.setTime(nowNanos));
     runner.runAll(shards);
     file.pagers().forEach(Pager::releaseSome);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -184,12 +185,9 @@ final class Watches {
         .toList();
   }
 
-  void restartThoseOnWallClock() {
+  void restartThose(Predicate<WatchChecker> outdated) {
     restart(
-        all()
-            .filter(w -> w.shares.stream().anyMatch(WatchChecker::dependsOnClocks))
-            .map(w -> w.assignment)
-            .toList());
+        all().filter(w -> w.shares.stream().anyMatch(outdated)).map(w -> w.assignment).toList());
   }
 
   void restart(List<Assignment> stragglers) {

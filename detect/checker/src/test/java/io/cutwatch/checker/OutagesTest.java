@@ -6,13 +6,16 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A live primary is killed after 100 s. A standby lives on, and so does a client. */
 class OutagesTest {
@@ -76,6 +79,58 @@ class OutagesTest {
     lead(primary, KILLED + 6 * SECOND);
 
     assertNeverHeld(KILLED + 60 * SECOND, primary);
+  }
+
+  @Test
+  void itWaitsUntilEveryHostHasAnsweredTheRollCall() {
+    run.answerRoll(KILLED);
+    run.sight(KILLED + 31 * SECOND, primary, standby, client);
+    assertThat(run.detections).isEmpty();
+    assertThat(run.checker.wantsRollCall()).isTrue();
+
+    run.checker.rollIsNow(new RollCall(2, List.of("fourth"), KILLED, Map.of()));
+    run.settle();
+    assertThat(run.checker.progress()).allMatch(each -> each.waitingFor().contains("fourth"));
+
+    run.answerRoll(KILLED + 31 * SECOND);
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+    assertThat(run.checker.wantsRollCall()).isFalse();
+  }
+
+  @Test
+  void aRestartOnAHostThatHasYetToShipAnythingEndsIt() {
+    ScriptedProbe namesake = run.openLive("db-1", "fourth", KILLED + 20 * SECOND);
+    lead(namesake, KILLED + 25 * SECOND);
+    run.answerRoll(KILLED);
+    run.sight(KILLED + 60 * SECOND, primary, standby, client);
+    run.answerRoll(KILLED + 60 * SECOND, namesake);
+
+    assertNeverHeld(KILLED + 90 * SECOND, namesake);
+  }
+
+  /** For a minute only a driver lives, which is not on the roster. Then the primary is back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void timeCountsInWhichOnlyAProcessOfASilentHostLived(boolean hostIsKnown) {
+    var alone =
+        new ScriptedRun("ALL NOT primary@db-* FOR 30s", "AT LEAST 1 NOT primary@db-* FOR 30s");
+    ScriptedProbe db = alone.openLive("db-1");
+    alone.goBy(new Clocks(10_000, List.of()));
+    ScriptedProbe driver = alone.openLive("driver", "second", 0);
+    lead(db, SECOND);
+    db.setWall(KILLED);
+    db.seal();
+    db.setWall(KILLED + 60 * SECOND);
+    db.restart();
+    lead(db, KILLED + 61 * SECOND);
+    alone.answerRoll(hostIsKnown ? KILLED : KILLED + 90 * SECOND);
+    alone.sight(KILLED + 90 * SECOND, db);
+    assertThat(alone.detections).isEmpty();
+
+    alone.answerRoll(KILLED + 90 * SECOND, driver);
+    alone.sight(KILLED + 90 * SECOND, driver);
+
+    assertThat(alone.detections).hasSize(2);
   }
 
   @Test

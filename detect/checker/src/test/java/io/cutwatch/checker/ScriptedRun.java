@@ -8,6 +8,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.StampKind;
@@ -77,6 +78,16 @@ final class ScriptedRun implements Findings {
     List<String> roster = names.stream().distinct().toList();
     checker.factsChanged(
         new RunFacts(++factsVersion, roster, false, List.of(), List.of(), List.of(), clocks));
+  }
+
+  /** Tells the checker that all hosts have answered at this time, and named these histories. */
+  void answerRoll(long throughMicros, ScriptedProbe... named) {
+    Map<Long, Long> lengths = new HashMap<>();
+    for (ScriptedProbe probe : named) {
+      lengths.put(probe.id(), (long) probe.length());
+    }
+    checker.rollIsNow(new RollCall(1, List.of(), throughMicros, lengths));
+    settle();
   }
 
   /** Ships the histories, and says that their processes were alive at this time. */

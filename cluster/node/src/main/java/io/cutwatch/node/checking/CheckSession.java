@@ -36,6 +36,7 @@ final class CheckSession {
   private final Stopwatch stopwatch;
   private final WatchAdmission admission;
   private final ArmingTurns turns;
+  private final RollCaller rollCaller;
   private @Nullable Run run;
   private boolean searching;
   private boolean rebased;
@@ -56,6 +57,7 @@ final class CheckSession {
     this.checker = checker;
     this.outbox = outbox;
     turns = new ArmingTurns(checker, outbox);
+    rollCaller = new RollCaller(context.ledger(), context.scheduler().nanoTime());
   }
 
   Checker checker() {
@@ -91,6 +93,9 @@ final class CheckSession {
     turns.resize(admission.roomForEndedArmings());
     boolean busy = checker.step(nowNanos);
     searching = busy;
+    if (checker.wantsRollCall()) {
+      rollCaller.callIfDue(run, nowNanos);
+    }
     boolean more = outbox.pump(context.scheduler().nanoTime());
     more |= resumption.step(run, busy, nowNanos);
     more |= questions.work(this);
@@ -126,6 +131,7 @@ final class CheckSession {
       checker.factsChanged(state.facts());
       checker.storesHold(context.ledger().view().lengthsOfLost(job.run()));
     }
+    checker.rollIsNow(state.rollCall());
     run = state;
     followBases();
     for (RunWatch watch : state.watches()) {

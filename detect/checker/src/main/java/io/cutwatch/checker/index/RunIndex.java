@@ -74,6 +74,7 @@ public final class RunIndex {
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
   private final Trimming trimming;
+  private final Attendance attendance = new Attendance(this);
 
   private final BitSet raisedFlags = new BitSet();
   private final BitSet raisedInTrimmed = new BitSet();
@@ -329,6 +330,10 @@ public final class RunIndex {
     return facts;
   }
 
+  public Attendance attendance() {
+    return attendance;
+  }
+
   public Clocks clocks() {
     return clocks;
   }
@@ -480,6 +485,7 @@ public final class RunIndex {
   public void save(Saver out) {
     flagNames.save(out);
     SavedClocks.save(clocks, out);
+    attendance.save(out);
     out.put(timelines.stream().mapToLong(Timeline::history).toArray(), timelines.size());
     timelines.forEach(timeline -> timeline.save(out));
     out.put(opened.stream().mapToInt(Timeline::number).toArray(), opened.size());
@@ -490,6 +496,7 @@ public final class RunIndex {
   public void load(Loader in) {
     flagNames.load(in);
     clocks = SavedClocks.load(in);
+    attendance.load(in);
     for (long history : in.nextLongs()) {
       timeline(history);
     }

@@ -122,6 +122,7 @@ public final class Timeline extends IndexedRecords {
     }
     startRecords(record, endOffset);
     run.opened(this);
+    run.attendance().opened(this, record.wall());
   }
 
   void change(int type, int flag, Key key, HistoryDecoder record) {
@@ -139,6 +140,7 @@ public final class Timeline extends IndexedRecords {
       endedAtNanos = ended ? endedAtNanos : run.ageNanos();
       noteDeath(record);
       breaks.restarted(record.time());
+      run.attendance().restarted(this, record.wall());
     }
     breaks.split(record.time(), type, record.argument());
     run.noteHole(breaks.firstHole());

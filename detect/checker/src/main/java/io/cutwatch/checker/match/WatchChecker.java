@@ -284,6 +284,7 @@ public final class WatchChecker {
   public WatchProgress progress(long unreadBytes, RunGaps runGaps, Suggestions suggestions) {
     long lag = unreadBytes;
     String waitingFor = recast().waitingFor();
+    waitingFor = waitingFor.isEmpty() ? context.outages().waitingFor() : waitingFor;
     for (Matcher matcher : matchers.values()) {
       lag += BYTES_PER_EVENT * matcher.eventsBehind();
       waitingFor = waitingFor.isEmpty() ? matcher.waitingFor() : waitingFor;
@@ -387,6 +388,10 @@ public final class WatchChecker {
     return context.usesWallClock()
         || context.hasSkipped()
         || context.gaps().stream().anyMatch(Gap::hasADoubt);
+  }
+
+  public boolean findsOutages() {
+    return condition.findsOutages();
   }
 
   /** What the clocks ruled out before the base cannot be checked again. */

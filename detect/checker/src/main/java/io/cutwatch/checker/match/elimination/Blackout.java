@@ -68,6 +68,13 @@ record Blackout(long leastMicros, long mostMicros, @Nullable Gap death) {
     return new Blackout(least.micros, most.micros, death);
   }
 
+  /** Whether, as far as these lives show, no process may have lived at some time in between. */
+  static boolean liesBetween(long fromMicros, long toMicros, List<Lived> lives) {
+    Stream<Cover> covers =
+        lives.stream().map(lived -> new Cover(lived.bornMicros(), lived.life().aliveMicros()));
+    return measure(fromMicros, toMicros - fromMicros, covers).micros > 0;
+  }
+
   private static Dark measure(long fromMicros, long countedMicros, Stream<Cover> lives) {
     long left = countedMicros;
     long now = fromMicros;

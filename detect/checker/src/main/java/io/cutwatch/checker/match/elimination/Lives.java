@@ -8,6 +8,7 @@ import io.cutwatch.history.Death;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.Gap;
+import io.cutwatch.watch.Names;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ final class Lives {
 
   private long surveyedVersion = -1;
   private @Nullable Timeline leastHeard;
+  private boolean awaitsHosts;
 
   Lives(RunIndex run) {
     this.run = run;
@@ -96,7 +98,7 @@ final class Lives {
 
   /**
    * A history whose host has yet to show which processes it started by this time, on any host's
-   * clock. Null if there is none.
+   * clock. Any history stands in for a host that has none. Null if all hosts have shown it.
    */
   @Nullable Timeline unheardBy(long wallMicros) {
     if (surveyedVersion != run.version()) {
@@ -109,7 +111,17 @@ final class Lives {
   @Nullable Timeline unheardAmong(List<Timeline> histories, long wallMicros) {
     Timeline least = leastHeardOf(histories);
     long needed = run.clocks().latest(wallMicros, DISCOVERY_MICROS, Distance.APART);
-    return least != null && heardThrough(least) < needed ? least : null;
+    if (least == null || heardThrough(least) < needed) {
+      return least;
+    }
+    awaitsHosts = !run.attendance().isCompleteBy(wallMicros, needed);
+    return awaitsHosts ? least : null;
+  }
+
+  /** A host that the last question found silent, or nothing. */
+  String waitingFor() {
+    List<String> silent = awaitsHosts ? run.attendance().silentHosts() : List.of();
+    return silent.isEmpty() ? "" : "the shipper of host " + Names.excerpt(silent.get(0));
   }
 
   private boolean isAllRead() {

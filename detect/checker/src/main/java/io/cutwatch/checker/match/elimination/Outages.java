@@ -6,9 +6,11 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Lives.Lived;
 import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Gap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Outages {
   /** Far off, but before a moment that is never surely reached. */
   private static final long NO_END = Clocks.FOREVER - 1;
+
+  private static final String LIVED_IN_BLACKOUT =
+      "it lived while no other process did, and was not known when that time was trimmed";
 
   /**
    * When a name came to life again, on the clock of the process that had died.
@@ -118,6 +123,11 @@ public final class Outages {
     boolean allHere =
         roster != null && roster.stream().noneMatch(name -> run.named(name).isEmpty());
     return lives.unheardBy(allHere ? wallMicros : Clocks.FOREVER);
+  }
+
+  /** A host that holds an outage up by not answering the roll call, or nothing. */
+  public String waitingFor() {
+    return lives.waitingFor();
   }
 
   /** For a head that {@link #mayStartSooner}. A namesake in the same cut counts by itself. */
@@ -234,6 +244,34 @@ public final class Outages {
 
   Blackout blackout(LatestStart start, long countedMicros) {
     return Blackout.after(start, countedMicros, lives.all().toList(), run.clocks());
+  }
+
+  /** A gap for each process that turned out to have lived in a blackout, once that was trimmed. */
+  List<Gap> trimmedBlackouts() {
+    Origin origin = limits.origin();
+    if (!limits.findsOutages() || origin.base().isEmpty()) {
+      return List.of();
+    }
+    List<Lived> known = new ArrayList<>();
+    List<Lived> unknown = new ArrayList<>();
+    lives
+        .all()
+        .forEach(
+            lived -> (origin.foresaw(lived.process(), lived.birth()) ? known : unknown).add(lived));
+    long first = known.stream().mapToLong(Lived::bornMicros).min().orElse(Clocks.FOREVER);
+    long last = origin.base().latestWall();
+    return unknown.stream()
+        .filter(lived -> !lived.process().isScripted() && lived.bornMicros() < last)
+        .filter(
+            lived ->
+                Blackout.liesBetween(
+                    Math.max(first, lived.bornMicros()),
+                    Math.min(last, lived.deadBy().micros()),
+                    known))
+        .map(lived -> origin.base().trimmed(lived.process().process(), LIVED_IN_BLACKOUT))
+        .distinct()
+        .limit(WatchContext.MAX_GAPS_NAMED)
+        .toList();
   }
 
   /** An outage that never ends lasts as long as the run. */

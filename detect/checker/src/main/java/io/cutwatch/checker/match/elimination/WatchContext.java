@@ -111,6 +111,7 @@ public final class WatchContext {
   public List<Gap> gaps() {
     List<Gap> gaps = new ArrayList<>(wallGaps.gaps());
     doubtGaps.all().forEach(gaps::add);
+    gaps.addAll(outages.trimmedBlackouts());
     if (hadOversized) {
       gaps.add(OVERSIZED);
     }

@@ -142,6 +142,25 @@ public final class Origin {
     return coverage.vouched().getOrDefault(process.history(), UNKNOWN) == WatchCoverage.FOR_GOOD;
   }
 
+  /**
+   * For a watch that finds outages: whether, when the base was made, it knew of the life that began
+   * at this time, or would have waited for it.
+   */
+  public boolean foresaw(Timeline process, long birth) {
+    long vouched = coverage.vouched().getOrDefault(process.history(), UNKNOWN);
+    if (knew(process)) {
+      return vouched <= 0 || birth < vouched || birth <= floor(process);
+    }
+    Set<String> roster = run.roster();
+    return (roster == null || roster.contains(process.process()))
+        && run.named(process.process()).stream().noneMatch(this::knew);
+  }
+
+  private boolean knew(Timeline process) {
+    return coverage.vouched().containsKey(process.history())
+        || base().cutoff(process.history()).offset() > 0;
+  }
+
   /** Whether the base kept nothing for the process, and it has not come back since. */
   boolean wasGone(Timeline process) {
     return coverage.vouched().getOrDefault(process.history(), UNKNOWN) == process.known();
@@ -295,6 +314,24 @@ public final class Origin {
         Stream.concat(strangers.missed().stream(), unseenDeaths.stream()).distinct().toList(),
         coverage.blindMicros(),
         skipped,
-        strangers.vouched(bounds));
+        vouched(bounds));
+  }
+
+  /**
+   * Any process's life makes time count towards an outage. So the base names the others too: with 0
+   * if a restart would be waited for, and otherwise with their end.
+   */
+  private Map<Long, Long> vouched(TrimBounds bounds) {
+    Map<Long, Long> vouched = strangers.vouched(bounds);
+    if (condition.findsOutages()) {
+      run.opened().stream()
+          .filter(process -> !participants.includes(process))
+          .forEach(
+              process ->
+                  vouched.put(
+                      process.history(),
+                      process.isWholeAsListed() ? Math.max(1, process.known()) : 0));
+    }
+    return vouched;
   }
 }
