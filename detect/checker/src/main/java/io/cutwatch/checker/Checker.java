@@ -247,6 +247,10 @@ public final class Checker {
     addWatch(new Assignment(spec, share, shares));
   }
 
+  /**
+   * If it has a share of the arming that contains this one, it narrows that and goes on. Otherwise
+   * the watch starts at its base.
+   */
   public void addWatch(Assignment assignment) {
     watches.add(assignment);
   }
@@ -274,7 +278,7 @@ public final class Checker {
       watches.restartThose(WatchChecker::findsOutages);
     }
     shards.forEach(shard -> shard.setTime(nowNanos));
-    runner.runAll(shards);
+    runner.runShards(shards);
     file.pagers().forEach(Pager::releaseSome);
     busy = shards.stream().anyMatch(ShardTask::isBusy);
     if (run.facts().finished() && !run.hasBacklog()) {
@@ -286,6 +290,12 @@ public final class Checker {
   /** Whether the checker has been through all the history that it has been told of. */
   public boolean isLevel() {
     return !busy && !run.hasBacklog();
+  }
+
+  /** The history that it has been told of, and that its slowest watch has yet to go through. */
+  public long lagBytes() {
+    Stream<WatchChecker> all = watches.all().flatMap(watch -> watch.shares.stream());
+    return run.lagBytes() + all.mapToLong(WatchChecker::lagBytes).max().orElse(0);
   }
 
   /** Whether the watch has handed over all that it can find, in a finished run its verdict too. */

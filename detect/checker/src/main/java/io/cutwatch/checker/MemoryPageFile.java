@@ -27,6 +27,12 @@ public final class MemoryPageFile implements PageFile {
     pages.keySet().removeIf(offset -> !parts.test(PageFile.partOf(offset)));
   }
 
+  public synchronized MemoryPageFile copy() {
+    var copy = new MemoryPageFile();
+    copy.pages.putAll(pages);
+    return copy;
+  }
+
   /** How much it holds. */
   public synchronized long bytes() {
     return pages.values().stream().mapToLong(page -> page.length).sum();

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a checker has of one watch, divided further into one share for each of some shards. */
 final class SharedWatch {
-  final Assignment assignment;
+  Assignment assignment;
   final List<ShardTask> tasks;
   final List<WatchChecker> shares = new ArrayList<>();
   private long concludedVersion = -1;
@@ -37,6 +37,16 @@ final class SharedWatch {
     }
     for (int i = 0; i < shares.size(); i++) {
       tasks.get(i).add(shares.get(i));
+    }
+  }
+
+  void narrow(Assignment narrower) {
+    if (!narrower.equals(assignment)) {
+      assignment = narrower;
+      concludedVersion = -1;
+      for (int i = 0; i < shares.size(); i++) {
+        shares.get(i).narrow(narrower.part(i, shares.size()));
+      }
     }
   }
 

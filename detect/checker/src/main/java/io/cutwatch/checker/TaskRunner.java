@@ -13,6 +13,11 @@ public interface TaskRunner {
   /** Returns once all have ended. If any throws, so does this. */
   void runAll(List<? extends Runnable> tasks);
 
+  /** The same for the tasks that match: the work that more shares would divide. */
+  default void runShards(List<? extends Runnable> tasks) {
+    runAll(tasks);
+  }
+
   /** Has work divided so many ways, and runs it all on the caller's thread. */
   static TaskRunner inOrder(int parallelism) {
     return new TaskRunner() {

@@ -61,7 +61,9 @@ final class Watches {
 
   void add(Assignment assignment) {
     SharedWatch present = watches.get(assignment.key());
-    if (present == null || !present.assignment.equals(assignment)) {
+    if (present != null && present.assignment.contains(assignment)) {
+      present.narrow(assignment);
+    } else {
       // Whole watches come first, since a wide one is the longest task of a step.
       int divided = shards.size() / 2;
       List<ShardTask> tasks =

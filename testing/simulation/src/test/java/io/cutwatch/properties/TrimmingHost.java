@@ -21,6 +21,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Scenario;
@@ -52,12 +53,13 @@ final class TrimmingHost implements Findings {
   }
 
   private static final long MEMORY_BYTES = 1 << 20;
+  private static final int MAX_SHARES = 4;
 
   private final Random random;
   private final Scenario scenario;
   private final Recording recording;
   private final Consumer<Detection> detections;
-  private final int shares;
+  private final List<Share> shares = new ArrayList<>();
   private final Map<Long, Long> confirmed = new LinkedHashMap<>();
   private final Map<String, Arming> watches = new LinkedHashMap<>();
   private final Set<List<String>> committed = new HashSet<>();
@@ -73,6 +75,7 @@ final class TrimmingHost implements Findings {
   private long coveredWatchId;
   private int cutsThatWentBack;
   private boolean hasManyNamesakes;
+  private boolean splits;
   private final List<RunFacts> factsTold = new ArrayList<>();
   private final Set<List<String>> committedAtBase = new HashSet<>();
   private final Map<List<String>, List<List<Long>>> cuts = new HashMap<>();
@@ -91,11 +94,35 @@ final class TrimmingHost implements Findings {
     this.scenario = scenario;
     this.recording = recording;
     this.detections = detections;
-    shares = random.nextInt(4) == 0 ? 2 : 1;
-    for (int share = 0; share < shares; share++) {
+    shares.addAll(Share.WHOLE.split(random.nextInt(4) == 0 ? 2 : 1));
+    for (int share = 0; share < shares.size(); share++) {
       files.add(new MemoryPageFile());
       checkers.add(Checker.at(base, resources(share), this));
     }
+  }
+
+  /** Between its rounds, it now and then splits a share. */
+  void splitShares() {
+    splits = true;
+  }
+
+  /** The heirs go on from the donor's snapshot, and the donor narrows as it runs. */
+  private void split(int donor) {
+    List<Share> parts = shares.get(donor).split(2 + random.nextInt(2));
+    byte[] state = checkers.get(donor).snapshot().finishAndSync();
+    snapshots.put(donor, state);
+    shares.set(donor, parts.get(0));
+    for (Share heir : parts.subList(1, parts.size())) {
+      files.add(files.get(donor).copy());
+      checkers.add(Checker.restore(state, bases(), resources(shares.size()), this));
+      shares.add(heir);
+    }
+    tellAll();
+  }
+
+  /** By watch and instance. */
+  Map<List<String>, List<List<Long>>> cuts() {
+    return cuts;
   }
 
   void trim(Trimming when) {
@@ -160,6 +187,9 @@ final class TrimmingHost implements Findings {
       room = round == rounds || random.nextInt(8) > 0;
       step(round < rounds && random.nextInt(4) == 0 ? 1 : 30);
       makeBase();
+      if (splits && shares.size() < MAX_SHARES && random.nextInt(4) == 0) {
+        split(random.nextInt(shares.size()));
+      }
       room = true;
     }
   }
@@ -171,7 +201,7 @@ final class TrimmingHost implements Findings {
         .forEach(history -> confirmed.put(history.id(), (long) history.bytes().length));
     tell(last);
     step(30);
-    for (int share = 0; share < shares; share++) {
+    for (int share = 0; share < shares.size(); share++) {
       assertThatOneFromTheBasesAgrees(share);
     }
   }
@@ -200,7 +230,7 @@ final class TrimmingHost implements Findings {
         .conclusions()
         .forEach(
             (watch, theirs) -> {
-              Conclusion ours = conclusions.get(watch).get(share);
+              Conclusion ours = conclusions.get(watch).get(shares.get(share).index());
               assertThat(gaps(ours)).as("the gaps of %s", watch).isEqualTo(gaps(theirs));
               assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
             });
@@ -223,7 +253,7 @@ final class TrimmingHost implements Findings {
 
   /** One for each share. */
   List<Conclusion> conclusions(String watch) {
-    assertThat(conclusions.get(watch)).as("conclusions of %s", watch).hasSize(shares);
+    assertThat(conclusions.get(watch)).as("conclusions of %s", watch).hasSameSizeAs(shares);
     return List.copyOf(conclusions.get(watch).values());
   }
 
@@ -321,7 +351,7 @@ final class TrimmingHost implements Findings {
 
   private void followBases() {
     base = bases().oldest();
-    for (int share = 0; share < shares; share++) {
+    for (int share = 0; share < shares.size(); share++) {
       try {
         int way = random.nextInt(5);
         if (way == 0) {
@@ -368,7 +398,10 @@ final class TrimmingHost implements Findings {
     confirmed.forEach(
         (id, length) -> checker.historyGrew(id, length, recording.history(id).aliveMicros(length)));
     checker.factsChanged(facts);
-    watches.values().forEach(arming -> checker.addWatch(new Assignment(arming, share, shares)));
+    Share own = shares.get(share);
+    watches
+        .values()
+        .forEach(arming -> checker.addWatch(new Assignment(arming, own.index(), own.of())));
   }
 
   private void read(long history, long offset, byte[] into, int length) {

@@ -71,7 +71,7 @@ public final class WatchChecker {
   private static final int MAX_SUGGESTIONS = 16;
 
   private final RunIndex run;
-  private final Assignment assignment;
+  private Assignment assignment;
   private final Condition condition;
   private final Effort effort;
   private final Origin origin;
@@ -110,6 +110,17 @@ public final class WatchChecker {
 
   public Assignment assignment() {
     return assignment;
+  }
+
+  /** Gives up the instances that this lacks. What it has stored of them is never used again. */
+  public void narrow(Assignment narrower) {
+    assignment = narrower;
+    context.narrow(narrower);
+  }
+
+  /** Of the history that the index has read, about how much it has yet to go through. */
+  public long lagBytes() {
+    return BYTES_PER_EVENT * matchers.values().stream().mapToLong(Matcher::eventsBehind).sum();
   }
 
   /** Does a slice of work, and returns whether it has more to do at once. */
@@ -282,11 +293,10 @@ public final class WatchChecker {
   }
 
   public WatchProgress progress(long unreadBytes, RunGaps runGaps, Suggestions suggestions) {
-    long lag = unreadBytes;
+    long lag = unreadBytes + lagBytes();
     String waitingFor = recast().waitingFor();
     waitingFor = waitingFor.isEmpty() ? context.outages().waitingFor() : waitingFor;
     for (Matcher matcher : matchers.values()) {
-      lag += BYTES_PER_EVENT * matcher.eventsBehind();
       waitingFor = waitingFor.isEmpty() ? matcher.waitingFor() : waitingFor;
     }
     return new WatchProgress(

@@ -56,6 +56,7 @@ public final class Share {
     return !sharedOut.get(flag) || watch.owns(keyRoute);
   }
 
+  /** Ask again before each try: once the share is narrowed, the tracks of other keys go stale. */
   public boolean owns(Instance instance, Binding binding) {
     return variable == NO_VARIABLE
         ? watch.owns(instance.idHigh())

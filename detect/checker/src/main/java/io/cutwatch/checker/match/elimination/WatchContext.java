@@ -45,7 +45,7 @@ public final class WatchContext {
 
   private final Shard shard;
   private final RunIndex run;
-  private final Assignment assignment;
+  private Assignment assignment;
   private final WallLimits limits;
   private final Findings findings;
   private final Handoffs handoffs;
@@ -162,7 +162,11 @@ public final class WatchContext {
     return assignment;
   }
 
-  /** Whether this shard has the instances with this hash. */
+  public void narrow(Assignment narrower) {
+    assignment = narrower;
+  }
+
+  /** Whether this shard has the instances with this hash. It may give them up between steps. */
   public boolean owns(long hash) {
     return assignment.owns(hash);
   }

@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Term;
@@ -43,6 +44,12 @@ public record Assignment(Arming arming, int share, int shares, int part, int par
   /** What the checker and its findings call it. */
   public String key() {
     return arming.key();
+  }
+
+  /** Whether the other is of the same arming, and has no instance that this lacks. */
+  public boolean contains(Assignment other) {
+    return arming.equals(other.arming)
+        && new Share(share, shares).contains(new Share(other.share, other.shares));
   }
 
   /** One of so many parts of this share. */

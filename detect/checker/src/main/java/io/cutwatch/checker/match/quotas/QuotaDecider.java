@@ -4,6 +4,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
@@ -50,6 +51,7 @@ public final class QuotaDecider implements Decisions {
   private final Pattern pattern;
   private final PendingInstances pendingInstances;
   private final RetryQueues retries;
+  private final Share share;
   private final Demands demands;
   private final LastStartSearch.Tools tools;
   private final boolean counts;
@@ -69,6 +71,7 @@ public final class QuotaDecider implements Decisions {
     effort = watch.shard().effort();
     pendingInstances = new PendingInstances(watch.shard(), pattern);
     retries = new RetryQueues(watch.shard());
+    share = new Share(watch, pattern);
     demands = new Demands(watch.run());
     tools = new LastStartSearch.Tools(context);
     counts =
@@ -153,6 +156,11 @@ public final class QuotaDecider implements Decisions {
   private void decide(long pendingInstance) {
     Binding binding = pendingInstances.binding(pendingInstance);
     var instance = new Instance(pattern, binding);
+    if (!share.owns(instance, binding)) {
+      unfinished = NULL;
+      pendingInstances.close(pendingInstance);
+      return;
+    }
     Sweep own = pendingInstance == unfinished ? sweep : begin(pendingInstance, instance);
     unfinished = NULL;
     if (own == null) {

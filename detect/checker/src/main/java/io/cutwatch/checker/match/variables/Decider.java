@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Elimination.Outcome;
 import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
@@ -38,6 +39,7 @@ final class Decider implements Decisions {
   private final WatchContext watch;
   private final Effort effort;
   private final Pattern pattern;
+  private final Share share;
   private final KeyIndex index;
   private final ToLongFunction<Timeline> indexedThrough;
   private final PendingInstances pendingInstances;
@@ -55,6 +57,7 @@ final class Decider implements Decisions {
     this.indexedThrough = indexedThrough;
     effort = watch.shard().effort();
     pendingInstances = new PendingInstances(watch.shard(), pattern);
+    share = new Share(watch, pattern);
     retries = new RetryQueues(watch.shard());
     elimination = new Elimination(watch);
   }
@@ -111,7 +114,11 @@ final class Decider implements Decisions {
       if (pendingInstances.isPending(pendingInstance)) {
         Binding binding = pendingInstances.binding(pendingInstance);
         Instance instance = new Instance(pattern, binding);
-        decide(instance, binding, pendingInstance, resume(instance, pendingInstance));
+        if (share.owns(instance, binding)) {
+          decide(instance, binding, pendingInstance, resume(instance, pendingInstance));
+        } else {
+          pendingInstances.close(pendingInstance);
+        }
       }
     }
     return effort.exhausted();
