@@ -6,6 +6,7 @@ import static io.cutwatch.history.HistoryFormat.DAMAGE;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.GAP_AT_END;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
+import static io.cutwatch.history.HistoryFormat.OPEN;
 import static io.cutwatch.history.HistoryFormat.SKIP;
 import static io.cutwatch.history.HistoryFormat.TAINT;
 
@@ -44,7 +45,7 @@ final class Moment {
 
   long mostPosition;
 
-  /** The wall time of the latest event. */
+  /** The wall time of the latest event, or else of the opening. */
   long wall = NO_WALL;
 
   Moment copy() {
@@ -94,7 +95,7 @@ final class Moment {
       eventTime = record.time();
       eventWall = record.wall();
     }
-    wall = record.position() > leastPosition ? record.wall() : wall;
+    wall = type == OPEN || record.position() > leastPosition ? record.wall() : wall;
     leastPosition = record.position();
     return true;
   }
