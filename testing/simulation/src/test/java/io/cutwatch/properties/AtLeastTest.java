@@ -60,7 +60,7 @@ class AtLeastTest {
     assertThat(neverHeld.sum()).isGreaterThan(100);
   }
 
-  private void requireFirstEachTime(Scenario scenario, StampKind kind, long seed) {
+  void requireFirstEachTime(Scenario scenario, StampKind kind, long seed) {
     var trial = new Trial(scenario, Recording.of(scenario, kind), Oracle::answers);
     Random random = Seeds.random(seed);
     trial.play(random, 1, trial::requireFirst);

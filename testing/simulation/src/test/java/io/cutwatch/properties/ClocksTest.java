@@ -32,6 +32,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The checker sees the times of hosts whose clocks differ, and the oracle the true ones. Each
@@ -43,6 +44,7 @@ class ClocksTest {
   private final LongAdder gaps = new LongAdder();
   private final LongAdder neverHeld = new LongAdder();
   private boolean setsAClock;
+  private boolean hasOneHost;
 
   @ParameterizedTest
   @EnumSource
@@ -73,6 +75,18 @@ class ClocksTest {
     withVariablesOrWithout(kind);
     withAtLeast(kind);
     withOutages(kind);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withLocksAndSemaphores(boolean alone) {
+    hasOneHost = alone;
+    Seeds.check(
+        100,
+        seed -> withLimits(TimedHoldsTest.withVariables(seed, 120), seed),
+        (scenario, seed) -> new Trial(scenario, StampKind.DIRECT, Seeds.random(seed)).run());
+    assertThat(detections.sum()).isGreaterThan(100);
+    assertThat(neverHeld.sum()).isGreaterThan(100);
   }
 
   private static Shape shapeOf(long seed) {
@@ -129,7 +143,7 @@ class ClocksTest {
           trouble == 0
               ? new Breach(Long.MIN_VALUE, Long.MAX_VALUE, "far off")
               : new Breach(from, from + random.nextInt(200), "idle");
-      boolean alone = setsAClock && trouble > 2;
+      boolean alone = hasOneHost || (setsAClock && trouble > 2);
       Skew skew =
           alone
               ? Skew.ofOneHost(truth.roster())

@@ -98,7 +98,7 @@ class SharedHoldsTest {
         (scenario, seed) -> WholeHistoryTest.agreesWithOracle(scenario, kind, seed));
   }
 
-  private static Scenario generate(long seed, Rules rules, List<Watch> watches) {
+  static Scenario generate(long seed, Rules rules, List<Watch> watches) {
     return new Scenario(new Server(seed, rules).play(), watches);
   }
 
