@@ -27,10 +27,10 @@ fb3e fb40-fb41 fb43-fb44 fb46-fb4e fe20-fe2f 101fd 102e0 10376-1037a 10a0d-10a0f
 """
 
 _SPANS = ("-".join("\\U" + code.zfill(8) for code in span.split("-")) for span in _RANGES.split())
-_STRETCH = re.compile(f"[{''.join(_SPANS)}]+")
+STRETCH = re.compile(f"[{''.join(_SPANS)}]+")
 
 
 def nfc(text: str) -> str:
     if text.isascii():
         return text
-    return _STRETCH.sub(lambda stretch: unicodedata.normalize("NFC", stretch[0]), text)
+    return STRETCH.sub(lambda stretch: unicodedata.normalize("NFC", stretch[0]), text)

@@ -16,7 +16,13 @@
         <include>LICENSE</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>clients/go/**</include>
+        <include>clients/python/**</include>
       </includes>
+      <excludes>
+        <exclude>**/__pycache__/**</exclude>
+        <exclude>**/.*/**</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}/slim</directory>

@@ -3,10 +3,12 @@ package io.cutwatch.probe;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.probe.spool.Spool;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,7 +18,8 @@ import java.util.stream.Stream;
  */
 enum Application {
   JAVA,
-  PYTHON;
+  PYTHON,
+  GO;
 
   static final int CHANGES = 100_000;
 
@@ -47,6 +50,15 @@ enum Application {
     }
   }
 
+  static boolean isInstalled(String program) {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .anyMatch(directory -> Files.isExecutable(Path.of(directory, program)));
+  }
+
+  Stream<StampKind> stampKinds() {
+    return this == GO ? Stream.of(StampKind.DIRECT) : Stream.of(StampKind.values());
+  }
+
   /** Runs some other class of the tests. */
   static Process startJvm(Class<?> main, String... arguments) throws IOException {
     List<String> words = new ArrayList<>(javaCommand(main));
@@ -72,15 +84,17 @@ enum Application {
   Process launch(Path root, String... wrapper) throws IOException {
     List<String> words = new ArrayList<>(List.of(wrapper));
     words.addAll(
-        this == JAVA
-            ? javaCommand(Application.class)
-            : List.of("python3", "-c", SCRIPT, Integer.toString(CHANGES)));
+        switch (this) {
+          case JAVA -> javaCommand(Application.class);
+          case PYTHON -> List.of("python3", "-c", SCRIPT, Integer.toString(CHANGES));
+          case GO -> List.of(GoProbeTest.puppet(), "read-spool", "ready", "toggle " + CHANGES);
+        });
     return launch(root, words);
   }
 
   /** Runs a command in this language, with the spool in its environment. */
   Process launch(Path root, List<String> words) throws IOException {
-    assumeTrue(this == JAVA || PythonProbeTest.isPythonInstalled());
+    assumeTrue(this != PYTHON || isInstalled("python3"));
     ProcessBuilder command = new ProcessBuilder(words);
     command.environment().put("PYTHONPATH", PythonProbeTest.CLIENT.toString());
     command.environment().put(ProbeBuilder.RUN_VARIABLE, Shipment.RUN);

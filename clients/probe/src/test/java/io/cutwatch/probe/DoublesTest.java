@@ -22,7 +22,7 @@ class DoublesTest {
 
   static Stream<Arguments> languagesAndStamps() {
     return Stream.of(Application.values())
-        .flatMap(each -> Stream.of(StampKind.values()).map(kind -> Arguments.of(each, kind)));
+        .flatMap(each -> each.stampKinds().map(kind -> Arguments.of(each, kind)));
   }
 
   /** The first restart is held up before it ends the copy, as by a sealer. */

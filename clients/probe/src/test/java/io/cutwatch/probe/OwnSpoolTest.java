@@ -46,6 +46,10 @@ class OwnSpoolTest {
     "JAVA,JAVA,true",
     "JAVA,PYTHON,false",
     "JAVA,PYTHON,true",
+    "JAVA,GO,false",
+    "JAVA,GO,true",
+    "GO,JAVA,false",
+    "GO,GO,false",
     "PYTHON,JAVA,false",
     "PYTHON,PYTHON,false"
   })

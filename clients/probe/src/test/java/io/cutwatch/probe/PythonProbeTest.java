@@ -8,13 +8,11 @@ import io.cutwatch.probe.internal.Unicode13;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolReader;
 import io.cutwatch.probe.spool.SpoolReader.State;
-import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.Normalizer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -50,12 +48,7 @@ class PythonProbeTest {
 
   @BeforeAll
   static void needsPython() {
-    assumeTrue(isPythonInstalled(), "python3 is not installed");
-  }
-
-  static boolean isPythonInstalled() {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "python3")));
+    assumeTrue(Application.isInstalled("python3"), "python3 is not installed");
   }
 
   @AfterEach

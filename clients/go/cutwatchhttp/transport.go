@@ -1,0 +1,69 @@
+package cutwatchhttp
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"sync"
+
+	"cutwatch"
+)
+
+// Transport stamps each request that base sends, and accepts each response, redirects included.
+// A nil base is http.DefaultTransport.
+func Transport(probe *cutwatch.Probe, base http.RoundTripper) http.RoundTripper {
+	if base == nil {
+		base = http.DefaultTransport
+	}
+	if !probe.Enabled() {
+		return base
+	}
+	return &transport{probe: probe, base: base}
+}
+
+type transport struct {
+	probe           *cutwatch.Probe
+	base            http.RoundTripper
+	stampingServers sync.Map
+}
+
+func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.base.RoundTrip(t.stamped(request))
+	if err != nil {
+		// A refused or closed connection is the server's doing. A timeout or a cancellation is not.
+		if !os.IsTimeout(err) && !errors.Is(err, context.Canceled) {
+			t.probe.AcceptLost()
+		}
+		return response, err
+	}
+	message := accept(t.probe, response.Header)
+	message.pieceArrived() // A server may send the headers long after it has fixed them.
+	_, hasStampedBefore := t.stampingServers.Load(request.URL.Host)
+	if message.stamped && !hasStampedBefore {
+		t.stampingServers.Store(request.URL.Host, nil)
+	} else if !message.stamped && (hasStampedBefore || response.StatusCode == http.StatusInternalServerError) {
+		t.probe.AcceptLost() // Something has answered past the server's adapter.
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols { // That body is the connection itself.
+		response.Body = message.accepting(response.Body)
+	}
+	return response, nil
+}
+
+// stamped makes no deep copy, since the caller may fill in the trailers later.
+func (t *transport) stamped(request *http.Request) *http.Request {
+	copied := *request
+	if copied.Header = request.Header.Clone(); copied.Header == nil {
+		copied.Header = http.Header{}
+	}
+	copied.Header.Del(targetHeader)
+	isSettled := request.Body == nil || request.Body == http.NoBody || request.GetBody != nil
+	putStamp(t.probe, copied.Header, isSettled)
+	return &copied
+}
+
+// CloseIdleConnections is what http.Client's method of that name looks for.
+func (t *transport) CloseIdleConnections() {
+	(&http.Client{Transport: t.base}).CloseIdleConnections()
+}

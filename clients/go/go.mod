@@ -1,0 +1,3 @@
+module cutwatch
+
+go 1.19

@@ -1,0 +1,131 @@
+package history
+
+import "cutwatch/internal/format"
+
+// A program may raise keys and never lower them, so only this much is remembered. Holds always are.
+const (
+	maxTrueKeys     = 1 << 15
+	maxTrueKeyBytes = 1 << 20
+)
+
+type flagTable struct {
+	byName             map[string]*Flag
+	inOrder            []*Flag
+	trueKeys, keyBytes int
+	forgotKeys         bool
+	// The history says that keys were forgotten, or will at the end of its present gap.
+	ownedUpToForgetting bool
+	changedAfterClose   bool
+}
+
+// A Flag is all the flags of one name: that with no key, and one for each key.
+type Flag struct {
+	recorder   *Recorder
+	name       string
+	number     uint64
+	keyless    claims
+	byKey      map[format.Key]claims
+	forgotKeys bool
+}
+
+// claims are what keeps a flag true: a bit for a plain raise, and above it a count of holds.
+type claims uint64
+
+const plainRaise, oneHold claims = 1, 2
+
+// Flag declares a name, or finds it again.
+func (r *Recorder) Flag(name string) *Flag {
+	name = format.Storable(name)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	flag := r.flags.byName[name]
+	if flag == nil {
+		flag = &Flag{recorder: r, name: name, number: none, byKey: map[format.Key]claims{}}
+		r.flags.byName[name], r.flags.inOrder = flag, append(r.flags.inOrder, flag)
+		flag.declare()
+	}
+	return flag
+}
+
+func (f *Flag) declare() {
+	if r := f.recorder; f.number == none && !r.closed {
+		f.number = r.out.flag(f.name)
+		r.commit()
+	}
+}
+
+// Set makes or withdraws the plain raise.
+func (f *Flag) Set(key format.Key, value bool, note string) {
+	note = format.Storable(note)
+	r := f.recorder
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	before := f.claimsOn(key)
+	isUnlistedKey := before == 0 && key != format.NoKey
+	switch {
+	case isUnlistedKey && value && !r.flags.hasRoomFor(key):
+		f.forgotKeys, r.flags.forgotKeys = true, true
+		f.record(key, true, note)
+	case isUnlistedKey && !value && f.forgotKeys:
+		f.record(key, false, note)
+	case value:
+		f.update(key, before, before|plainRaise, note)
+	default:
+		f.update(key, before, before&^plainRaise, note)
+	}
+}
+
+func (t *flagTable) hasRoomFor(key format.Key) bool {
+	return t.trueKeys < maxTrueKeys && t.keyBytes+key.TextBytes() <= maxTrueKeyBytes
+}
+
+func (f *Flag) claimsOn(key format.Key) claims {
+	if key == format.NoKey {
+		return f.keyless
+	}
+	return f.byKey[key]
+}
+
+func (f *Flag) update(key format.Key, before, after claims, note string) {
+	switch {
+	case key == format.NoKey:
+		f.keyless = after
+	case after == 0:
+		delete(f.byKey, key)
+	default:
+		f.byKey[key] = after
+	}
+	if rise := int(bitIf(after != 0, 1)) - int(bitIf(before != 0, 1)); rise != 0 {
+		f.recorder.flags.trueKeys += rise
+		f.recorder.flags.keyBytes += rise * key.TextBytes()
+		f.record(key, after != 0, note)
+	}
+}
+
+func (f *Flag) record(key format.Key, value bool, note string) {
+	if r := f.recorder; !r.closed {
+		r.doubtUnseen()
+		r.out.change(f.number, key, value, note)
+		r.commit()
+	} else if !r.flags.changedAfterClose {
+		r.flags.changedAfterClose = true
+		r.clock.Store(none)
+		r.out.sink.SetUnrecorded(true)
+	}
+}
+
+func (r *Recorder) raiseTrueFlags() {
+	for _, flag := range r.flags.inOrder {
+		raise := func(key format.Key) {
+			r.out.change(flag.number, key, true, "")
+			r.commit() // They may not all fit in the slots, and only what is committed can leave those.
+		}
+		if flag.keyless != 0 {
+			raise(format.NoKey)
+		}
+		for key := range flag.byKey {
+			raise(key)
+		}
+	}
+	r.out.event(typeResume, bitIf(r.flags.forgotKeys, resumeKeysMissing))
+}

@@ -1,0 +1,96 @@
+//go:build linux
+
+package spool
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sort"
+
+	"cutwatch/internal/format"
+)
+
+// A predecessor is a history that a process may continue, with its header as it was found.
+type predecessor struct {
+	image
+	path string
+}
+
+// predecessors come last alive first, since the newest may be a second copy that came and went.
+func (o *opener) predecessors() (found []predecessor, err error) {
+	name := format.HashName(o.origin.Process)
+	ids, err := o.index.histories(name)
+	for id := range ids {
+		path := o.index.mainFile(name, id)
+		header, err := readHeader(path)
+		if err != nil {
+			return nil, err
+		}
+		if header != nil && o.canContinue(header) {
+			found = append(found, predecessor{header, path})
+		}
+	}
+	sort.Slice(found, func(i, j int) bool {
+		a, b := found[i].lastAliveMicros(), found[j].lastAliveMicros()
+		return a > b || a == b && found[i].path > found[j].path
+	})
+	return found, err
+}
+
+func (o *opener) canContinue(m image) bool {
+	return string(m[:len(magic)]) == magic && 1 <= m.half(versionAt) && m.half(versionAt) <= version &&
+		m.half(kindAt) == directKind && m.hasText(processAt, o.origin.Process) && o.boot.hasWritten(m)
+}
+
+// readHeader gives nil if the file is missing or cut short. It tries the archive second, so that a
+// file on its way there is found in one place or the other.
+func readHeader(path string) (image, error) {
+	if header, err := readHeaderAt(path, fileBytes); header != nil || err != nil {
+		return header, err
+	}
+	return readHeaderAt(archived(path), headerBytes)
+}
+
+func readHeaderAt(path string, leastSize int64) (header image, err error) {
+	err = withFile(path, os.O_RDONLY, func(file *os.File) error {
+		size, err := file.Seek(0, io.SeekEnd)
+		if size >= leastSize {
+			header = make(image, headerBytes)
+			_, err = file.ReadAt(header, 0)
+		}
+		return err
+	})
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return header, err
+}
+
+// doublesOf gives the others that may have been the process: each forked child that outlived it, as
+// a daemon does, and the newest copy, which may have replaced it.
+func doublesOf(taken int, all []predecessor) (doubles []predecessor) {
+	newest := taken
+	for i, other := range all {
+		if other.isSet(forkedAt) {
+			if other.lastAliveMicros() > all[taken].lastAliveMicros() {
+				doubles = append(doubles, other)
+			}
+		} else if i > taken && other.load(createdAt) > all[newest].load(createdAt) {
+			newest = i
+		}
+	}
+	if newest != taken {
+		doubles = append(doubles, all[newest])
+	}
+	return doubles
+}
+
+// mayHaveDied is for one whose lock could not be had.
+func (p predecessor) mayHaveDied(owner owner) bool {
+	if owner != unknownOwner {
+		return false
+	}
+	now, err := readHeader(p.path)
+	return err != nil || now == nil || now.lastAliveMicros() <= p.lastAliveMicros()
+}

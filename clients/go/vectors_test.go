@@ -1,0 +1,116 @@
+package cutwatch
+
+import (
+	"encoding/hex"
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"cutwatch/internal/format"
+	"cutwatch/internal/history"
+)
+
+type memorySink struct {
+	history.Sink
+	full    bool
+	written []byte
+}
+
+func (s *memorySink) HasRoom(int, bool) bool { return !s.full }
+func (s *memorySink) HasRecovered() bool     { return !s.full }
+func (s *memorySink) Append(record []byte)   { s.written = append(s.written, record...) }
+func (*memorySink) Commit(*history.State)    {}
+func (*memorySink) MarkTiming()              {}
+func (*memorySink) BeginEnding() bool        { return false }
+func (*memorySink) WasStampLost() bool       { return false }
+func (*memorySink) Close()                   {}
+
+type scripted struct {
+	Probe
+	sink memorySink
+	keys format.RunKeys
+	wall int64
+}
+
+// play gives the stamp that the operation makes, or else what it adds to the history.
+func (p *scripted) play(name, operation string, arguments []string) string {
+	arguments = append(arguments, "")
+	switch operation {
+	case "stamp":
+		return hex.EncodeToString(p.Stamp())
+	case "text-stamp":
+		return p.StampText()
+	case "open":
+		p.keys, p.wall = format.KeysOf(arguments[0]), must(strconv.ParseInt(arguments[3], 10, 64))
+		id := must(strconv.ParseUint(arguments[2], 16, 64))
+		p.recorder = history.NewRecorder(arguments[0], id, &p.sink, history.State{}, func() int64 { return p.wall })
+		p.recorder.Open(history.Origin{Process: name, Host: "h"}, false)
+	case "wall":
+		p.wall = must(strconv.ParseInt(arguments[0], 10, 64))
+	case "set":
+		if flag, key, keyed := strings.Cut(strings.TrimSuffix(arguments[0], "]"), "["); keyed {
+			p.KeyedFlag(flag).SetWithNote(key, arguments[1] == "true", arguments[2])
+		} else {
+			p.Flag(flag).SetWithNote(arguments[1] == "true", arguments[2])
+		}
+	case "accept":
+		p.Accept(must(hex.DecodeString(arguments[0])))
+	case "text-accept":
+		p.AcceptText(arguments[0])
+	case "accept-lost":
+		p.AcceptLost()
+	case "space-out":
+		p.sink.full = true
+		p.Accept(p.keys.AppendStamp(nil, 1, 0)) // Only a PEER, which finds no room.
+	case "space-back":
+		p.sink.full = false
+		p.recorder.Resume()
+	case "restart":
+		p.recorder.Restart(false)
+	case "close":
+		p.Close()
+	default:
+		return "an unknown operation"
+	}
+	written := hex.EncodeToString(p.sink.written)
+	p.sink.written = nil
+	return written
+}
+
+func TestEveryVectorOfADirectProbeGivesItsBytes(t *testing.T) {
+	page, played := string(must(os.ReadFile("../../docs/formats.md"))), 0
+	for _, script := range regexp.MustCompile("(?s)```vectors\n(.*?)\n```").FindAllStringSubmatch(page, -1) {
+		processes := map[string]*scripted{}
+		for _, line := range strings.Split(script[1], "\n") {
+			operation, want, _ := strings.Cut(line, "=")
+			words, got := strings.Fields(operation), ""
+			if words[1] == "open" && words[3] == "direct" {
+				processes[words[0]] = &scripted{}
+			}
+			if words[0] == "hash" {
+				seed := must(strconv.ParseUint(words[1], 10, 64))
+				got = fmt.Sprintf("%016x", format.Hash(seed, []byte(strings.Join(words[2:], ""))))
+			} else if process := processes[words[0]]; process != nil {
+				got = process.play(words[0], words[1], words[2:])
+			} else {
+				continue
+			}
+			if played++; got != strings.TrimSpace(want) {
+				t.Errorf("%s\ngave %s", line, got)
+			}
+		}
+	}
+	if played < 45 {
+		t.Errorf("found only %d vectors", played)
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
