@@ -10,6 +10,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
@@ -244,6 +245,32 @@ class DifferingClocksTest {
   void aCountedCutIsOfTheProcessesThatHadAppeared() {
     assertThat(countedCut(false)).containsExactly("a", "b");
     assertThat(countedCut(true)).containsExactly("a", "c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, b", "false, c"})
+  void andOfThoseOnTheRosterUnlessNoHostHasStartedThem(boolean started, String second) {
+    var run = new ScriptedRun("AT LEAST 2 up@*");
+    ScriptedProbe[] all = {run.openLive("a"), run.openLive("b", "late"), run.openLive("c")};
+    run.goBy(SOUND);
+    run.answerRoll(0);
+    for (int i = 0; i < all.length; i++) {
+      all[i].setWall(1 + i);
+      all[i].probe().flag("up").set(true);
+    }
+    run.sight(FIVE_MINUTES, all[0], all[2]);
+    assertThat(run.detections).isEmpty();
+
+    if (started) {
+      run.sight(FIVE_MINUTES, all);
+    } else {
+      run.answerRoll(FIVE_MINUTES, all[0], all[2]);
+    }
+
+    assertThat(run.detections)
+        .flatMap(Detection::cut)
+        .map(CutEntry::process)
+        .containsExactly("a", second);
   }
 
   private static List<String> countedCut(boolean secondIsLate) {

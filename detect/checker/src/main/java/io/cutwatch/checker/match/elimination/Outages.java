@@ -125,6 +125,11 @@ public final class Outages {
     return lives.unheardBy(allHere ? wallMicros : Clocks.FOREVER);
   }
 
+  /** Whether every host has shown which processes it had started by this time. */
+  public boolean knowsEveryLifeBy(long wallMicros) {
+    return lives.unheardBy(wallMicros) == null;
+  }
+
   /** A host that holds an outage up by not answering the roll call, or nothing. */
   public String waitingFor() {
     return lives.waitingFor();

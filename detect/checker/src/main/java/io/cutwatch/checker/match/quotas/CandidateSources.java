@@ -23,6 +23,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The intervals that could meet the demands of one instance, as the index has them now. */
@@ -133,27 +134,41 @@ final class CandidateSources {
   }
 
   /**
-   * Whether no process that has appeared can yet show a start at this wall time or before. In a
-   * breach, a clock may take any time to get there, so nothing waits for that.
+   * Whether no process that has appeared, or is on the roster, can yet show a start at this wall
+   * time or before. In a breach, a clock may take any time to get there, so nothing waits for that.
    */
   boolean isKnownThrough(long wall) {
     return isAllRead()
         || !watch.run().clocks().breachesIn(wall, wall).isEmpty()
         || (watch.run().all().stream()
                 .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
-            && all().allMatch(source -> isKnownThrough(wall, source)));
+            && all().allMatch(source -> isKnownThrough(wall, source))
+            && (absent().findAny().isEmpty() || watch.outages().knowsEveryLifeBy(wall)));
+  }
+
+  /** The names on the roster that could take part, and have neither a history nor a loss. */
+  private Stream<String> absent() {
+    RunIndex run = watch.run();
+    return Objects.requireNonNullElse(run.facts().roster(), List.<String>of()).stream()
+        .filter(name -> run.named(name).isEmpty())
+        .filter(watch.origin().participants()::admits)
+        .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)));
   }
 
   /** In plain words, what a match whose last start is at this wall time waits for. */
   String awaitedFor(long wall) {
     String whom =
-        all()
-            .filter(source -> !source.process.isScripted() && !isKnownThrough(wall, source))
-            .map(source -> "process " + source.process.process())
+        Stream.concat(
+                all()
+                    .filter(source -> !source.process.isScripted() && !isKnownThrough(wall, source))
+                    .map(source -> source.process.process()),
+                absent())
             .findFirst()
             .map(
                 process ->
-                    process + " to be seen after a match, or given up by `abandon --process`")
+                    "process "
+                        + process
+                        + " to be seen after a match, or given up by `abandon --process`")
             .orElse("every process to get past a match");
     return whom + ", in case it has an earlier match";
   }
