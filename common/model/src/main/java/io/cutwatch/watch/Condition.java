@@ -1,6 +1,7 @@
 package io.cutwatch.watch;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed condition: every term holds at once, under a binding that meets the constraints. */
@@ -23,6 +24,22 @@ public record Condition(
     return term.appliesTo(process)
         && restrictions.stream()
             .allMatch(each -> !each.variable.equals(term.process()) || each.glob.matches(process));
+  }
+
+  /** All that a process must match to stand for the operand. None if every process can. */
+  public List<Glob> globsOf(Operand process) {
+    Stream<Glob> all;
+    if (process instanceof Name name) {
+      all = Stream.of(new Glob(List.of(name.text())));
+    } else if (process instanceof Variable) {
+      all =
+          restrictions.stream()
+              .filter(each -> each.variable.equals(process))
+              .map(Restriction::glob);
+    } else {
+      all = Stream.of(process instanceof AtLeast some ? some.glob() : (Glob) process);
+    }
+    return all.filter(glob -> !glob.equals(Glob.ANY)).toList();
   }
 
   /**

@@ -5,6 +5,8 @@ import java.util.stream.Collectors;
 
 /** The processes of an ALL term: these literal pieces, with any text between neighbours. */
 public record Glob(List<String> pieces) implements Operand {
+  public static final Glob ANY = new Glob(List.of("", ""));
+
   public boolean matches(String process) {
     String first = pieces.get(0);
     if (pieces.size() == 1) {

@@ -327,6 +327,11 @@ public final class Checker {
     return shards.stream().mapToLong(task -> task.effort.total()).sum();
   }
 
+  /** How many turns its watches have had. */
+  public long turnsTaken() {
+    return shards.stream().mapToLong(ShardTask::turnsTaken).sum();
+  }
+
   public WatchProgress progress(String watch) {
     return watches.get(watch).progress(run.lagBytes(), gaps(), new Suggestions(run));
   }

@@ -7,10 +7,19 @@ import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Scratch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Gives the shares of one {@link Shard} their turns, for one step. */
+/**
+ * Gives the shares of one {@link Shard} their turns. One with nothing to do sleeps, and costs a
+ * step nothing.
+ */
 final class ShardTask implements Runnable {
   /** A share's turn is a few milliseconds at least. */
   private static final long MIN_TURN_EFFORT = 200_000;
@@ -33,19 +42,27 @@ final class ShardTask implements Runnable {
   /** A share that finds a match for less than this is in a flood. */
   private static final long FLOOD_EFFORT_PER_MATCH = 20_000;
 
-  private static final class Turn {
+  /** A share that sleeps still gets a turn so often, to keep its cursors in the index's windows. */
+  private static final long NAP_NANOS = 250_000_000;
+
+  private final class Turn {
+    final AtomicBoolean asleep = new AtomicBoolean();
     final WatchChecker share;
-    boolean busy = true;
     long levelAtRecords;
     long effortSinceLevel;
     long matchesSinceLevel;
 
     /** The share began far behind, and has yet to catch up. */
-    boolean late;
+    boolean late = run.recordsRead() > RECORDS_BEFORE_LATE;
 
-    Turn(WatchChecker share, boolean late) {
-      this.share = share;
-      this.late = late;
+    Turn(Scratch scratch, Function<Shard, WatchChecker> maker) {
+      share = maker.apply(new Shard(run, scratch, effort, handoffs, this::wake));
+    }
+
+    void wake() {
+      if (asleep.get() && asleep.getAndSet(false)) {
+        woken.add(this);
+      }
     }
   }
 
@@ -54,8 +71,17 @@ final class ShardTask implements Runnable {
   private final RunIndex run;
   private final Handoffs handoffs;
   private final List<Turn> turns = new ArrayList<>();
-  private int next;
+
+  // A turn that is not asleep is in one of these.
+  private final Queue<Turn> woken = new ConcurrentLinkedQueue<>();
+  private final Queue<Turn> level = new ArrayDeque<>();
+  private final Queue<Turn> behind = new ArrayDeque<>();
+
+  private long outlineVersion;
+  private int nextRoused;
+  private long rousedNanos;
   private long nowNanos;
+  private long turnsTaken;
   private long recordsAtLastStep;
   private long turnEffort = MIN_TURN_EFFORT;
   private boolean busy;
@@ -68,17 +94,17 @@ final class ShardTask implements Runnable {
     handoffs = new Handoffs(run, effort);
   }
 
-  /** For the share that has this scratch. */
-  Shard shard(Scratch scratch) {
-    return new Shard(run, scratch, effort, handoffs);
-  }
-
-  void add(WatchChecker share) {
-    turns.add(new Turn(share, run.recordsRead() > RECORDS_BEFORE_LATE));
+  WatchChecker add(Scratch scratch, Function<Shard, WatchChecker> maker) {
+    var turn = new Turn(scratch, maker);
+    turns.add(turn);
+    (turn.late ? behind : level).add(turn);
+    return turn.share;
   }
 
   void remove(WatchChecker share) {
-    turns.removeIf(turn -> turn.share == share);
+    Turn removed = turns.stream().filter(turn -> turn.share == share).findAny().orElseThrow();
+    removed.asleep.set(false);
+    List.of(turns, woken, level, behind).forEach(each -> each.remove(removed));
   }
 
   int size() {
@@ -98,28 +124,53 @@ final class ShardTask implements Runnable {
       turnEffort = Math.max(MIN_TURN_EFFORT, TURN_EFFORT_PER_RECORD * newRecords);
     }
     long stop = effort.total() + TURNS_PER_STEP * turnEffort;
-    int left = turns.size();
-    for (; left > 0 && effort.total() < stop; left--) {
-      next = (next + 1) % turns.size();
-      take(turns.get(next), turnEffort);
+    rouse();
+    for (Turn turn; (turn = woken.poll()) != null; level.add(turn)) {
+      turn.levelAtRecords = recordsAtLastStep - newRecords;
     }
-    busy = false;
-    holdsReading = false;
-    for (int i = 1; i <= turns.size(); i++) {
-      Turn turn = turns.get((next + i) % turns.size());
-      turn.busy |= i <= left;
-      busy |= turn.busy;
-      holdsReading |= turn.busy && isWorthWaitingFor(turn, stride);
+    // Those that keep up go first, however many others are costly.
+    int left = level.size();
+    int leftBehind = behind.size();
+    for (; left > 0 && effort.total() < stop; left--) {
+      take(level.remove());
+    }
+    for (boolean room = true; leftBehind-- > 0 && room; room = effort.total() < stop) {
+      take(behind.remove());
+    }
+    busy = left > 0 || !behind.isEmpty() || !woken.isEmpty();
+    holdsReading =
+        busy
+            && Stream.concat(level.stream().limit(left), behind.stream())
+                .anyMatch(turn -> isWorthWaitingFor(turn, stride));
+  }
+
+  /** Wakes all shares if the run has changed for all, and otherwise those whose nap is over. */
+  private void rouse() {
+    long due = Math.min(NAP_NANOS, Math.abs(nowNanos - rousedNanos)) * turns.size() / NAP_NANOS;
+    if (outlineVersion != run.outlineVersion() || (run.facts().finished() && !run.hasBacklog())) {
+      outlineVersion = run.outlineVersion();
+      due = turns.size();
+    }
+    for (; due > 0; due--) {
+      rousedNanos = nowNanos;
+      nextRoused = (nextRoused + 1) % turns.size();
+      turns.get(nextRoused).wake();
     }
   }
 
-  private void take(Turn turn, long allowed) {
+  private void take(Turn turn) {
     long before = effort.total();
     long matchesBefore = effort.matches();
-    turn.busy = turn.share.step(nowNanos, allowed);
+    turnsTaken++;
+    boolean more = turn.share.step(nowNanos, turnEffort);
     turn.matchesSinceLevel += effort.matches() - matchesBefore;
     turn.effortSinceLevel += effort.total() - before;
-    if (!turn.busy) {
+    if (!more && turn.share.maySleep()) {
+      turn.asleep.set(true);
+    } else {
+      (more ? behind : level).add(turn);
+    }
+    if (!more) {
       turn.levelAtRecords = run.recordsRead();
       turn.effortSinceLevel = 0;
       turn.matchesSinceLevel = 0;
@@ -132,12 +183,16 @@ final class ShardTask implements Runnable {
    * anyway, in a flood, or added late, must not hold up the others.
    */
   private boolean isWorthWaitingFor(Turn turn, int stride) {
-    long behind = run.recordsRead() - turn.levelAtRecords;
+    long records = run.recordsRead() - turn.levelAtRecords;
     return !turn.late
         && turn.matchesSinceLevel * FLOOD_EFFORT_PER_MATCH <= turn.effortSinceLevel
-        && behind > MAX_RECORDS_BEHIND * stride
-        && behind < 4 * MAX_RECORDS_BEHIND * stride
-        && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * behind;
+        && records > MAX_RECORDS_BEHIND * stride
+        && records < 4 * MAX_RECORDS_BEHIND * stride
+        && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * records;
+  }
+
+  long turnsTaken() {
+    return turnsTaken;
   }
 
   /** Whether a share has more to do at once. */

@@ -33,10 +33,9 @@ final class SharedWatch {
     this.tasks = tasks;
     for (ShardTask task : tasks) {
       Assignment part = assignment.part(shares.size(), tasks.size());
-      shares.add(new WatchChecker(task.shard(scratches.apply(task.pager)), part, base, findings));
-    }
-    for (int i = 0; i < shares.size(); i++) {
-      tasks.get(i).add(shares.get(i));
+      shares.add(
+          task.add(
+              scratches.apply(task.pager), shard -> new WatchChecker(shard, part, base, findings)));
     }
   }
 

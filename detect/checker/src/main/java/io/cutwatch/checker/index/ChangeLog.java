@@ -1,6 +1,8 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.history.HistoryDecoder;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The latest events of one flag, in the order in which they were read. A share follows the logs of
@@ -27,7 +29,9 @@ public final class ChangeLog {
   private final int flag;
   private final HeapAllowance.Lease heap;
   private long[] words = {};
-  private int followers;
+
+  /** What wakes each. */
+  private final List<Runnable> followers = new ArrayList<>(1);
 
   // Counted in words.
   private long first;
@@ -43,13 +47,17 @@ public final class ChangeLog {
     this.heap = heap;
   }
 
-  Reader follow() {
-    followers++;
-    return new Reader();
+  Reader follow(Runnable wake, Runnable closed) {
+    followers.add(wake);
+    return new Reader(
+        () -> {
+          followers.remove(wake);
+          closed.run();
+        });
   }
 
   boolean isFollowed() {
-    return followers > 0;
+    return !followers.isEmpty();
   }
 
   /** Gives back the room that nothing has needed since the last call. */
@@ -66,6 +74,7 @@ public final class ChangeLog {
     if (step != stepNumber) {
       step = stepNumber;
       endAtStep = end;
+      followers.forEach(Runnable::run);
     }
     long wanted = STEPS_KEPT * (end + length - endAtStep);
     if (wanted > words.length && words.length < MAX_WORDS) {
@@ -102,11 +111,15 @@ public final class ChangeLog {
     private long next = end;
     private long passed = entries;
 
-    Reader() {}
+    private final Runnable leave;
+
+    Reader(Runnable leave) {
+      this.leave = leave;
+    }
 
     /** Another reader at the same place. */
     public Reader copy() {
-      var copy = new Reader();
+      var copy = new Reader(() -> {});
       copy.next = next;
       copy.passed = passed;
       return copy;
@@ -126,7 +139,8 @@ public final class ChangeLog {
     }
 
     void close() {
-      if (--followers == 0) {
+      leave.run();
+      if (followers.isEmpty()) {
         resize(0);
       }
     }

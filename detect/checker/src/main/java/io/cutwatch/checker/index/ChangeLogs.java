@@ -1,12 +1,16 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link ChangeLog} for each flag that some share follows, and for a keyed flag one for each of a
- * few buckets of keys. Events that change no flag are under {@link FlagNames#NONE}.
+ * few buckets of keys. Events that change no flag are under {@link FlagNames#NONE}. A share that
+ * wants only some processes or keys has a log of its own.
  */
 public final class ChangeLogs {
   /** A key's bucket is the remainder of its {@link Key#route route}. */
@@ -18,12 +22,61 @@ public final class ChangeLogs {
   private @Nullable ChangeLog[] logs = {};
   private long steps;
 
-  ChangeLogs(HeapAllowance heap) {
+  /** By flag. */
+  private @Nullable Listeners[] listeners = {};
+
+  private final IntFunction<Timeline> timelines;
+
+  ChangeLogs(HeapAllowance heap, IntFunction<Timeline> timelines) {
+    this.timelines = timelines;
     this.heap = heap;
   }
 
-  /** The reader gets the events that are read from now on. Shards may call this at once. */
-  public synchronized ChangeLog.Reader follow(int flag, int bucket) {
+  /**
+   * The readers get the events that are read from now on. Shards may call this at once.
+   *
+   * @param buckets a bit for each that is wanted
+   * @param wake runs in each step that adds any
+   */
+  public synchronized List<ChangeLog.Reader> follow(Interest interest, int buckets, Runnable wake) {
+    if (interest.isInEveryChange()) {
+      return BitSet.valueOf(new long[] {buckets}).stream()
+          .mapToObj(bucket -> sharedLog(interest.flag(), bucket).follow(wake, () -> {}))
+          .toList();
+    }
+    var own = new ChangeLog(interest.flag(), heap.newLease());
+    Listeners.Sink sink =
+        (route, entry, at, length) -> {
+          if ((buckets >> (route % BUCKETS) & 1) != 0) {
+            own.add(steps, entry, at, length);
+          }
+        };
+    return List.of(own.follow(wake, listen(interest, sink)));
+  }
+
+  /** For a share that reads the histories itself. Returns what ends the waking. */
+  public Runnable wakeAt(Interest interest, Runnable wake) {
+    return listen(interest, (route, entry, at, length) -> wake.run());
+  }
+
+  private synchronized Runnable listen(Interest interest, Listeners.Sink sink) {
+    int flag = interest.flag();
+    listeners = flag < listeners.length ? listeners : Arrays.copyOf(listeners, 2 * flag + 1);
+    Listeners all = Objects.requireNonNullElseGet(listeners[flag], () -> new Listeners(timelines));
+    listeners[flag] = all;
+    var added = new Listeners.Listener(interest, sink);
+    all.add(added);
+    return () -> dismiss(all, added);
+  }
+
+  private synchronized void dismiss(Listeners all, Listeners.Listener one) {
+    all.remove(one);
+    if (all.isEmpty()) {
+      listeners[one.interest().flag()] = null;
+    }
+  }
+
+  private ChangeLog sharedLog(int flag, int bucket) {
     int index = BUCKETS * flag + bucket;
     if (index >= logs.length) {
       logs = Arrays.copyOf(logs, 2 * index + 1);
@@ -33,7 +86,7 @@ public final class ChangeLogs {
       log = new ChangeLog(flag, heap.newLease());
       logs[index] = log;
     }
-    return log.follow();
+    return log;
   }
 
   /** A log that nobody follows frees its memory, and is written no more. */
@@ -47,8 +100,29 @@ public final class ChangeLogs {
     }
   }
 
+  boolean mayWant(int flag, int keyRoute) {
+    Listeners some = listenersOf(flag);
+    return of(flag, keyRoute) != null || (some != null && some.mayWant(keyRoute));
+  }
+
+  /** For one thread at a time, while no shard runs. */
+  void add(int flag, int keyRoute, long[] entry, int at, int length) {
+    ChangeLog shared = of(flag, keyRoute);
+    if (shared != null) {
+      shared.add(steps, entry, at, length);
+    }
+    Listeners some = listenersOf(flag);
+    if (some != null) {
+      some.tell(keyRoute, entry, at, length);
+    }
+  }
+
+  private @Nullable Listeners listenersOf(int flag) {
+    return flag < listeners.length ? listeners[flag] : null;
+  }
+
   /** Null if nobody follows it. */
-  @Nullable ChangeLog of(int flag, int keyRoute) {
+  private @Nullable ChangeLog of(int flag, int keyRoute) {
     long index = (long) BUCKETS * flag + keyRoute % BUCKETS;
     ChangeLog log = index < logs.length ? logs[(int) index] : null;
     return log != null && log.isFollowed() ? log : null;

@@ -2,7 +2,6 @@ package io.cutwatch.checker.index;
 
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * The events that one decode task has read in a pass, until they can go into the {@link
@@ -23,7 +22,7 @@ final class NewChanges {
   /** Keeps the event that was just read, if any share follows its log. */
   void add(int timeline, int type, int flag, Key key, HistoryDecoder record) {
     int route = FlagNames.isKeyed(flag) ? key.route() : 0;
-    if (logs.of(flag, route) == null) {
+    if (!logs.mayWant(flag, route)) {
       return;
     }
     int textWords = FlagNames.isKeyed(flag) ? key.wordCount() : 0;
@@ -49,8 +48,7 @@ final class NewChanges {
       boolean hasText = words[entry + ChangeLog.KEY_NUMBER] == HistoryDecoder.TEXT_KEY;
       int length =
           ChangeLog.KEY_TEXT + (hasText ? Key.wordCount(words[entry + ChangeLog.KEY_TEXT]) : 0);
-      Objects.requireNonNull(logs.of((int) kind, (int) (kind >>> Integer.SIZE)))
-          .add(logs.version(), words, entry, length);
+      logs.add((int) kind, (int) (kind >>> Integer.SIZE), words, entry, length);
       entry += length + 1;
     }
     size = 0;

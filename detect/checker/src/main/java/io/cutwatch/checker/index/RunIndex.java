@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,7 @@ public final class RunIndex {
   private final HeapAllowance forLogs = new HeapAllowance();
   private final HeapAllowance forPending = new HeapAllowance();
   private final HeapAllowance forSearches = new HeapAllowance();
-  private final ChangeLogs changes = new ChangeLogs(forLogs);
+  private final ChangeLogs changes = new ChangeLogs(forLogs, this::numbered);
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
 
@@ -90,6 +90,7 @@ public final class RunIndex {
   private boolean lostAHost;
   private Map<Long, Long> stored = Map.of();
   private int endedCount;
+  private long endsAndRestarts;
 
   /**
    * For how long it has been stepped, also before its snapshot. No two machines' clocks are in it.
@@ -208,6 +209,12 @@ public final class RunIndex {
 
   synchronized void countEnded(int change) {
     endedCount += change;
+    endsAndRestarts++;
+  }
+
+  /** Rises when a process comes or goes, a flag is first declared, or the facts change. */
+  public long outlineVersion() {
+    return opened.size() + endsAndRestarts + flagNames.all().size() + facts.version();
   }
 
   /** Whether some confirmed history has yet to be read. */
@@ -295,11 +302,10 @@ public final class RunIndex {
     return firstRaises;
   }
 
-  /** The flags of the {@link #firstRaises}, from this one on, that are in the base's cut. */
-  public IntStream flagsFirstRaisedIn(Base cut, int from) {
+  /** The {@link #firstRaises}, from this one on, that are in the base's cut. */
+  public Stream<FirstRaise> firstRaisesIn(Base cut, int from) {
     return firstRaises.subList(from, firstRaises.size()).stream()
-        .filter(first -> first.time <= cut.cutoff(first.timeline.history()).time())
-        .mapToInt(FirstRaise::flag);
+        .filter(first -> first.time <= cut.cutoff(first.timeline.history()).time());
   }
 
   synchronized void raisedFirst(FirstRaise first) {

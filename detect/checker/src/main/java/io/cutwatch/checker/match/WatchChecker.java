@@ -134,7 +134,7 @@ public final class WatchChecker {
     boolean busy = false;
     for (var each : matchers.entrySet()) {
       effort.allow(allowedEffort);
-      if (latecomersOf(each.getKey()).advance()) {
+      if (origin.latecomers().areNone() || latecomersOf(each.getKey()).advance()) {
         effort.allow(allowedEffort);
         busy |= each.getValue().step(nowNanos, run.watermark());
       } else {
@@ -149,13 +149,23 @@ public final class WatchChecker {
     return busy || counting;
   }
 
+  /** As {@link Matcher#maySleep}. An arming that has ended counts the time until it is dormant. */
+  public boolean maySleep() {
+    boolean may = !context.hasEnded() && hasMatchedLatecomers();
+    for (Matcher matcher : matchers.values()) {
+      may = may && matcher.maySleep();
+    }
+    return may;
+  }
+
   private LatecomerMatcher latecomersOf(List<Timeline> cast) {
     return latecomerMatchers.computeIfAbsent(
         cast, first -> new LatecomerMatcher(context, patternOf(cast)));
   }
 
   private boolean hasMatchedLatecomers() {
-    return matchers.keySet().stream().allMatch(cast -> latecomersOf(cast).isSettled());
+    return origin.latecomers().areNone()
+        || matchers.keySet().stream().allMatch(cast -> latecomersOf(cast).isSettled());
   }
 
   /** Each waking costs a check from the start, so it lingers twice as long after each. */
@@ -202,6 +212,7 @@ public final class WatchChecker {
   }
 
   private void takeUpBase() {
+    context.shard().wake().run();
     if (origin.hadSkipped()) {
       context.skippedCandidate();
     }
@@ -269,7 +280,11 @@ public final class WatchChecker {
         : new VariableMatcher(context, pattern);
   }
 
+  /** One that has slept through some history can say so after the next step. */
   public boolean isSettled() {
+    if (steppedVersion != run.version()) {
+      context.shard().wake().run();
+    }
     return steppedVersion == run.version()
         && !counting
         && hasMatchedLatecomers()
@@ -315,6 +330,7 @@ public final class WatchChecker {
       return null;
     }
     effort.allow(allowedEffort);
+    context.shard().wake().run();
     String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
     if (!hasMatchedLatecomers()) {
       return null;

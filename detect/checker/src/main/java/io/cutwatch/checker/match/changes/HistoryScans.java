@@ -4,6 +4,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
@@ -12,8 +13,8 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ final class HistoryScans {
 
   private final Shard shard;
   private final Effort effort;
-  private final BitSet flags;
+  private final Int2ObjectHashMap<Interest> byFlag = new Int2ObjectHashMap<>();
   private final Share share;
   private final EventOrder order;
   private final List<Timeline> processes = new ArrayList<>();
@@ -46,9 +47,9 @@ final class HistoryScans {
 
   private int firstRaisesSeen;
 
-  HistoryScans(Shard shard, BitSet flags, Share share, EventOrder order) {
+  HistoryScans(Shard shard, List<Interest> interests, Share share, EventOrder order) {
     this.shard = shard;
-    this.flags = flags;
+    interests.forEach(interest -> byFlag.put(interest.flag(), interest));
     this.share = share;
     this.order = order;
     effort = shard.effort();
@@ -65,7 +66,7 @@ final class HistoryScans {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = shard.run().firstRaises().get(firstRaisesSeen++);
       int timeline = first.timeline().number();
-      if (flags.get(first.flag()) && stateOf(timeline) == NO_CURSOR) {
+      if (isOfInterest(first) && stateOf(timeline) == NO_CURSOR) {
         if (timeline >= cursors.length) {
           int length = cursors.length;
           cursors = Arrays.copyOf(cursors, timeline + timeline / 2 + 1);
@@ -118,7 +119,7 @@ final class HistoryScans {
   private void queue(int timeline) {
     EventCursor cursor = cursors[timeline];
     int skips = 0;
-    for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(cursor); skips++) {
+    for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(timeline, cursor); skips++) {
       cursor.skip();
     }
     effort.spend(skips);
@@ -129,11 +130,21 @@ final class HistoryScans {
     }
   }
 
-  private boolean isOfInterest(EventCursor event) {
+  private boolean isOfInterest(FirstRaise first) {
+    Interest interest = byFlag.get(first.flag());
+    return interest != null && interest.covers(first.timeline());
+  }
+
+  private boolean isOfInterest(int timeline, EventCursor event) {
     int flag = event.flag();
-    return flag == FlagNames.NONE
-        ? event.clearsFlags()
-        : flags.get(flag) && share.needs(flag, event.keyRoute());
+    if (flag == FlagNames.NONE) {
+      return event.clearsFlags();
+    }
+    Interest interest = byFlag.get(flag);
+    return interest != null
+        && interest.coversKey(event.keyRoute())
+        && share.needs(flag, event.keyRoute())
+        && interest.covers(shard.run().numbered(timeline));
   }
 
   boolean hasReady() {
@@ -153,7 +164,8 @@ final class HistoryScans {
   @Nullable Change take() {
     int timeline = (ready.isEmpty() ? early : ready).removeTop();
     EventCursor cursor = cursors[timeline];
-    Change change = isOfInterest(cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;
+    Change change =
+        isOfInterest(timeline, cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;
     cursor.skip();
     queue(timeline);
     return change;
@@ -167,7 +179,7 @@ final class HistoryScans {
 
   /** Whether no scan has anything left in the base's cut. */
   boolean hasPassed(Base base, boolean logsFollowed) {
-    return shard.run().flagsFirstRaisedIn(base, firstRaisesSeen).noneMatch(flags::get)
+    return shard.run().firstRaisesIn(base, firstRaisesSeen).noneMatch(this::isOfInterest)
         && processes.stream()
             .map(Timeline::number)
             .allMatch(

@@ -3,16 +3,16 @@ package io.cutwatch.checker.match.changes;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.ChangeLog;
 import io.cutwatch.checker.index.ChangeLogs;
-import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
+import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -33,22 +33,23 @@ public final class MergedEvents {
   private final List<ChangeLog.Reader> logs = new ArrayList<>();
   private long followedVersion = -1;
 
-  public MergedEvents(Shard shard, BitSet flags, Share share, boolean byWall) {
+  public MergedEvents(Shard shard, Pattern pattern, Share share, boolean byWall) {
     this.share = share;
     run = shard.run();
     var order = new EventOrder(run, byWall);
     pending = new PendingChanges(order, run.forPending().newLease());
-    scans = new HistoryScans(shard, flags, share, order);
-    subscribe(FlagNames.NONE);
-    flags.stream().forEach(this::subscribe);
+    List<Interest> interests = pattern.interests();
+    scans = new HistoryScans(shard, interests, share, order);
+    subscribe(pattern.interestInSplits(), shard.wake());
+    interests.forEach(interest -> subscribe(interest, shard.wake()));
   }
 
-  private void subscribe(int flag) {
+  private void subscribe(Interest interest, Runnable wake) {
+    int buckets = 0;
     for (int bucket = 0; bucket < ChangeLogs.BUCKETS; bucket++) {
-      if (share.needsBucket(flag, bucket)) {
-        logs.add(run.changes().follow(flag, bucket));
-      }
+      buckets |= share.needsBucket(interest.flag(), bucket) ? 1 << bucket : 0;
     }
+    logs.addAll(run.changes().follow(interest, buckets, wake));
   }
 
   void close() {

@@ -18,6 +18,14 @@ public interface Matcher {
   /** Whether the matcher has reported every match that the history read so far proves. */
   boolean isSettled();
 
+  /**
+   * After a step: whether it can find nothing more until its shard's {@code wake} has run, or the
+   * index's {@code outlineVersion} has risen.
+   */
+  default boolean maySleep() {
+    return false;
+  }
+
   /** Says which history it still needs, or returns false if it cannot say just now. */
   boolean need(TrimBounds bounds);
 

@@ -8,5 +8,8 @@ import io.cutwatch.checker.scratch.Scratch;
 /**
  * All that one share of a watch may write to. The scratch is its own, and the rest is its task's.
  * Tasks share only the index, which none of them changes, so each can run on a thread of its own.
+ *
+ * @param wake gets the share a turn in the next step, should it be asleep
  */
-public record Shard(RunIndex run, Scratch scratch, Effort effort, Handoffs handoffs) {}
+public record Shard(
+    RunIndex run, Scratch scratch, Effort effort, Handoffs handoffs, Runnable wake) {}

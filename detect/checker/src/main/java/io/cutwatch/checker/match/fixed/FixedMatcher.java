@@ -22,6 +22,7 @@ import io.cutwatch.model.Insight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a pattern without variables: one instance, with a cursor in each of its histories. */
@@ -39,6 +40,7 @@ public final class FixedMatcher implements Matcher {
   private final Elimination elimination;
   private final @Nullable SkipAhead skipAhead;
   private final KeepUp keepUp;
+  private final List<Runnable> stopWaking = new ArrayList<>();
   private @Nullable Intervals starved;
   private @Nullable Proof proof;
   private boolean done;
@@ -61,6 +63,20 @@ public final class FixedMatcher implements Matcher {
     keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
     done =
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);
+    Stream.concat(pattern.interests().stream(), Stream.of(pattern.interestInSplits()))
+        .filter(any -> !watch.hasEnded())
+        .forEach(each -> stopWaking.add(run.changes().wakeAt(each, watch.shard().wake())));
+  }
+
+  @Override
+  public boolean maySleep() {
+    return done || (isSettled() && outcome == Outcome.STARVED && !keepUp.isDue());
+  }
+
+  @Override
+  public void close() {
+    stopWaking.forEach(Runnable::run);
+    stopWaking.clear();
   }
 
   @Override
@@ -69,6 +85,7 @@ public final class FixedMatcher implements Matcher {
     if (done) {
       // It stays for as long as its watch does, beside those of all other armings.
       elimination.starts().release();
+      close();
     }
     return busy;
   }

@@ -4,6 +4,7 @@ import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * a process variable of its own, which is no part of an instance and may equal any other.
  */
 public final class Pattern {
-  private static final Glob ANY = new Glob(List.of("", ""));
-
   /** What a loose variable ranges over, and how many of those processes its term needs at least. */
   private record Loose(Glob glob, int count) {}
 
@@ -39,11 +38,13 @@ public final class Pattern {
   private final List<Atom> triggers = new ArrayList<>();
   private final Constraints constraints;
   private final Symmetry symmetry;
+  private final FlagNames flags;
   private final @Nullable Atom anyStart;
 
   /** An empty cast leaves every name open. */
   public Pattern(Condition condition, Map<String, Timeline> cast, FlagNames flags) {
     this.condition = condition;
+    this.flags = flags;
     List<Term> terms = condition.terms();
     variables =
         terms.stream()
@@ -65,7 +66,7 @@ public final class Pattern {
         triggers.add(exists(terms.size() + i, i));
       }
     }
-    anyStart = hasQuotas() ? exists(terms.size() + variables.size(), loosen(ANY, 1)) : null;
+    anyStart = hasQuotas() ? exists(terms.size() + variables.size(), loosen(Glob.ANY, 1)) : null;
   }
 
   private static Atom exists(int term, int variable) {
@@ -120,6 +121,16 @@ public final class Pattern {
   /** The watch's own. Loose ones have the numbers after these. */
   public List<String> variables() {
     return variables;
+  }
+
+  /** One for each of its flags. */
+  public List<Interest> interests() {
+    return Interests.of(condition, flags);
+  }
+
+  /** In the restarts and gaps of its processes. */
+  public Interest interestInSplits() {
+    return new Interest(FlagNames.NONE, Interests.processesOf(condition, condition.terms()), null);
   }
 
   public Constraints constraints() {

@@ -128,7 +128,8 @@ public final class KeyCounts {
 
   public boolean hasPassed(Base base) {
     return termsByFlag.isEmpty()
-        || (run.flagsFirstRaisedIn(base, firstRaisesSeen).allMatch(flag -> termsOn(flag).isEmpty())
+        || (run.firstRaisesIn(base, firstRaisesSeen)
+                .allMatch(first -> termsOn(first.flag()).isEmpty())
             && scans.values().stream().allMatch(scan -> scan.cursor.hasPassed(base)));
   }
 

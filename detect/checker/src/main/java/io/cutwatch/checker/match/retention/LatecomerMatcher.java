@@ -74,8 +74,7 @@ public final class LatecomerMatcher {
 
   public boolean isSettled() {
     Latecomers latecomers = watch.origin().latecomers();
-    return !latecomers.areMatched()
-        || latecomers.all().isEmpty()
+    return latecomers.areNone()
         || (hasSameBases()
             && searches.size() == latecomers.all().size()
             && searches.stream().noneMatch(Search::hasWork));

@@ -99,6 +99,10 @@ public final class Latecomers {
     return decidable && !HistoryChoices.hasTooManyCasts(run, named);
   }
 
+  public boolean areNone() {
+    return all().isEmpty() || !areMatched();
+  }
+
   /** The rises that start them, in the order in which those were read. */
   List<Rise> all() {
     for (; decidable && raisesSeen < run.firstRaises().size(); raisesSeen++) {

@@ -11,7 +11,6 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.checker.scratch.Stacks;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,7 +164,17 @@ public final class RetryQueues {
 
   /** Tests every pending instance but those that wait for a flag to fall, until one fails. */
   public boolean allQueuedMatch(LongPredicate test) {
-    return IntStream.range(READY, SPARE).allMatch(queue -> stacks.allMatch(queues + queue, test));
+    for (int queue = READY; queue < SPARE; queue++) {
+      if (!stacks.allMatch(queues + queue, test)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Those that wait for a flag to fall do not count. */
+  boolean isEmpty() {
+    return allQueuedMatch(any -> false);
   }
 
   public boolean isWaitingForHistory() {

@@ -66,6 +66,7 @@ public final class VariableMatcher implements Matcher {
   private final boolean needsRoster;
   private int processesSeen;
   private long changesAtCollection;
+  private boolean collecting;
 
   /**
    * By timeline: the last restart or end of a gap that was proposed, if the pattern wants those.
@@ -97,7 +98,7 @@ public final class VariableMatcher implements Matcher {
     needsRoster =
         pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof Glob);
     boolean byWall = watch.limits().hasSlack();
-    changes = new ChangeQueue(shard, new MergedEvents(shard, flags, share, byWall));
+    changes = new ChangeQueue(shard, new MergedEvents(shard, pattern, share, byWall));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
@@ -140,7 +141,8 @@ public final class VariableMatcher implements Matcher {
   private void collectSome() {
     long most = LEAST_COLLECTED + 2 * (changes.passed() - changesAtCollection);
     changesAtCollection = changes.passed();
-    if (index.collector().collectSome(most)) {
+    collecting = index.collector().collectSome(most);
+    if (collecting) {
       decider.forgetUnfinished();
     }
     for (Gate gate : proposer.gates()) {
@@ -312,6 +314,11 @@ public final class VariableMatcher implements Matcher {
   public boolean isSettled() {
     return isDormant()
         || (changes.isDrained() && hasProposedAll() && decider.retries().isSettled(version()));
+  }
+
+  @Override
+  public boolean maySleep() {
+    return !collecting && changes.isDrained() && decider.retries().isEmpty() && hasProposedAll();
   }
 
   @Override
