@@ -47,8 +47,8 @@ public final class SoakCommand implements Callable<Integer> {
   /** A paused process must be awake again in time for the split brain. */
   private static final int PAUSE_MARGIN_SECONDS = 4;
 
-  private static final int PAIRS = 3;
   private static final int ALTERNATE_SECONDS = 20;
+  private static final int ALTERNATE_SECONDS_ON_SOCKETS = 60;
   private static final int MAX_PER_JVM = 100_000;
 
   private static final int MAX_NODES = 100;
@@ -105,14 +105,14 @@ public final class SoakCommand implements Callable<Integer> {
       names = "--pairs",
       paramLabel = "N",
       description =
-          "Pairs of runs without and with the library, for its CPU cost (default: 3). 0 is the main run alone.")
+          "Pairs of runs without and with the library, for its CPU cost, in place of --alternate. 0 is the main run alone.")
   private @Nullable Integer givenPairs;
 
   @Option(
       names = "--alternate",
       paramLabel = "SECONDS",
       description =
-          "In place of pairs, switch the library off and on for this long, which is far more exact (default in memory: 20).")
+          "Switch the library off and on for this long, for its CPU cost (default: 60, or 20 in memory).")
   private @Nullable Integer givenAlternateSeconds;
 
   @Option(
@@ -221,11 +221,13 @@ public final class SoakCommand implements Callable<Integer> {
     boolean inMemory = load.transport() == Transport.MEMORY;
     int pairs = 0;
     int alternateSeconds = 0;
-    if (givenAlternateSeconds != null || (inMemory && givenPairs == null)) {
-      alternateSeconds = Objects.requireNonNullElse(givenAlternateSeconds, ALTERNATE_SECONDS);
+    if (givenPairs == null) {
+      alternateSeconds =
+          Objects.requireNonNullElse(
+              givenAlternateSeconds, inMemory ? ALTERNATE_SECONDS : ALTERNATE_SECONDS_ON_SOCKETS);
       WorkloadOptions.requireWithin("--alternate", alternateSeconds, 1, 3600);
     } else {
-      pairs = Objects.requireNonNullElse(givenPairs, PAIRS);
+      pairs = givenPairs;
       WorkloadOptions.requireWithin("--pairs", pairs, 0, 100);
     }
     int perJvm = Objects.requireNonNullElse(givenPerJvm, inMemory ? MAX_PER_JVM : 1);
