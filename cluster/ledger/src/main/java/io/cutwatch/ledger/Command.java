@@ -9,6 +9,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.DetectionCodec;
 import io.cutwatch.wire.HistoryLength;
@@ -47,6 +48,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Conclude.class),
   @JsonSubTypes.Type(Command.ConcludeAll.class),
   @JsonSubTypes.Type(Command.RaiseSpread.class),
+  @JsonSubTypes.Type(Command.SplitShare.class),
+  @JsonSubTypes.Type(Command.NarrowShare.class),
   @JsonSubTypes.Type(Command.PutBasePiece.class),
   @JsonSubTypes.Type(Command.CommitBase.class),
   @JsonSubTypes.Type(Command.Trim.class),
@@ -303,11 +306,19 @@ public sealed interface Command {
       boolean complete)
       implements Repeatable {}
 
-  /**
-   * Raises {@link Run#spread}. It is dropped if that is as high already, or if the run is gone or
-   * has a retention.
-   */
-  record RaiseSpread(String run, int spread) implements Command {}
+  /** A change to {@link Run#spread}. It is dropped if it no longer applies, or the run is gone. */
+  sealed interface OfSpread extends Command {
+    String run();
+  }
+
+  /** Divides a run that has just started into so many equal shares, if that is more than it has. */
+  record RaiseSpread(String run, int spread) implements OfSpread {}
+
+  /** Begins a move in a live run. It has the racers of each part, the donor's own first. */
+  record SplitShare(String run, Share donor, List<List<String>> racers) implements OfSpread {}
+
+  /** Ends a move in a live run. */
+  record NarrowShare(String run, Share donor) implements OfSpread {}
 
   /** A change to a run's {@link Retention}. It is refused once the run is finished. */
   sealed interface OfRetention extends Command {

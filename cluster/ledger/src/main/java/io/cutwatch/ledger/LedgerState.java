@@ -231,11 +231,11 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.WriteOff gone) {
       catalog.run(gone.run()).writeOff(HistoryLength.unpack(gone.lengths()));
       return gone.run();
-    } else if (command instanceof Command.RaiseSpread raise) {
-      if (!catalog.deletedRuns.contains(raise.run())) {
-        catalog.run(raise.run()).raiseSpread(raise.spread());
+    } else if (command instanceof Command.OfSpread change) {
+      if (!catalog.deletedRuns.contains(change.run())) {
+        catalog.run(change.run()).changeSpread(change);
       }
-      return raise.run();
+      return change.run();
     } else if (command instanceof Command.ConcludeAll all) {
       all.conclusions().forEach(this::changeRun);
       return all.run();

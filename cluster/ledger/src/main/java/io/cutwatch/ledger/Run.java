@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.Spread;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param watches in the order in which they were added
  * @param detections the sequence number of the latest detection, or 0
- * @param spread over how many shares its checking is spread. It starts at 1, and never falls
  * @param retention null if no history is ever trimmed
  */
 public record Run(
@@ -22,7 +22,7 @@ public record Run(
     RunFacts facts,
     List<RunWatch> watches,
     long detections,
-    int spread,
+    Spread spread,
     @Nullable Retention retention,
     RollCall rollCall) {
   public Optional<RunWatch> findWatch(String watch) {

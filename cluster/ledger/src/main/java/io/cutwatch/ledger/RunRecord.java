@@ -66,6 +66,9 @@ final class RunRecord {
   private long lastWatchId;
   private int spread = 1;
 
+  /** Null until a share has been split: the run then has {@link #spread} equal ones. */
+  private @Nullable Spread shares;
+
   /** Null before the first call, and after the finish. */
   private @Nullable RunRoll roll;
 
@@ -223,9 +226,22 @@ final class RunRecord {
     retention.change(command, this, table);
   }
 
-  void raiseSpread(int wanted) {
-    Refusals.checkCount("shares", wanted, Spread.MAX);
-    spread = Math.max(spread, wanted);
+  void changeSpread(Command.OfSpread command) {
+    if (command instanceof Command.RaiseSpread raise) {
+      Refusals.checkCount("shares", raise.spread(), Spread.MAX);
+      spread = Math.max(spread, raise.spread());
+    } else if (command instanceof Command.SplitShare split && finishedMicros == null) {
+      Refusals.checkCount("shares", split.donor().of() * split.racers().size(), Spread.MAX);
+      shares = spread().split(split.donor(), split.racers());
+    } else if (command instanceof Command.NarrowShare narrow && finishedMicros == null) {
+      shares = spread().narrow(narrow.donor());
+    }
+  }
+
+  /** The finish calls off any move, so that all conclusions are for the same shares. */
+  private Spread spread() {
+    Spread all = shares == null ? Spread.even(spread) : shares;
+    return finishedMicros == null ? all : all.withoutHeirs();
   }
 
   void conclude(long watchId, Conclusion part) {
@@ -239,7 +255,7 @@ final class RunRecord {
     // "Never held" is the one answer that must not rest on a checker's word alone.
     boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
     if (whole || !part.gaps().isEmpty()) {
-      watch.arming(watchId).conclude(keptGaps.share(part));
+      watch.arming(watchId).conclude(keptGaps.share(part), spread());
     } else {
       throw new BadInputException("a conclusion lacks the gaps of run \"" + name + '"');
     }
@@ -506,7 +522,7 @@ final class RunRecord {
         facts(),
         current,
         detections,
-        spread,
+        spread(),
         retention == null ? null : retention.toRetention(),
         rollCall());
   }

@@ -12,11 +12,14 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
+import io.cutwatch.model.Share;
+import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -153,7 +156,7 @@ final class WatchRecord {
   }
 
   /** A checker may conclude with a gap that is merely late, and conclude again without it. */
-  void conclude(Conclusion part) {
+  void conclude(Conclusion part, Spread spread) {
     if (conclusion != null && conclusion.isFinal()) {
       return;
     }
@@ -161,8 +164,19 @@ final class WatchRecord {
         concludedShares.computeIfAbsent(part.shares(), shares -> new TreeMap<>());
     // A racer that is behind must not undo a final part: its checker would not say it again.
     parts.merge(part.share(), part, (known, latest) -> known.isFinal() ? known : latest);
-    if (parts.size() == part.shares()) {
-      conclusion = Conclusion.merge(List.copyOf(parts.values()));
+    List<Share> cover = spread.cover();
+    boolean inCover = cover.contains(new Share(part.share(), part.shares()));
+    mergeIfAllConcluded(inCover ? cover : Share.WHOLE.split(part.shares()));
+  }
+
+  private void mergeIfAllConcluded(List<Share> shares) {
+    List<Conclusion> parts =
+        shares.stream()
+            .map(share -> concludedShares.getOrDefault(share.of(), Map.of()).get(share.index()))
+            .takeWhile(Objects::nonNull)
+            .toList();
+    if (parts.size() == shares.size()) {
+      conclusion = Conclusion.merge(parts);
     }
   }
 

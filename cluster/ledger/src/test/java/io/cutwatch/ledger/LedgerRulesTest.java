@@ -10,6 +10,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.HostId;
@@ -171,6 +172,29 @@ class LedgerRulesTest {
   }
 
   @Test
+  void sharesThatWereSplitAreAllAwaitedButNotThoseOfAMoveThatTheFinishCalledOff() {
+    List<List<String>> two = List.of(List.of("n:1"), List.of("n:2"));
+    start(ROSTER);
+    for (Share donor : List.of(Share.WHOLE, new Share(1, 2))) {
+      commit(new Command.SplitShare(RUN, donor, two));
+      commit(new Command.SplitShare(RUN, donor, two));
+      commit(new Command.NarrowShare(RUN, donor));
+      commit(new Command.NarrowShare(RUN, donor));
+    }
+    commit(new Command.SplitShare(RUN, new Share(0, 2), two));
+    Spread moving = view.run(RUN).spread();
+    assertThat(moving.size()).isEqualTo(4);
+    assertThat(Codec.decode(Codec.encode(moving), Spread.class)).isEqualTo(moving);
+    commit(new Command.FinishRun(RUN, null, List.of(), 2));
+    commit(new Command.NarrowShare(RUN, new Share(0, 2)));
+    commit(conclusion(0, 2));
+    commit(conclusion(1, 4));
+    assertThat(view.run(RUN).concluded()).isFalse();
+    commit(conclusion(3, 4));
+    assertThat(both().verdict()).isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
   void theGapsOfSharesAreMergedAndARacerCannotReopenAFinalShare() {
     start(ROSTER);
     commit(new Command.FinishRun(RUN, null, List.of(), 2));
@@ -204,10 +228,10 @@ class LedgerRulesTest {
         new LedgerListener() {
           @Override
           public void runChanged(String run) {
-            seen.add(view.run(run).spread());
+            seen.add(view.run(run).spread().size());
           }
         });
-    assertThat(view.run(RUN).spread()).isEqualTo(1);
+    assertThat(view.run(RUN).spread().size()).isEqualTo(1);
     commit(new Command.RaiseSpread(RUN, 4));
     commit(new Command.RaiseSpread(RUN, 2));
     refused(new Command.RaiseSpread(RUN, Spread.MAX + 1), "at most");

@@ -11,9 +11,9 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
-import io.cutwatch.node.checking.Donors;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.JobSnapshots;
+import io.cutwatch.node.checking.Lenders;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.ThreadScheduler;
@@ -139,7 +139,7 @@ public final class EmbeddedNode extends LocalDebugger {
     var saved =
         new JobSnapshots(
             new JobSnapshots.Config(
-                ledger, histories, data.checkers(), Donors.NONE, scheduler, Runnable::run, false));
+                ledger, histories, data.checkers(), Lenders.NONE, scheduler, Runnable::run, false));
     var context = new NodeContext(scheduler, ledger, histories, saved, MemoryAccount.ofGuest());
     Function<Run, Set<Job>> jobs =
         run -> ready.test(run) ? Set.of(Job.whole(run.name())) : Set.of();

@@ -13,6 +13,7 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.peers.SnapshotSource;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
@@ -67,11 +68,11 @@ public final class LocalPeer implements Peer {
     int missing = new MissingCopies(ledger, store).knownToStore();
     return new NodeHealth(
         quorum.get(),
-        jvm.availableProcessors(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
         new NodeHealth.Store(store.diskBytes(), missing, store.problem()),
-        checkers.health());
+        checkers.health(),
+        snapshots.kept());
   }
 
   @Override
@@ -104,8 +105,8 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
-  public byte[] chunk(Job job, long lease, long pages, long offset) {
-    return snapshots.chunk(job, lease, pages, offset);
+  public SnapshotSource snapshots() {
+    return snapshots;
   }
 
   @Override

@@ -9,13 +9,15 @@ import io.cutwatch.node.Resources;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.checking.DetectionGate;
-import io.cutwatch.node.checking.Donors;
+import io.cutwatch.node.checking.HealthRound;
 import io.cutwatch.node.checking.Insights;
 import io.cutwatch.node.checking.JobSnapshots;
 import io.cutwatch.node.checking.LedgerRoom;
+import io.cutwatch.node.checking.Lenders;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.Spreader;
 import io.cutwatch.node.checking.Standby;
 import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.handover.CopyVerifier;
@@ -71,6 +73,8 @@ public final class Node implements AutoCloseable {
   private final CheckerHost host;
   private final Retainer retainer;
   private final Standby standby;
+  private final Spreader spreader;
+  private final JobSnapshots saved;
   private final LocalPeer local;
   private final Peers peers;
   private final CompletableFuture<Void> terminated = new CompletableFuture<>();
@@ -97,13 +101,13 @@ public final class Node implements AutoCloseable {
     var plans = new Plans(self, ledger.view(), cluster::members);
     var scheduler = resources.add(new ThreadScheduler());
     Executor background = task -> Daemons.start("snapshots", task);
-    var saved =
+    saved =
         new JobSnapshots(
             new JobSnapshots.Config(
                 ledger,
                 store,
                 data.checkers(),
-                (job, worst) -> Donors.among(peers(), plans.likelyDonors(job), job, worst),
+                (job, worst) -> Lenders.among(peers(), plans.likelyLenders(job), job, worst),
                 scheduler,
                 background,
                 true));
@@ -120,6 +124,7 @@ public final class Node implements AutoCloseable {
     peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
 
     standby = new Standby(ledger.view(), plans);
+    spreader = new Spreader(ledger, plans, peers::spooledBytes);
     long keptBytes = Headroom.keptFromDetections(data.ledger().toFile().getTotalSpace());
     var room = new LedgerRoom(peers, () -> ledger.status().voters(), keptBytes);
     var context =
@@ -269,8 +274,7 @@ public final class Node implements AutoCloseable {
         LOG.log(Level.INFO, "Node {0} has caught up and is serving", config.self());
       }
       if (!membership.wasRemoved()) {
-        standby.review(peers, System.nanoTime());
-        host.clusterChanged();
+        reviewPlacement();
       } else {
         LOG.log(Level.INFO, "Node {0} has been removed from the cluster", config.self());
         serving.set(false);
@@ -279,6 +283,14 @@ public final class Node implements AutoCloseable {
     } catch (UnavailableException e) {
       LOG.log(Level.DEBUG, "The ledger has not caught up", e);
     }
+  }
+
+  private void reviewPlacement() {
+    var round = new HealthRound(peers);
+    standby.review(round, System.nanoTime());
+    host.clusterChanged();
+    saved.keep(standby.kept(), node -> peers.at(node).snapshots());
+    spreader.review(round, ledger.status().role() == LedgerStatus.Role.LEADER, System.nanoTime());
   }
 
   RaftLedger ledger() {

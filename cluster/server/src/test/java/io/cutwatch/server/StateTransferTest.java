@@ -14,7 +14,7 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.checking.Donors;
+import io.cutwatch.node.checking.Lenders;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
@@ -44,24 +44,24 @@ class StateTransferTest {
       new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null);
 
   @Test
-  void aSnapshotArrivesWholeThoughLaterOnesAreStoredAndNotOnceItsDonorRestarts(@TempDir Path root)
+  void aSnapshotArrivesWholeThoughLaterOnesAreStoredAndNotOnceItsLenderRestarts(@TempDir Path root)
       throws Exception {
     try (var cluster = new TestCluster(root, 1, null);
         var idle = new TestCluster(root.resolve("idle"), 1, null)) {
       List<Address> nodes = List.of(idle.addresses.get(0), cluster.addresses.get(0));
       cluster.startShipper();
       cluster.client.startRun(RUN, RunStart.watching(List.of(CLASH)));
-      Peer donor = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
+      Peer lender = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
       var kept = new Workspace(JOB.directory(cluster.directory(0).resolve("checkers")));
       try (Probe a = cluster.probe(RUN, "a");
           Probe b = cluster.probe(RUN, "b");
-          var peers = new Peers(Address.parse("127.0.0.1:1"), donor, () -> nodes, null)) {
+          var peers = new Peers(Address.parse("127.0.0.1:1"), lender, () -> nodes, null)) {
         clash(cluster, 1, a, b);
-        storeSnapshot(donor, kept);
-        Donors.Found found = Donors.among(peers, nodes, JOB, Peer.Index.BEHIND);
+        storeSnapshot(lender, kept);
+        Lenders.Found found = Lenders.among(peers, nodes, JOB, Peer.Index.BEHIND);
         for (int number = 2; number < 5; number++) {
           clash(cluster, number, a, b);
-          storeSnapshot(donor, kept);
+          storeSnapshot(lender, kept);
         }
 
         assertThat(detectionsOnRestoring(cluster.client, found, root.resolve("copy")))
@@ -77,9 +77,9 @@ class StateTransferTest {
   }
 
   /** An offer waits only so long for the snapshot that it asks for. */
-  private static void storeSnapshot(Peer donor, Workspace kept) {
+  private static void storeSnapshot(Peer lender, Workspace kept) {
     long before = kept.storedMicros();
-    donor.offer(JOB);
+    lender.offer(JOB);
     eventually("a snapshot is stored", () -> kept.storedMicros() != before);
   }
 
@@ -90,7 +90,7 @@ class StateTransferTest {
 
   /** A checker that starts afresh would find the run's detections again. */
   private static List<Detection> detectionsOnRestoring(
-      Debugger client, Donors.Found offered, Path copy) throws IOException {
+      Debugger client, Lenders.Found offered, Path copy) throws IOException {
     List<Detection> found = new ArrayList<>();
     Findings findings =
         new Findings() {

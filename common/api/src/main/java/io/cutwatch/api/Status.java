@@ -72,11 +72,30 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
       String name,
       boolean finished,
       int spread,
+      List<Share> shares,
       List<Watch> watches,
       List<Process> processes,
       List<String> offRoster,
       @Nullable Retention retention,
       Clocks clocks) {}
+
+  /**
+   * Where a share of a run is checked.
+   *
+   * @param part as in {@link Job}
+   * @param donor the share that still checks all of this one too, while this is split from it
+   * @param racers the nodes that should check it, the first racer first
+   * @param checkers those that do, with any that have stepped in or are handing it over
+   * @param keeper the node that has a snapshot from which to step in; null if none has
+   * @param snapshotAgeMillis how long ago the keeper got that
+   */
+  public record Share(
+      String part,
+      @Nullable String donor,
+      List<String> racers,
+      List<String> checkers,
+      @Nullable String keeper,
+      @Nullable Long snapshotAgeMillis) {}
 
   /**
    * How the trimming of a run stands.

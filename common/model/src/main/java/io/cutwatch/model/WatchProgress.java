@@ -2,9 +2,11 @@ package io.cutwatch.model;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -28,20 +30,22 @@ public record WatchProgress(
    * Where the whole watch stands, given what its checkers report. A share is as far as its best
    * checker, a split as far as its worst share, and the watch as far as its best split.
    */
-  public static WatchProgress merge(Collection<WatchProgress> reports) {
-    Map<Integer, Map<Integer, WatchProgress>> splits = new TreeMap<>();
+  public static WatchProgress merge(Collection<WatchProgress> reports, Spread spread) {
+    Map<Share, WatchProgress> best = new HashMap<>();
     for (WatchProgress report : reports) {
-      splits
-          .computeIfAbsent(report.shares, shares -> new TreeMap<>())
-          .merge(report.share, report, (a, b) -> a.lagBytes <= b.lagBytes ? a : b);
+      best.merge(new Share(report.share, report.shares), report, BinaryOperator.minBy(LAG));
     }
-    return splits.values().stream()
-        .map(split -> List.copyOf(split.values()))
-        .min(
-            Comparator.comparingInt(WatchProgress::unchecked)
-                .thenComparing(WatchProgress::whole, LAG))
-        .map(WatchProgress::whole)
-        .orElseThrow();
+    Stream<List<Share>> even =
+        reports.stream().map(WatchProgress::shares).distinct().sorted().map(Share.WHOLE::split);
+    return Stream.concat(Stream.of(spread.cover()), even)
+        .map(
+            all ->
+                new Split(
+                    all.size(), all.stream().map(best::get).filter(Objects::nonNull).toList()))
+        .filter(split -> !split.checked.isEmpty())
+        .min(Comparator.comparingInt(Split::unchecked).thenComparing(Split::whole, LAG))
+        .orElseThrow()
+        .whole();
   }
 
   /** The same, with any further gaps that these lists have. */
@@ -50,17 +54,18 @@ public record WatchProgress(
     return new WatchProgress(watch, lagBytes, waitingFor, all, terms, share, shares);
   }
 
-  private static int unchecked(List<WatchProgress> split) {
-    return split.get(0).shares - split.size();
-  }
+  private record Split(int shares, List<WatchProgress> checked) {
+    int unchecked() {
+      return shares - checked.size();
+    }
 
-  private static WatchProgress whole(List<WatchProgress> split) {
-    WatchProgress all = ofParts(split, 0, 1);
-    String missing =
-        "a checker for " + unchecked(split) + " of its " + split.get(0).shares + " shares";
-    return unchecked(split) == 0
-        ? all
-        : new WatchProgress(all.watch, all.lagBytes, missing, all.gaps, all.terms, 0, 1);
+    WatchProgress whole() {
+      WatchProgress all = ofParts(checked, 0, 1);
+      String missing = "a checker for " + unchecked() + " of its " + shares + " shares";
+      return unchecked() == 0
+          ? all
+          : new WatchProgress(all.watch, all.lagBytes, missing, all.gaps, all.terms, 0, 1);
+    }
   }
 
   /** Where one of so many shares stands, given all of its parts. */

@@ -25,8 +25,18 @@ class WatchProgressTest {
     assertThat(merge(share(1, 3, 0)).waitingFor()).isEqualTo("a checker for 2 of its 3 shares");
   }
 
+  @Test
+  void sharesOfDifferentSizesMakeUpTheWatch() {
+    var half = new Share(1, 2);
+    Spread spread = Spread.even(2).split(half, List.of(List.of(), List.of())).narrow(half);
+    var reports = List.of(share(0, 2, 5), share(1, 4, 9), share(3, 4, 7));
+    assertThat(WatchProgress.merge(reports, spread))
+        .extracting(WatchProgress::lagBytes, WatchProgress::waitingFor)
+        .containsExactly(9L, "p1");
+  }
+
   private static WatchProgress merge(WatchProgress... reports) {
-    return WatchProgress.merge(List.of(reports));
+    return WatchProgress.merge(List.of(reports), Spread.even(1));
   }
 
   private static WatchProgress share(int share, int shares, long lag) {

@@ -32,7 +32,7 @@ final class Saboteur {
     random = world.random;
     victim = world.pick(world.ledger.memberNodes());
     this.operator = operator;
-    anyDiskMayFail = random.nextInt(story == Story.ANY_FAULT ? 10 : 2) == 0;
+    anyDiskMayFail = random.nextInt(story.isGeneral() ? 10 : 2) == 0;
     maxDurationMillis = 200 << random.nextInt(5);
     world.nodes.forEach(node -> machines.add(node.name));
     world.hosts.forEach(host -> machines.add(host.name));
@@ -54,7 +54,7 @@ final class Saboteur {
     if (world.ledger.members().size() > 1 || anyDiskMayFail) {
       faults.addAll(List.of(() -> wipe(loser()), this::rollBack, this::corrupt, this::spoilBlock));
     }
-    if (world.ledger.members().size() > 1 && story == Story.ANY_FAULT) {
+    if (world.ledger.members().size() > 1 && story.isGeneral()) {
       faults.add(this::changeMembers);
     }
     if (random.nextInt(5) == 0) {
@@ -253,7 +253,7 @@ final class Saboteur {
   }
 
   /** Fewer than one further leave on average, so this comes to an end. */
-  private void followWithFaults() {
+  void followWithFaults() {
     for (int count = random.nextInt(4); count > 0; count--) {
       Runnable fault = world.pick(faults);
       world.time.after(

@@ -27,27 +27,25 @@ final class SimulatedChecking {
             new SimulatedScheduler(world, node.life),
             ledger,
             histories,
-            new Keeper(world, node, histories),
-            new MemoryAccount(4L << 20));
+            new SavedJobs(world, node, histories),
+            new MemoryAccount(
+                (world.spreading.isEnabled() ? 6L * SimulatedSpreading.MAX_SHARES : 4L) << 20));
     var host =
         new CheckerHost(
             checkers,
             context,
-            run ->
-                node.checks && run.name().equals(World.RUN)
-                    ? Set.of(Job.whole(run.name()))
-                    : Set.of(),
+            run -> run.name().equals(World.RUN) ? world.spreading.jobsOf(node, run) : Set.of(),
             job -> world.random.nextBoolean());
     host.start();
     return host;
   }
 
-  private record Keeper(World world, SimulatedNode node, Histories histories)
-      implements Resumption.Keeper {
+  private record SavedJobs(World world, SimulatedNode node, Histories histories)
+      implements Resumption.SavedJobs {
 
     @Override
     public Resumption of(Job job, Runnable wake) {
-      return new SimulatedResumption(world, node, histories, wake);
+      return new SimulatedResumption(world, node, job, histories, wake);
     }
 
     @Override
@@ -57,7 +55,7 @@ final class SimulatedChecking {
 
     @Override
     public boolean hasSaved(Job job) {
-      return node.workspace.manifest != null;
+      return node.workspace(job).manifest != null;
     }
 
     @Override

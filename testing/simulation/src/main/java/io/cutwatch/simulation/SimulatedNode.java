@@ -6,12 +6,14 @@ import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.handover.CopyVerifier;
 import io.cutwatch.node.handover.LengthRecorder;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.store.Store;
 import io.cutwatch.store.bytes.GrowthListener;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Page;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -30,7 +32,7 @@ final class SimulatedNode {
   Life life;
   FakeDisk disk;
 
-  SimulatedResumption.Workspace workspace = new SimulatedResumption.Workspace();
+  final Map<Job, SimulatedResumption.Workspace> workspaces = new LinkedHashMap<>();
 
   /** The numbers of the newest base that it knows, and of the one that it has trimmed to. */
   int base;
@@ -191,13 +193,19 @@ final class SimulatedNode {
     world.note(name + " loses power");
     life.end();
     disk = disk.afterPowerLoss();
-    workspace.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
+    for (SimulatedResumption.Workspace workspace : workspaces.values()) {
+      workspace.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
+    }
+  }
+
+  SimulatedResumption.Workspace workspace(Job job) {
+    return workspaces.computeIfAbsent(job, first -> new SimulatedResumption.Workspace());
   }
 
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */
   void replaceDisk(FakeDisk replacement) {
     disk = replacement;
-    workspace = new SimulatedResumption.Workspace();
+    workspaces.clear();
   }
 
   private void dieAndRestart() {

@@ -11,6 +11,7 @@ import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Resumption;
 import io.cutwatch.node.histories.Histories;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.snapshots.LedgerMark;
 import io.cutwatch.node.snapshots.Manifest;
 import io.cutwatch.node.snapshots.SnapshotWriter;
@@ -74,6 +75,7 @@ final class SimulatedResumption implements Resumption {
   private final World world;
   private final SimulatedNode node;
 
+  private final Job job;
   private final Workspace workspace;
   private final Histories histories;
   private final Runnable wake;
@@ -82,16 +84,19 @@ final class SimulatedResumption implements Resumption {
   private @Nullable Draft draft;
   private KeptBases surveyed = KeptBases.of(Base.START);
   private boolean lastBegun;
+  private boolean distrustsSnapshots;
   private int unreadableTries;
   private int looksSinceDeclared;
   private long nextLookMillis;
 
-  SimulatedResumption(World world, SimulatedNode node, Histories histories, Runnable wake) {
+  SimulatedResumption(
+      World world, SimulatedNode node, Job job, Histories histories, Runnable wake) {
+    this.job = job;
     this.world = world;
     this.node = node;
     this.histories = histories;
     this.wake = wake;
-    workspace = node.workspace;
+    workspace = node.workspace(job);
   }
 
   @Override
@@ -99,6 +104,9 @@ final class SimulatedResumption implements Resumption {
     var resources =
         new Checker.Resources(
             supplies.source(), workspace, supplies.memoryBytes(), supplies.runner());
+    if (workspace.manifest == null && !distrustsSnapshots) {
+      world.spreading.findSnapshot(node, job);
+    }
     Manifest saved = workspace.manifest;
     Checker checker;
     if (saved == null) {
@@ -182,7 +190,7 @@ final class SimulatedResumption implements Resumption {
       draft =
           new Draft(
               supplies.outbox().mark(),
-              world.trimming.make(run, bases.newest(), supplies.source(), lengths(), needs));
+              world.trimming.make(run, job, bases.newest(), supplies.source(), lengths(), needs));
     }
   }
 
@@ -212,6 +220,11 @@ final class SimulatedResumption implements Resumption {
                 current.checker().snapshot(),
                 current.supplies().outbox().mark(),
                 current.checker()::releaseOlderSnapshots));
+  }
+
+  @Override
+  public boolean isSaved() {
+    return workspace.manifest != null;
   }
 
   @Override
@@ -246,6 +259,7 @@ final class SimulatedResumption implements Resumption {
     boolean suspect =
         cause instanceof UncheckedIOException && ++unreadableTries % SUSPECT_UNREADABLE_TRIES == 0;
     if (cause instanceof TrimmedUnreadException || suspect) {
+      distrustsSnapshots = true;
       workspace.manifest = null;
       workspace.parts.clear();
     } else if (!(cause instanceof UncheckedIOException || cause instanceof UnknownBaseException)) {

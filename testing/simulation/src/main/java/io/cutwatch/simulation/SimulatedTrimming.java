@@ -7,6 +7,9 @@ import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.model.Share;
+import io.cutwatch.node.checking.Split;
+import io.cutwatch.node.peers.Job;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +20,10 @@ import java.util.stream.Collectors;
 
 /** The ledger's base, in the runs that have a retention. A node may trim all before it at once. */
 final class SimulatedTrimming {
+  private record Survey(Base parent, Share share, Needs needs) {}
+
   final boolean enabled;
+  private final Map<Job, Survey> surveys = new HashMap<>();
   private final World world;
   private final SplittableRandom random;
   private final Map<String, Long> declaredBy = new HashMap<>();
@@ -55,18 +61,27 @@ final class SimulatedTrimming {
             h -> lengths.getOrDefault(h.id(), 0L) >= declaredBy.getOrDefault(h.process(), 0L));
   }
 
-  /** Makes a base now, and returns what commits it unless the ledger has moved on. */
-  Runnable make(Run run, Base parent, HistorySource store, Map<Long, Long> lengths, Needs needs) {
+  /**
+   * Makes a base now, and returns what commits it unless the ledger has moved on. If another job
+   * has yet to say what it needs, that only publishes this one's needs.
+   */
+  Runnable make(
+      Run run, Job job, Base parent, HistorySource store, Map<Long, Long> lengths, Needs own) {
     Map<String, Long> ids =
         run.watches().stream().collect(Collectors.toMap(RunWatch::name, RunWatch::id));
-    if (needs.coverages().size() < ids.size()) {
+    if (own.coverages().size() < Split.armingIds(job, run).size() || parent != base) {
       return () -> {};
     }
-    if (parent != base) {
-      return () -> {};
+    var survey = new Survey(parent, job.shareIn(run), own);
+    List<Needs> needs = new ArrayList<>();
+    for (Job each : new Split(run).unfinished(run)) {
+      Survey said = each.equals(job) ? survey : surveys.get(each);
+      if (said == null || said.parent() != parent || !said.share().equals(each.shareIn(run))) {
+        return () -> surveys.put(job, survey);
+      }
+      needs.add(said.needs());
     }
-    MemoryBase made =
-        stored.next(new BaseMaker(parent, store, lengths, run.facts(), List.of(needs)), ids);
+    MemoryBase made = stored.next(new BaseMaker(parent, store, lengths, run.facts(), needs), ids);
     return () -> {
       if (base == parent && !world.ledger.run().facts().finished()) {
         stored = made;

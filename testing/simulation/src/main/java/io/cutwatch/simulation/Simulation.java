@@ -35,8 +35,7 @@ final class Simulation {
 
   private static void runUnderFaults(World world, Story story, Saboteur saboteur) {
     long applicationMillis = 500L + world.random.nextInt(4_000);
-    long faultMillis =
-        applicationMillis + world.random.nextInt(story == Story.ANY_FAULT ? 2_000 : 20_000);
+    long faultMillis = applicationMillis + world.random.nextInt(story.isGeneral() ? 2_000 : 20_000);
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
     new Application(world).schedule(applicationMillis);
@@ -44,6 +43,9 @@ final class Simulation {
       world.neighbour.schedule(faultMillis);
     }
     saboteur.schedule(faultMillis, applicationMillis + 2_000);
+    if (story == Story.SPREADING) {
+      world.spreading.schedule(applicationMillis, saboteur::followWithFaults);
+    }
     for (int i = 0; i < DURABILITY_CHECKS; i++) {
       world.time.after(world.random.nextLong(faultMillis), world.promises::checkDurability);
     }

@@ -5,6 +5,13 @@ enum Story {
   /** Faults of every kind, of which few destroy data. At most one node joins, and one leaves. */
   ANY_FAULT,
 
+  /** The same, while shares are split and snapshots pass from node to node. */
+  SPREADING,
+
   /** Members keep joining and leaving, dead or alive, while disks fail and hosts are lost. */
-  CHANGING_MEMBERS
+  CHANGING_MEMBERS;
+
+  boolean isGeneral() {
+    return this == ANY_FAULT || this == SPREADING;
+  }
 }

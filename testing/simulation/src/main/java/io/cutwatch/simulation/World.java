@@ -38,6 +38,7 @@ final class World {
   final Custody custody;
   final Neighbour neighbour;
   final SimulatedTrimming trimming;
+  final SimulatedSpreading spreading = new SimulatedSpreading(this);
 
   /** Members, former members and spares. */
   final List<SimulatedNode> nodes = new ArrayList<>();

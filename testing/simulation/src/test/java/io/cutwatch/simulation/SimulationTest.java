@@ -22,6 +22,11 @@ class SimulationTest {
     runSeeds(Story.CHANGING_MEMBERS);
   }
 
+  @Test
+  void noMoveOfAShareOrASnapshotChangesAnAnswer() {
+    runSeeds(Story.SPREADING);
+  }
+
   private static void runSeeds(Story story) {
     long first = Long.getLong("simulation.first", 0);
     long seeds = Long.getLong("simulation.seeds", 400);

@@ -12,6 +12,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.waiting.UnavailableException;
@@ -38,6 +39,7 @@ final class CheckSession {
   private final ArmingTurns turns;
   private final RollCaller rollCaller;
   private @Nullable Run run;
+  private Share share = Share.WHOLE;
   private boolean searching;
   private boolean rebased;
 
@@ -127,6 +129,9 @@ final class CheckSession {
           }
         });
     turns.follow(admission.endedArmings(), admission.roomForEndedArmings());
+    if (run == null || !share.equals(job.shareIn(state))) {
+      narrow(state);
+    }
     if (run == null || state.facts().version() != run.facts().version()) {
       checker.factsChanged(state.facts());
       checker.storesHold(context.ledger().view().lengthsOfLost(job.run()));
@@ -143,6 +148,14 @@ final class CheckSession {
     }
   }
 
+  /** The job's share has been split, or its snapshot may be of a wider one. */
+  private void narrow(Run state) {
+    share = job.shareIn(state);
+    Split.assignments(job, state).stream()
+        .filter(each -> outbox.isOpen(each.key()))
+        .forEach(checker::addWatch);
+  }
+
   /** A ledger that is refilling after a failure of its disk may have older bases for a while. */
   private void followBases() {
     KeptBases kept = resumption.bases();
@@ -154,11 +167,11 @@ final class CheckSession {
 
   /** Its ended armings are left to the {@link #turns}. */
   private void add(RunWatch watch) {
-    for (Assignment share : Split.sharesOf(job, watch)) {
-      Arming arming = share.arming();
+    for (Assignment each : Split.sharesOf(share, watch)) {
+      Arming arming = each.arming();
       if (arming.untilMicros() == null && !outbox.isOpen(arming.key())) {
         outbox.open(arming.key(), arming.id());
-        checker.addWatch(share);
+        checker.addWatch(each);
       }
     }
   }

@@ -3,10 +3,13 @@ package io.cutwatch.node.checking;
 import io.cutwatch.node.checking.JobPlacement.NodeState;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
 import io.cutwatch.wire.Address;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,11 +17,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** How other nodes are doing, in one round. Each is asked once at most, and only if it matters. */
-final class HealthRound {
+public final class HealthRound {
   private final Function<Collection<Address>, Map<Address, NodeHealth>> ask;
   private final Map<Address, NodeHealth> answers = new HashMap<>();
   private final Set<Address> asked = new HashSet<>();
   private final Set<Address> expected = new HashSet<>();
+
+  public HealthRound(Peers peers) {
+    this(nodes -> peers.ask(nodes, Peer::health));
+  }
 
   /** {@code ask} leaves out the nodes that do not answer. */
   HealthRound(Function<Collection<Address>, Map<Address, NodeHealth>> ask) {
@@ -31,13 +38,37 @@ final class HealthRound {
   }
 
   List<NodeState> states(Job job, List<Address> nodes) {
+    hear(nodes);
+    return nodes.stream().map(node -> state(answers.get(node), job)).toList();
+  }
+
+  /** Null if it does not answer. */
+  @Nullable NodeHealth of(Address node) {
+    hear(List.of(node));
+    return answers.get(node);
+  }
+
+  /** Those of these nodes that do the job and are not down, in the same order. */
+  Map<Address, NodeHealth.Checking> checkers(Job job, List<Address> nodes) {
+    hear(nodes);
+    Map<Address, NodeHealth.Checking> checkers = new LinkedHashMap<>();
+    for (Address node : nodes) {
+      NodeHealth health = answers.get(node);
+      NodeHealth.Checking checking = health == null ? null : health.checking(job);
+      if (checking != null && state(health, job) != NodeState.DOWN) {
+        checkers.put(node, checking);
+      }
+    }
+    return checkers;
+  }
+
+  private void hear(List<Address> nodes) {
     expect(nodes);
     expected.removeAll(asked);
     if (!expected.isEmpty()) {
       answers.putAll(ask.apply(Set.copyOf(expected)));
       asked.addAll(expected);
     }
-    return nodes.stream().map(node -> state(answers.get(node), job)).toList();
   }
 
   static NodeState state(@Nullable NodeHealth node, Job job) {

@@ -31,18 +31,18 @@ public final class Insights {
 
   private final Ledger ledger;
   private final Checkers checkers;
-  private final Resumption.Keeper keeper;
+  private final Resumption.SavedJobs savedJobs;
 
-  public Insights(Ledger ledger, Checkers checkers, Resumption.Keeper keeper) {
+  public Insights(Ledger ledger, Checkers checkers, Resumption.SavedJobs savedJobs) {
     this.ledger = ledger;
     this.checkers = checkers;
-    this.keeper = keeper;
+    this.savedJobs = savedJobs;
   }
 
   public Peer.Index index(Job job) {
     NodeHealth.Checking checking =
         checkers.health().stream().filter(c -> c.job().equals(job)).findFirst().orElse(null);
-    boolean saved = keeper.hasSaved(job);
+    boolean saved = savedJobs.hasSaved(job);
     if (checking == null || checking.problem() != null) {
       return saved ? Peer.Index.SAVED : Peer.Index.NONE;
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
 import java.util.Collections;
@@ -46,22 +47,22 @@ public final class JobPlacement {
 
   /** The members by a hash of the job, which all nodes derive alike. */
   static List<Address> ranked(Job job, List<Address> members) {
-    long key = hash(job.run() + " " + job.part());
+    long key = hash(job.run() + " " + job.origin());
     return members.stream()
         .sorted(Comparator.comparingLong(node -> io.cutwatch.wire.Placement.score(node, key)))
         .toList();
   }
 
-  private static long hash(String text) {
+  static long hash(String text) {
     return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   /** Whether a node must do a job, given how the nodes ahead of it are doing. */
-  static boolean mustCheck(Job job, List<NodeState> ahead) {
+  static boolean mustCheck(Spread spread, List<NodeState> ahead) {
     int keepingUp = Collections.frequency(ahead, NodeState.KEEPING_UP);
     boolean goesOn = keepingUp > 0 || ahead.contains(NodeState.BEHIND);
     // A third racer would have to borrow and catch up on a node that is busy with other shares.
-    int most = job.isWhole() || !goesOn ? MAX_CHECKERS : RACERS;
+    int most = spread.size() == 1 || !goesOn ? MAX_CHECKERS : RACERS;
     return keepingUp < RACERS && ahead.size() - Collections.frequency(ahead, NodeState.DOWN) < most;
   }
 }

@@ -3,21 +3,28 @@ package io.cutwatch.node.checking;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.SnapshotSource;
+import io.cutwatch.node.snapshots.Lender;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.node.snapshots.Workspace;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots of a node's jobs, in one directory, and what other nodes ask about them. */
-public final class JobSnapshots implements Resumption.Keeper {
+public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource {
   private static final System.Logger LOG = System.getLogger(JobSnapshots.class.getName());
 
   /**
@@ -30,20 +37,32 @@ public final class JobSnapshots implements Resumption.Keeper {
       Ledger ledger,
       Histories histories,
       Path directory,
-      Donors donors,
+      Lenders lenders,
       Scheduler scheduler,
       Executor background,
       boolean saves) {}
 
   private final Config config;
+  private final Keepers keepers;
   private final Map<Job, SnapshotResumption> open = new ConcurrentHashMap<>();
 
   public JobSnapshots(Config config) {
     this.config = config;
+    keepers = new Keepers(config.directory(), config.scheduler());
+  }
+
+  /** Keeps a copy of the snapshots that these nodes take of these jobs. Call it now and then. */
+  public void keep(Map<Job, Address> wanted, Function<Address, SnapshotSource> sources) {
+    keepers.keep(wanted, sources);
+  }
+
+  public List<NodeHealth.Kept> kept() {
+    return keepers.kept();
   }
 
   @Override
   public Resumption of(Job job, Runnable wake) {
+    keepers.yieldTo(job);
     var resumption = new SnapshotResumption(job, config, wake);
     open.put(job, resumption);
     return resumption;
@@ -66,16 +85,12 @@ public final class JobSnapshots implements Resumption.Keeper {
       released.released();
     }
     eraseIfUnwanted(job);
+    keepers.checkerEnded(job);
   }
 
   private void eraseIfUnwanted(Job job) {
     try {
-      if (config
-          .ledger()
-          .view()
-          .findRun(job.run())
-          .filter(r -> r.spread() == job.shares())
-          .isEmpty()) {
+      if (config.ledger().view().findRun(job.run()).filter(job::isOf).isEmpty()) {
         new Workspace(job.directory(config.directory())).erase();
       }
     } catch (IOException e) {
@@ -85,19 +100,37 @@ public final class JobSnapshots implements Resumption.Keeper {
 
   @Override
   public void erase(String run) throws IOException {
+    keepers.stopAllOf(run);
     Job.eraseDirectories(config.directory(), run);
   }
 
   /** As {@link Peer#offer}. */
   public CompletableFuture<Offer> offer(Job job) {
-    SnapshotResumption found = open.get(job);
-    return found == null ? CompletableFuture.completedFuture(Offer.NONE) : found.offer();
+    return lender(job).map(Lender::offer).orElse(CompletableFuture.completedFuture(Offer.NONE));
   }
 
-  /** As {@link Peer#chunk}. */
+  @Override
+  public Offer offerAfter(Job job, long kept) {
+    return lender(job).map(lender -> lender.offerAfter(kept)).orElse(Offer.NONE);
+  }
+
+  @Override
   public byte[] chunk(Job job, long lease, long pages, long offset) {
-    SnapshotResumption found = open.get(job);
-    return found == null ? new byte[0] : found.donor().chunk(lease, pages, offset);
+    return lender(job).map(lender -> lender.chunk(lease, pages, offset)).orElse(new byte[0]);
+  }
+
+  @Override
+  public byte[] changes(Job job, long lease, long pages, int batch) {
+    return lender(job).map(lender -> lender.changes(lease, pages, batch)).orElse(new byte[0]);
+  }
+
+  @Override
+  public void endLease(Job job, long lease) {
+    lender(job).ifPresent(lender -> lender.endLease(lease));
+  }
+
+  private Optional<Lender> lender(Job job) {
+    return Optional.ofNullable(open.get(job)).flatMap(SnapshotResumption::lender);
   }
 
   /** As {@link Peer#survey}. */

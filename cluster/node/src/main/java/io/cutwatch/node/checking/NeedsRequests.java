@@ -5,6 +5,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.model.Share;
 import io.cutwatch.node.peers.Peer;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -43,7 +44,7 @@ final class NeedsRequests {
   }
 
   /** Call just after a step of the checker. Returns whether there is more to do at once. */
-  boolean work(Checker checker, Outbox outbox) {
+  boolean work(Share share, Checker checker, Outbox outbox) {
     if (current == null) {
       if (isAsked()) {
         begin(checker, outbox);
@@ -57,7 +58,7 @@ final class NeedsRequests {
         survey = null;
       }
     } else if (uncommitted != null && committed.getAsBoolean()) {
-      current.answer.complete(new Peer.Survey(watchIds, uncommitted));
+      current.answer.complete(new Peer.Survey(share, watchIds, uncommitted));
     }
     return survey != null && survey.hasJustAdvanced();
   }

@@ -8,5 +8,5 @@ public record NodeContext(
     Scheduler scheduler,
     Ledger ledger,
     Histories histories,
-    Resumption.Keeper saved,
+    Resumption.SavedJobs saved,
     MemoryAccount memory) {}

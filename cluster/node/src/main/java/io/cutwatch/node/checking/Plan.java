@@ -1,49 +1,99 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The order in which nodes take each job of a run. All nodes derive it alike. Immutable.
  *
- * <p>It is rendezvous hashing with bounded loads: a job's racers are the nodes ranked best for it
- * among those that do not yet have their part.
+ * <p>A job has the racers that the ledger names for it, if any. The rest is rendezvous hashing with
+ * bounded loads: its racers are the nodes ranked best for it among those that do not yet have their
+ * part, and are in different zones. The next node is in a third zone.
  */
 public final class Plan {
   private final Split split;
-  private final List<Address> members;
+  private final Candidates nodes;
   private final Map<Job, List<Address>> rankings = new HashMap<>();
+  private final Map<Address, Integer> loads = new HashMap<>();
 
-  public Plan(Run run, List<Address> members) {
+  public Plan(Run run, Candidates nodes) {
     this.split = new Split(run);
-    this.members = members;
-    Map<Address, Integer> loads = new HashMap<>();
-    int racers = Math.min(JobPlacement.RACERS, members.size());
-    int seats = racers * split.jobs().size();
-    int part = seats / Math.max(1, members.size());
-    for (Job job : split.jobs()) {
-      List<Address> ranking = new ArrayList<>(JobPlacement.ranked(job, members));
-      List<Address> chosen =
-          ranking.stream()
-              .sorted(Comparator.comparingInt(n -> Math.max(part - 1, loads.getOrDefault(n, 0))))
-              .limit(racers)
-              .toList();
-      chosen.forEach(node -> loads.merge(node, 1, Integer::sum));
-      ranking.removeAll(chosen);
-      ranking.addAll(0, chosen);
-      rankings.put(job, List.copyOf(ranking));
+    this.nodes = nodes;
+    Map<Job, List<Address>> racers = new LinkedHashMap<>();
+    for (Spread.Entry entry : run.spread().entries()) {
+      Job job = Job.of(run.name(), entry);
+      rankings.put(job, JobPlacement.ranked(job, nodes.members()));
+      racers.put(job, seatNamed(entry));
+    }
+    racers.forEach((job, seated) -> fillSeats(seated, ranking(job)));
+    racers.forEach((job, seated) -> relieveSlow(seated, ranking(job)));
+    racers.forEach((job, seated) -> rankings.put(job, withTheRest(seated, ranking(job))));
+  }
+
+  private List<Address> seatNamed(Spread.Entry entry) {
+    List<Address> seated = new ArrayList<>();
+    for (Address node : entry.racers().stream().map(Address::parse).toList()) {
+      if (nodes.members().contains(node) && nodes.mayJoin(node, seated)) {
+        seat(node, seated);
+      }
+    }
+    return seated;
+  }
+
+  private void fillSeats(List<Address> seated, List<Address> ranked) {
+    int part = seats() * split.jobs().size() / Math.max(1, ranked.size());
+    while (seated.size() < seats()) {
+      List<Address> allowed = ranked.stream().filter(node -> nodes.mayJoin(node, seated)).toList();
+      int most = Math.max(part - 1, allowed.stream().mapToInt(this::load).min().orElseThrow());
+      List<Address> free = allowed.stream().filter(node -> load(node) <= most).toList();
+      boolean alone = split.jobs().size() == 1;
+      seat(alone ? free.get(0) : Collections.min(free, nodes.largestZoneFirst(free)), seated);
     }
   }
 
-  boolean isOf(Run run, List<Address> present) {
-    return members.equals(present) && split.isOf(run);
+  /** Two shares would slow a node more, so a slow racer with no idle successor only goes second. */
+  private void relieveSlow(List<Address> seated, List<Address> ranked) {
+    for (Address slow : seated.stream().filter(nodes.slow()::contains).toList()) {
+      seated.remove(slow);
+      Stream<Address> idle = ranked.stream().filter(n -> load(n) == 0 && !nodes.slow().contains(n));
+      seat(idle.filter(node -> nodes.mayJoin(node, seated)).findFirst().orElse(slow), seated);
+    }
+  }
+
+  private List<Address> withTheRest(List<Address> racers, List<Address> ranked) {
+    Stream<Address> third = ranked.stream().filter(node -> nodes.isApart(node, racers)).limit(1);
+    return Stream.of(racers.stream(), third, ranked.stream()).flatMap(s -> s).distinct().toList();
+  }
+
+  private void seat(Address node, List<Address> seated) {
+    seated.add(node);
+    loads.merge(node, 1, Integer::sum);
+  }
+
+  private int load(Address node) {
+    return loads.getOrDefault(node, 0);
+  }
+
+  private int seats() {
+    return Math.min(JobPlacement.RACERS, nodes.members().size());
+  }
+
+  boolean isOf(Run run, Candidates present) {
+    return nodes.equals(present) && split.isOf(run);
+  }
+
+  Candidates nodes() {
+    return nodes;
   }
 
   public Split split() {
@@ -53,16 +103,16 @@ public final class Plan {
   /** Every member, the racers first. A job that is not of this plan goes by the hash alone. */
   public List<Address> ranking(Job job) {
     return Objects.requireNonNullElseGet(
-        rankings.get(job), () -> JobPlacement.ranked(job, members));
+        rankings.get(job), () -> JobPlacement.ranked(job, nodes.members()));
   }
 
   public List<Address> racers(Job job) {
-    return ranking(job).subList(0, Math.min(JobPlacement.RACERS, members.size()));
+    return ranking(job).subList(0, seats());
   }
 
   /** How many nodes come before this one. */
   public int rank(Job job, Address node) {
     int rank = ranking(job).indexOf(node);
-    return rank < 0 ? members.size() : rank;
+    return rank < 0 ? nodes.members().size() : rank;
   }
 }

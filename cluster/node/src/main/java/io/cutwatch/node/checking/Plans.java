@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The plan of each run that is being checked, and this node's place in it. Thread-safe. */
 public final class Plans {
   /** Of the nodes in a job's ranking, so many are likely to have worked on it. */
-  private static final int LIKELY = 6;
+  static final int LIKELY = 6;
 
   private final Address self;
   private final LedgerView ledger;
@@ -38,7 +38,7 @@ public final class Plans {
   }
 
   private synchronized Planned planned(Run run) {
-    List<Address> present = members.get();
+    Candidates present = Candidates.of(ledger, members.get());
     Planned known = byRun.get(run.name());
     if (known == null || !known.plan().isOf(run, present)) {
       byRun
@@ -56,7 +56,7 @@ public final class Plans {
   }
 
   /** The few other nodes that may have a snapshot of the job. Asking all would not scale. */
-  public List<Address> likelyDonors(Job job) {
+  public List<Address> likelyLenders(Job job) {
     Run run = ledger.findRun(job.run()).orElse(null);
     if (run == null) {
       return List.of();
@@ -64,7 +64,8 @@ public final class Plans {
     Planned planned = planned(run);
     List<Address> others = members.get().stream().filter(node -> !node.equals(self)).toList();
     // A node that has just joined has seen no earlier plan, but can work it out.
-    Plan before = planned.before() == null ? new Plan(run, others) : planned.before();
+    Plan before =
+        planned.before() == null ? new Plan(run, Candidates.of(ledger, others)) : planned.before();
     return Stream.concat(
             before.racers(job).stream(), planned.plan().ranking(job).stream().limit(LIKELY))
         .filter(others::contains)

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Resumption {
   /** The saved state of all of a node's jobs. Thread-safe. */
-  interface Keeper {
+  interface SavedJobs {
     /** {@code wake} has the job take a step, even from a rest. */
     Resumption of(Job job, Runnable wake);
 
@@ -60,6 +60,9 @@ public interface Resumption {
    * @param busy the checker has more to do at once
    */
   boolean step(Run run, boolean busy, long nowNanos) throws IOException;
+
+  /** Whether this node has stored a snapshot of the open checker, or the one that it opened. */
+  boolean isSaved();
 
   /** Whether nothing is asked of the checker, so that it may rest. */
   boolean isIdle();

@@ -63,6 +63,7 @@ final class RunChecker implements Agent {
   private final Inbox inbox = new Inbox();
   private final Feed feed;
   private final Stopwatch stopwatch;
+  private final PaceMeter pace;
   private final Questions questions = new Questions();
   private final AtomicInteger failures = new AtomicInteger();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -90,6 +91,7 @@ final class RunChecker implements Agent {
     this.context = context;
     wake = context.scheduler().wakerOf("checker", this);
     stopwatch = new Stopwatch(context.scheduler()::wallMicros);
+    pace = new PaceMeter(context.scheduler()::nanoTime);
     feed = new Feed(inbox, wake);
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
@@ -141,7 +143,7 @@ final class RunChecker implements Agent {
     boolean behind =
         state != State.RESTING && context.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
     int failed = memory.isTooLarge() ? NodeHealth.Checking.FOR_GOOD : failures.get();
-    return new NodeHealth.Checking(job, behind, problem, failed);
+    return new NodeHealth.Checking(job, behind, problem, failed, pace.latest());
   }
 
   List<Timing> timings() {
@@ -225,7 +227,11 @@ final class RunChecker implements Agent {
     var source = HistoryUnreadable.thrownBy(context.histories(), job.run());
     var supplies =
         new Resumption.Supplies(
-            source, memoryBytes, context.scheduler().newRunner(this::urgency), outbox, this::fits);
+            source,
+            memoryBytes,
+            pace.watch(context.scheduler().newRunner(this::urgency)),
+            outbox,
+            this::fits);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
       return UNTIL_WOKEN;
@@ -249,6 +255,7 @@ final class RunChecker implements Agent {
       return beginToLeave(open, nowNanos);
     }
     boolean more = open.step(questions, nowNanos);
+    pace.stepped(open.checker(), resumption::isSaved, nowNanos);
     if (progressWanted.get() != null) {
       tellProgress(open.progress());
     }

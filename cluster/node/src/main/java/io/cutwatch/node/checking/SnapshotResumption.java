@@ -10,13 +10,13 @@ import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.scratch.DamagedSnapshotException;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.snapshots.DiskPageFile;
-import io.cutwatch.node.snapshots.Donor;
 import io.cutwatch.node.snapshots.LedgerMark;
+import io.cutwatch.node.snapshots.Lender;
 import io.cutwatch.node.snapshots.Manifest;
-import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.node.snapshots.SnapshotWriter;
 import io.cutwatch.node.snapshots.StateTransfer;
 import io.cutwatch.node.snapshots.Workspace;
@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotResumption implements Resumption {
   private static final System.Logger LOG = System.getLogger(SnapshotResumption.class.getName());
   private static final long SNAPSHOT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** A keeper gets a new snapshot once it would have this much work to do again. */
+  private static final long KEEPER_WORK_NANOS = Duration.ofMillis(400).toNanos();
+
+  private static final long LEAST_SPACING_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** From a snapshot this young it catches up in seconds, which spares a copy of the whole file. */
   private static final long YOUNG_MICROS = 40_000_000;
@@ -54,7 +60,7 @@ final class SnapshotResumption implements Resumption {
   private final JobSnapshots.Config config;
   private final Runnable wake;
   private final Workspace workspace;
-  private final Donor donor;
+  private final Lender lender;
   private final NeedsRequests needsRequests = new NeedsRequests();
   private @Nullable Open open;
   private @Nullable DiskPageFile pages;
@@ -72,6 +78,11 @@ final class SnapshotResumption implements Resumption {
   private long storedPages;
 
   private long snapshotNanos;
+  private long lastSnapshotNanos;
+  private long workSinceSnapshotNanos;
+  private boolean saved;
+
+  private Runnable endLease = () -> {};
   private boolean lastBegun;
   private boolean rested;
   private int failures;
@@ -85,15 +96,11 @@ final class SnapshotResumption implements Resumption {
     this.wake = wake;
     workspace = new Workspace(job.directory(config.directory()));
     Scheduler time = config.scheduler();
-    donor = new Donor(workspace, time.wallMicros(), time::nanoTime, wake);
+    lender = new Lender(workspace, time.wallMicros(), time::nanoTime, wake);
   }
 
-  Donor donor() {
-    return donor;
-  }
-
-  CompletableFuture<Offer> offer() {
-    return examined ? donor.offer() : CompletableFuture.completedFuture(Offer.NONE);
+  Optional<Lender> lender() {
+    return examined ? Optional.of(lender) : Optional.empty();
   }
 
   CompletableFuture<Peer.Survey> survey(long base, long goneAfterMicros) {
@@ -108,7 +115,7 @@ final class SnapshotResumption implements Resumption {
 
   @Override
   public @Nullable Checker open(Supplies supplies, long nowNanos) throws IOException {
-    donor.revoke();
+    lender.revoke();
     Manifest own = ownSnapshot();
     if (own != null && !examined && !fitsLedger(own)) {
       if (!hasCaughtUp()) {
@@ -124,14 +131,20 @@ final class SnapshotResumption implements Resumption {
     Run run = ledger.findRun(job.run()).orElse(null);
     KeptBases start = bases.get();
     boolean suspect = failures >= SUSPECT_FAILURES || unreadableTries >= SUSPECT_UNREADABLE_TRIES;
-    Donors.Found other = suspect || run == null ? null : findBetter(run, own);
+    Lenders.Found other = suspect || run == null ? null : findBetter(run, own);
     other =
         other != null && supplies.fits().test(other.manifest().watchIds().values()) ? other : null;
     boolean usable = own != null && !suspect && supplies.fits().test(own.watchIds().values());
-    Manifest saved = other != null ? other.manifest() : usable ? own : null;
+    Manifest from = other != null ? other.manifest() : usable ? own : null;
     storedPages = own == null ? 0 : own.pages();
-    pagesNumber = saved == null || other != null ? storedPages + 1 : storedPages;
-    pages = workspace.pages(pagesNumber);
+    pagesNumber = from == null || other != null ? storedPages + 1 : storedPages;
+    pages = workspace.pages(pagesNumber).seenBy(lender::wrote);
+    saved = pagesNumber == storedPages;
+    if (!saved) {
+      lender.startOver();
+    }
+
+    endLease = other == null ? () -> {} : other.endLease();
     transfer = other == null ? null : new StateTransfer(pages, other.lengths(), other.chunks());
     PageFile file = transfer == null ? pages : transfer;
 
@@ -139,18 +152,22 @@ final class SnapshotResumption implements Resumption {
     var resources =
         new Checker.Resources(supplies.source(), file, supplies.memoryBytes(), supplies.runner());
     Checker checker =
-        saved == null
+        from == null
             ? Checker.at(start, resources, outbox)
-            : Checker.restore(saved.state(), start, resources, outbox);
-    if (saved != null) {
-      saved.watchIds().forEach(outbox::open);
+            : Checker.restore(from.state(), start, resources, outbox);
+    if (from != null) {
+      from.watchIds().forEach(outbox::open);
     }
     var writer = new SnapshotWriter(this::store, file, config.background(), wake);
     open = new Open(checker, outbox, writer);
     lastBegun = false;
     rested = false;
     // Racers start together, and should not both be writing at once.
-    snapshotNanos = nowNanos + SNAPSHOT_NANOS / 2 + Math.floorMod(nowNanos, SNAPSHOT_NANOS);
+    long firstNanos = SNAPSHOT_NANOS / 2 + Math.floorMod(nowNanos, SNAPSHOT_NANOS);
+    // Whoever this takes over from goes on until it is saved.
+    snapshotNanos =
+        nowNanos + (other != null || (run != null && donorIn(run).isPresent()) ? 0 : firstNanos);
+    lastSnapshotNanos = nowNanos;
     return checker;
   }
 
@@ -197,21 +214,31 @@ final class SnapshotResumption implements Resumption {
   }
 
   /** A node that is behind may be no further than this one's own snapshot. */
-  private Donors.@Nullable Found findBetter(Run run, @Nullable Manifest own) {
+  private Lenders.@Nullable Found findBetter(Run run, @Nullable Manifest own) {
     long ageMicros = config.scheduler().wallMicros() - workspace.storedMicros();
     boolean ownIsGood =
         own != null && failures == 0 && (rested || Math.abs(ageMicros) < YOUNG_MICROS);
     if (ownIsGood || !JobPlacement.needsChecking(run)) {
       return null;
     }
-    return config.donors().find(job, own == null ? Peer.Index.BEHIND : Peer.Index.OPEN);
+    if (own != null) {
+      return config.lenders().find(job, Peer.Index.OPEN);
+    }
+    return Optional.ofNullable(config.lenders().find(job, Peer.Index.BEHIND))
+        .or(() -> donorIn(run).map(donor -> config.lenders().find(donor, Peer.Index.STARTING)))
+        .orElse(null);
+  }
+
+  private Optional<Job> donorIn(Run run) {
+    Spread spread = run.spread();
+    return spread.find(job.origin()).flatMap(spread::donorOf).map(from -> Job.of(job.run(), from));
   }
 
   private void store(Manifest manifest) {
     try {
-      workspace.store(manifest);
+      lender.store(manifest);
       if (storedPages != pagesNumber) {
-        donor.revoke();
+        lender.revoke();
         workspace.deletePages(storedPages);
         storedPages = pagesNumber;
       }
@@ -228,25 +255,50 @@ final class SnapshotResumption implements Resumption {
   @Override
   public boolean step(Run run, boolean busy, long nowNanos) throws IOException {
     Open current = requireNonNull(open);
-    boolean more = needsRequests.work(current.checker(), current.outbox());
+    boolean more = needsRequests.work(job.shareIn(run), current.checker(), current.outbox());
     unreadableTries = busy ? unreadableTries : 0;
-    // During a transfer no page is reused, so each snapshot would take disk for all that changed.
-    boolean due = (nowNanos - snapshotNanos >= 0 && !donor.isLeased()) || donor.wantsSnapshot();
-    if (hasAllPages() && due && config.saves() && current.writer().isIdle()) {
+    long stepNanos = config.scheduler().nanoTime() - nowNanos;
+    workSinceSnapshotNanos += stepNanos;
+    if (hasAllPages() && config.saves() && current.writer().isIdle() && isDue(busy, nowNanos)) {
       beginSnapshot(current);
       snapshotNanos = nowNanos + SNAPSHOT_NANOS;
+      lastSnapshotNanos = nowNanos;
+      workSinceSnapshotNanos = 0;
     }
+    return writeFor(stepNanos / 2, current.writer()) || more;
+  }
 
-    return current.writer().step() || more;
+  private boolean isDue(boolean busy, long nowNanos) {
+    boolean forKeeper =
+        lender.keeperWaits()
+            && !busy
+            && workSinceSnapshotNanos >= KEEPER_WORK_NANOS
+            && nowNanos - lastSnapshotNanos >= LEAST_SPACING_NANOS;
+    // During a transfer no page is reused, so each snapshot would take disk for all that changed.
+    return ((forKeeper || nowNanos - snapshotNanos >= 0) && !lender.isLeased())
+        || lender.wantsSnapshot();
+  }
+
+  /** An overloaded checker takes few steps, and its heirs wait for the snapshot. */
+  private boolean writeFor(long nanos, SnapshotWriter writer) {
+    long endNanos = config.scheduler().nanoTime() + nanos;
+    boolean more = writer.step();
+    while (more
+        && (lender.wantsSnapshot() || !saved)
+        && config.scheduler().nanoTime() - endNanos < 0) {
+      more = writer.step();
+    }
+    return more;
   }
 
   /** Keeps any transfer going, and throws if that has failed. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
+  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail, and a lease lapses.
   private boolean hasAllPages() {
     if (transfer != null && background.isDone()) {
       Threads.join(background);
       if (transfer.isComplete()) {
         transfer = null;
+        CompletableFuture.runAsync(endLease, config.background());
       } else {
         background = CompletableFuture.runAsync(transfer::copySome, config.background());
         background.whenComplete((ignored, failure) -> wake.run());
@@ -259,7 +311,8 @@ final class SnapshotResumption implements Resumption {
     Runnable stored =
         () -> {
           failures = 0;
-          if (donor.stored()) {
+          saved = true;
+          if (lender.stored()) {
             current.checker().releaseOlderSnapshots();
           }
         };
@@ -276,15 +329,20 @@ final class SnapshotResumption implements Resumption {
   }
 
   @Override
+  public boolean isSaved() {
+    return saved;
+  }
+
+  @Override
   public boolean isIdle() {
-    boolean donating = donor.wantsSnapshot() || (open != null && donor.isLeased());
-    return transfer == null && !needsRequests.isAsked() && !donating;
+    boolean lending = lender.wantsSnapshot() || (open != null && lender.isLeased());
+    return transfer == null && !needsRequests.isAsked() && !lending;
   }
 
   @Override
   public boolean leave(long nowNanos) {
     Open current = requireNonNull(open);
-    boolean wanted = ledger.findRun(job.run()).filter(r -> r.spread() == job.shares()).isPresent();
+    boolean wanted = ledger.findRun(job.run()).filter(job::isOf).isPresent();
     if (!config.saves() || !wanted || transfer != null) {
       return true;
     }
@@ -332,7 +390,7 @@ final class SnapshotResumption implements Resumption {
 
   private void erase() {
     try {
-      donor.revoke();
+      lender.revoke();
       workspace.erase();
     } catch (IOException e) {
       failures = SUSPECT_FAILURES;

@@ -4,9 +4,11 @@ import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.HashMap;
@@ -14,19 +16,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The jobs that check a run's watches. Each has a share of the keys of every watch with a key
  * variable, and some of the other watches whole. Immutable.
  */
 public final class Split {
-  /** This allows for busy processes, since a run's spread cannot be raised later. */
-  private static final int PROCESSES_PER_CORE = 300;
-
-  private final int spread;
+  private final Spread spread;
   private final List<Long> watchIds;
   private final List<Job> jobs;
   private final Map<String, List<Job>> jobsByWatch = new HashMap<>();
@@ -34,11 +33,18 @@ public final class Split {
   public Split(Run run) {
     spread = run.spread();
     watchIds = watchIds(run);
-    jobs =
-        IntStream.range(0, spread).mapToObj(share -> new Job(run.name(), spread, share)).toList();
+    jobs = spread.entries().stream().map(entry -> Job.of(run.name(), entry)).toList();
     for (RunWatch watch : run.watches()) {
-      jobsByWatch.put(watch.name(), placesOf(watch, spread).stream().map(jobs::get).toList());
+      Long bucket = spread.size() == 1 ? null : bucketOf(watch);
+      jobsByWatch.put(watch.name(), bucket == null ? jobs : jobsWith(bucket, run));
     }
+  }
+
+  private static List<Job> jobsWith(long bucket, Run run) {
+    return run.spread().entries().stream()
+        .filter(entry -> entry.share().has(bucket))
+        .map(entry -> Job.of(run.name(), entry))
+        .toList();
   }
 
   private static List<Long> watchIds(Run run) {
@@ -46,50 +52,54 @@ public final class Split {
   }
 
   /**
-   * Into how many shares a run is divided, unless the user says. Every share reads the whole run,
-   * so it gets no more than its size calls for, nor more than have nodes to themselves.
+   * Null if each of its keys has a bucket instead. Watches with variables that read the same flags
+   * can share their work, so they stay together. Others go by their ids, which are given in turn.
    */
-  public static int spreadFor(int processes, int nodes, IntSupplier coresPerNode) {
-    int most = nodes / JobPlacement.RACERS;
-    if (most <= 1 || processes <= PROCESSES_PER_CORE) {
-      return 1;
-    }
-    int perShare = PROCESSES_PER_CORE * coresPerNode.getAsInt();
-    return Math.min(Math.min(most, Spread.MAX), (processes + perShare - 1) / perShare);
-  }
-
-  /** Ids are given in turn, so this is even, and does not change as other watches come and go. */
-  private static List<Integer> placesOf(RunWatch watch, int spread) {
-    if (spread == 1) {
-      return List.of(0);
-    }
+  private static @Nullable Long bucketOf(RunWatch watch) {
     List<Term> terms = ConditionParser.parse(watch.spec().condition()).terms();
     if (terms.stream().anyMatch(term -> term.key() instanceof Variable)) {
-      return IntStream.range(0, spread).boxed().toList();
+      return null;
     }
-    return List.of(Math.floorMod(watch.id(), spread));
+    if (terms.stream().noneMatch(term -> term.process() instanceof Variable)) {
+      return watch.id();
+    }
+    Stream<String> flags =
+        terms.stream().map(t -> t.flag() + " " + (t.key() instanceof Name key ? key.text() : ""));
+    return JobPlacement.hash(flags.distinct().sorted().collect(Collectors.joining(" ")));
   }
 
-  /** The share of each of the watch's armings that the job checks, if any. */
-  static List<Assignment> sharesOf(Job job, RunWatch watch) {
-    List<Integer> places = placesOf(watch, job.shares());
-    int share = places.indexOf(job.share());
-    return share < 0
-        ? List.of()
-        : watch.armings().stream().map(each -> new Assignment(each, share, places.size())).toList();
+  /** Whether the share has more than one bucket's worth of work. */
+  static boolean isDivisible(Share share, Run run) {
+    List<@Nullable Long> buckets = run.watches().stream().map(Split::bucketOf).distinct().toList();
+    return buckets.contains(null) || buckets.stream().filter(share::has).count() > 1;
+  }
+
+  /** What the share has of each of the watch's armings, if anything. */
+  static List<Assignment> sharesOf(Share share, RunWatch watch) {
+    Long bucket = share.equals(Share.WHOLE) ? null : bucketOf(watch);
+    if (bucket != null && !share.has(bucket)) {
+      return List.of();
+    }
+    Share keys = bucket == null ? share : Share.WHOLE;
+    return watch.armings().stream().map(a -> new Assignment(a, keys.index(), keys.of())).toList();
+  }
+
+  /** All that the job has to check. */
+  static List<Assignment> assignments(Job job, Run run) {
+    Share share = job.shareIn(run);
+    return run.watches().stream().flatMap(watch -> sharesOf(share, watch).stream()).toList();
   }
 
   /** By key, the id of each arming of which the job has a share. */
   public static Map<String, Long> armingIds(Job job, Run run) {
-    return run.watches().stream()
-        .flatMap(watch -> sharesOf(job, watch).stream())
+    return assignments(job, run).stream()
         .map(Assignment::arming)
         .collect(Collectors.toMap(Arming::key, Arming::id));
   }
 
   /** The run's spread and watches are still those that this was made from. */
   boolean isOf(Run run) {
-    return spread == run.spread() && watchIds.equals(watchIds(run));
+    return spread.equals(run.spread()) && watchIds.equals(watchIds(run));
   }
 
   /** Some may have no watch just now. */
@@ -97,13 +107,13 @@ public final class Split {
     return jobs;
   }
 
-  /** One for each share; none if there is no such watch. */
+  /** Those that have a share of it; none if there is no such watch. */
   public List<Job> jobsOf(String watch) {
     return jobsByWatch.getOrDefault(watch, List.of());
   }
 
   /** Those with a watch that is not done with. */
-  Set<Job> unfinished(Run run) {
+  public Set<Job> unfinished(Run run) {
     Set<Job> unfinished = new HashSet<>();
     run.watches().stream()
         .filter(JobPlacement::needsChecking)

@@ -4,8 +4,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.JobPlacement.NodeState;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.Peer;
-import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,12 +13,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
  * Decides which jobs this node does. For a job of which it is not one of the racers, it asks the
  * nodes ahead how they are doing, and steps in while they are down or behind. A job that it is to
- * give up, since the members have changed, goes on until its successors are level.
+ * give up, since the members have changed, goes on until its successors are as far. The first node
+ * that would step in is the job's <em>keeper</em>, and copies a racer's snapshots.
  */
 public final class Standby {
   /** Only so many are asked. If all of those are down, every other node steps in. */
@@ -43,6 +44,9 @@ public final class Standby {
    */
   private static final long LOOK_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A smaller cluster has no majority once both racers are down. */
+  private static final int LEAST_NODES_TO_KEEP = 4;
+
   private enum Role {
     RACING,
     HANDING_OVER,
@@ -60,6 +64,8 @@ public final class Standby {
 
   /** The jobs that no node ahead of this one is keeping up with. */
   private volatile Set<Job> uncovered = Set.of();
+
+  private volatile Map<Job, Address> kept = Map.of();
 
   public Standby(LedgerView ledger, Plans plans) {
     this.self = plans.self();
@@ -89,12 +95,14 @@ public final class Standby {
     return uncovered.contains(job) || plans.isFirst(job);
   }
 
-  /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
-  public void review(Peers peers, long nowNanos) {
-    review(new HealthRound(nodes -> peers.ask(nodes, Peer::health)), nowNanos);
+  /** The jobs that this node is the keeper of, each with the node to copy from. */
+  public Map<Job, Address> kept() {
+    return kept;
   }
 
-  void review(HealthRound round, long nowNanos) {
+  /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
+  public void review(HealthRound round, long nowNanos) {
+    Map<Job, Address> nowKept = new HashMap<>();
     Map<Job, Decision> revised = new HashMap<>();
     Set<Job> nowUncovered = new HashSet<>();
     List<Runnable> judgements = new ArrayList<>();
@@ -112,15 +120,45 @@ public final class Standby {
           revised.put(job, new Decision(Role.RACING, nowNanos, false));
         } else if (isDue(last, rank - JobPlacement.RACERS, nowNanos)) {
           round.expect(plan.racers(job));
-          judgements.add(() -> revised.put(job, judge(job, last, ahead, round, nowNanos)));
+          judgements.add(
+              () -> {
+                Decision next = judge(run, job, last, ahead, round, nowNanos);
+                revised.put(job, next);
+                if (next.role() == Role.WATCHING
+                    && rank < Plans.LIKELY
+                    && plan.ranking(job).size() >= LEAST_NODES_TO_KEEP) {
+                  sourceToKeep(job, ahead, round).ifPresent(source -> nowKept.put(job, source));
+                }
+              });
         } else {
           revised.put(job, last);
+          nowKept.computeIfAbsent(job, kept::get);
         }
       }
     }
     judgements.forEach(Runnable::run);
     decisions = revised;
     uncovered = nowUncovered;
+    kept = nowKept;
+  }
+
+  /**
+   * Empty if a node ahead is free to be the keeper. Another source would mean copying it all again.
+   * At first it is the last of those that check, since snapshots take a little of its time.
+   */
+  private Optional<Address> sourceToKeep(Job job, List<Address> ahead, HealthRound round) {
+    for (Address node : ahead.subList(JobPlacement.RACERS, ahead.size())) {
+      NodeHealth health = round.of(node);
+      if (health != null
+          && health.checking(job) == null
+          && HealthRound.state(health, job) != NodeState.DOWN) {
+        return Optional.empty();
+      }
+    }
+    Set<Address> checkers = round.checkers(job, ahead).keySet();
+    return Optional.ofNullable(kept.get(job))
+        .filter(checkers::contains)
+        .or(() -> checkers.stream().limit(JobPlacement.RACERS).reduce((first, second) -> second));
   }
 
   private static void addIfUncovered(Job job, List<NodeState> ahead, Set<Job> jobs) {
@@ -135,22 +173,48 @@ public final class Standby {
         || nowNanos - last.agreedNanos() >= distance * distance * LOOK_NANOS;
   }
 
-  private static Decision judge(
-      Job job, Decision last, List<Address> ahead, HealthRound round, long nowNanos) {
+  private Decision judge(
+      Run run, Job job, Decision last, List<Address> ahead, HealthRound round, long nowNanos) {
     List<NodeState> states = round.states(job, ahead.subList(0, JobPlacement.RACERS));
     if (Collections.frequency(states, NodeState.KEEPING_UP) < JobPlacement.RACERS) {
       states = round.states(job, ahead);
     }
-    boolean needed = JobPlacement.mustCheck(job, states);
-    boolean covered = Collections.frequency(states, NodeState.KEEPING_UP) >= JobPlacement.RACERS;
-    long stepInNanos = states.contains(NodeState.DOWN) ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
+    boolean needed = JobPlacement.mustCheck(run.spread(), states);
+    int up = states.size() - Collections.frequency(states, NodeState.DOWN);
+    long stepInNanos = up < JobPlacement.RACERS ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
+    if (kept.containsKey(job) && ahead.stream().allMatch(node -> round.of(node) == null)) {
+      stepInNanos = 0;
+    }
     return switch (last.role()) {
       case WATCHING -> move(last, Role.WATCHING, needed, Role.STEPPED_IN, stepInNanos, nowNanos);
       case STEPPED_IN ->
           move(last, Role.STEPPED_IN, !needed, Role.WATCHING, STEP_OUT_NANOS, nowNanos);
       case RACING, HANDING_OVER ->
-          move(last, Role.HANDING_OVER, covered, Role.WATCHING, HAND_OVER_NANOS, nowNanos);
+          move(
+              last,
+              Role.HANDING_OVER,
+              isOvertaken(job, ahead, round),
+              Role.WATCHING,
+              HAND_OVER_NANOS,
+              nowNanos);
     };
+  }
+
+  /**
+   * In an overload the successors may never be level while this node's other shares are starved.
+   */
+  private boolean isOvertaken(Job job, List<Address> ahead, HealthRound round) {
+    NodeHealth.Checking own = round.checkers(job, List.of(self)).get(self);
+    long further =
+        own == null || !own.behind()
+            ? 0
+            : round.checkers(job, ahead).values().stream()
+                .filter(
+                    other ->
+                        other.pace().saved() && other.pace().lagBytes() <= own.pace().lagBytes())
+                .count();
+    int level = Collections.frequency(round.states(job, ahead), NodeState.KEEPING_UP);
+    return Math.max(further, level) >= JobPlacement.RACERS;
   }
 
   /** Moves to the next role once there has been cause for so long. */

@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.model.Share;
 import io.cutwatch.node.checking.WatchSizes.Size;
 import io.cutwatch.node.peers.Job;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class WatchAdmission {
   private final Set<Long> admitted = new HashSet<>();
   private @Nullable List<String> roster;
   private WatchSizes sizer = new WatchSizes(null);
+  private Share share = Share.WHOLE;
   private int processes;
   private int waiting;
   private List<ArmingTurns.Ended> ended = List.of();
@@ -49,7 +51,10 @@ final class WatchAdmission {
   void review(Run run, int histories) {
     List<String> given = run.facts().roster();
     int count = given == null ? Integer.highestOneBit(histories) : given.size();
-    if (count != processes || (given == null) != (roster == null)) {
+    if (count != processes
+        || (given == null) != (roster == null)
+        || !share.equals(job.shareIn(run))) {
+      share = job.shareIn(run);
       roster = given;
       processes = count;
       sizer = new WatchSizes(given);
@@ -81,9 +86,9 @@ final class WatchAdmission {
     for (RunWatch watch : run.watches()) {
       if (admits(watch) && JobPlacement.needsChecking(watch)) {
         long terms = sizeOf(watch).ended();
-        for (Assignment share : Split.sharesOf(job, watch)) {
-          if (share.arming().untilMicros() != null) {
-            ended.add(new ArmingTurns.Ended(share, terms));
+        for (Assignment each : Split.sharesOf(share, watch)) {
+          if (each.arming().untilMicros() != null) {
+            ended.add(new ArmingTurns.Ended(each, terms));
           }
         }
       }
@@ -97,7 +102,7 @@ final class WatchAdmission {
     return sizes.computeIfAbsent(
         watch.id(),
         id ->
-            Split.sharesOf(job, watch).isEmpty()
+            Split.sharesOf(share, watch).isEmpty()
                 ? new Size(0, 0)
                 : sizer.of(watch.spec(), processes));
   }

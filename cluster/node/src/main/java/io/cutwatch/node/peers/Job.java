@@ -2,8 +2,10 @@ package io.cutwatch.node.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Share;
+import io.cutwatch.model.Spread;
 import io.cutwatch.os.Directories;
 import io.cutwatch.watch.Names;
 import java.io.IOException;
@@ -12,30 +14,40 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * What a node does for a run: check all of it, or one share of it.
- *
- * @param shares into how many the run's watches and keys are divided
- * @param share from 0
+ * What a node does for a run: check all of it, or one share of it. A job is named for the share
+ * that it began with, and keeps its name and its snapshots when that is split.
  */
 public record Job(String run, int shares, int share) {
   public static Job whole(String run) {
     return new Job(run, 1, 0);
   }
 
-  @JsonIgnore
-  public boolean isWhole() {
-    return shares == 1;
+  public static Job of(String run, Spread.Entry entry) {
+    return new Job(run, entry.origin().of(), entry.origin().index());
   }
 
-  /** Tells it from the run's other jobs. */
-  public String part() {
-    return isWhole() ? "whole" : "share-" + share + "/" + shares;
+  public Share origin() {
+    return new Share(share, shares);
+  }
+
+  /** Whether the run has this job. */
+  public boolean isOf(Run state) {
+    return run.equals(state.name()) && state.spread().find(origin()).isPresent();
+  }
+
+  /** What it has to check now. */
+  public Share shareIn(Run state) {
+    return state.spread().find(origin()).map(Spread.Entry::share).orElse(origin());
+  }
+
+  private boolean isWhole() {
+    return shares == 1;
   }
 
   /** For messages. */
   public String describe() {
     String of = "run " + Names.excerpt(run);
-    return isWhole() ? of : part() + " of " + of;
+    return isWhole() ? of : origin() + " of " + of;
   }
 
   /** Where the job's checker keeps its files. */

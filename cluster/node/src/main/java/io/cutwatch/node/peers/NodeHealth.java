@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 /** A node's account of itself to its peers. */
 public record NodeHealth(
     Quorum quorum,
-    int cores,
     long diskFreeBytes,
     long heapUsedBytes,
     Store store,
-    List<Checking> checkers) {
+    List<Checking> checkers,
+    List<Kept> kept) {
 
   /**
    * The node's part in the ledger.
@@ -25,13 +25,28 @@ public record NodeHealth(
   public record Store(long diskBytes, int missingCopies, @Nullable String problem) {}
 
   /**
+   * How a checker is getting on.
+   *
+   * @param lagBytes the history that it has yet to go through, as of about a second ago
+   * @param matchingPercent how much of the time it lately spent on work that shares divide
+   * @param saved it has a snapshot of its own, and so depends on no other node's
+   */
+  public record Pace(long lagBytes, int matchingPercent, boolean saved) {
+    public static final Pace UNKNOWN = new Pace(Long.MAX_VALUE, 0, false);
+  }
+
+  /** A snapshot that it keeps of a job that others do, and how long ago that was stored here. */
+  public record Kept(Job job, long ageMillis) {}
+
+  /**
    * One of its checkers.
    *
    * @param behind it has not been through all of its input for some seconds
    * @param failures how often it has failed since it last got through its input, or {@link
    *     #FOR_GOOD}
    */
-  public record Checking(Job job, boolean behind, @Nullable String problem, int failures) {
+  public record Checking(
+      Job job, boolean behind, @Nullable String problem, int failures, Pace pace) {
     /** It will never get through on this node. */
     public static final int FOR_GOOD = Integer.MAX_VALUE;
   }

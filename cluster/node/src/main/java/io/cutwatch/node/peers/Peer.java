@@ -3,6 +3,7 @@ package io.cutwatch.node.peers;
 import io.cutwatch.api.Timing;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.model.Insight;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.StoreStatus;
@@ -35,8 +36,11 @@ public interface Peer {
       long checkerDiskBytes,
       @Nullable Long diskFullSeconds) {}
 
-  /** What a checker with these watches still needs. All that this rests on is committed. */
-  record Survey(Map<String, Long> watchIds, Needs needs) {
+  /**
+   * What a checker with this share of these watches still needs. All that this rests on is
+   * committed.
+   */
+  record Survey(Share share, Map<String, Long> watchIds, Needs needs) {
     public static final Duration PATIENCE = Duration.ofSeconds(60);
   }
 
@@ -63,8 +67,7 @@ public interface Peer {
   /** A fresh snapshot of the job's checker, if the node has that open. */
   Offer offer(Job job);
 
-  /** As {@code Donor.chunk}. */
-  byte[] chunk(Job job, long lease, long pages, long offset);
+  SnapshotSource snapshots();
 
   /**
    * Null unless the node has a checker of the job whose newest base is this one, and that can say

@@ -2,10 +2,12 @@ package io.cutwatch.node.peers;
 
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Timing;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.os.Daemons;
+import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.UncheckedIOException;
@@ -113,13 +115,25 @@ public final class Peers implements AutoCloseable {
   }
 
   /** Each watch of a run, over all of its shares and checkers. */
-  public Map<String, WatchProgress> progress(String run, Collection<Address> nodes) {
-    return ask(nodes, peer -> peer.progress(run)).values().stream()
+  public Map<String, WatchProgress> progress(Run run, Collection<Address> nodes) {
+    return ask(nodes, peer -> peer.progress(run.name())).values().stream()
         .flatMap(List::stream)
         .collect(
             Collectors.groupingBy(
                 WatchProgress::watch,
-                Collectors.collectingAndThen(Collectors.toList(), WatchProgress::merge)));
+                Collectors.collectingAndThen(
+                    Collectors.toList(), all -> WatchProgress.merge(all, run.spread()))));
+  }
+
+  /** What the connected hosts have yet to ship. */
+  public long spooledBytes() {
+    return ask(addresses(), Peer::inventory).values().stream()
+        .flatMap(inventory -> inventory.hosts().stream())
+        .collect(
+            Collectors.toMap(StoreStatus.Host::host, StoreStatus.Host::unconfirmedBytes, Math::max))
+        .values()
+        .stream()
+        .reduce(0L, Long::sum);
   }
 
   public List<Timing> timings(String run, Collection<Address> nodes) {

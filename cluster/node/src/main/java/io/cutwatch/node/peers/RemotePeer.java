@@ -6,7 +6,7 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
-import io.cutwatch.node.snapshots.Donor;
+import io.cutwatch.node.snapshots.Lender;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.bytes.Copy;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Another node's answers, over HTTP. {@code PeerRoutes} is the other end. */
-public final class RemotePeer implements Peer {
+public final class RemotePeer implements Peer, SnapshotSource {
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
   private final HttpNode node;
@@ -48,12 +48,35 @@ public final class RemotePeer implements Peer {
 
   @Override
   public Offer offer(Job job) {
-    return get(Offer.class, job.target("/peer/offer"), Donor.PATIENCE.plus(SILENCE));
+    return get(Offer.class, job.target("/peer/offer"), Lender.PATIENCE.plus(SILENCE));
+  }
+
+  @Override
+  public SnapshotSource snapshots() {
+    return this;
+  }
+
+  @Override
+  public Offer offerAfter(Job job, long kept) {
+    return Codec.decode(getBytes(job.target("/peer/offer-after", "kept", kept)), Offer.class);
   }
 
   @Override
   public byte[] chunk(Job job, long lease, long pages, long offset) {
-    String target = job.target("/peer/chunk", "lease", lease, "pages", pages, "offset", offset);
+    return getBytes(job.target("/peer/chunk", "lease", lease, "pages", pages, "offset", offset));
+  }
+
+  @Override
+  public byte[] changes(Job job, long lease, long pages, int batch) {
+    return getBytes(job.target("/peer/changes", "lease", lease, "pages", pages, "batch", batch));
+  }
+
+  @Override
+  public void endLease(Job job, long lease) {
+    getBytes(job.target("/peer/end-lease", "lease", lease));
+  }
+
+  private byte[] getBytes(String target) {
     try {
       return node.getBytes(target, SILENCE);
     } catch (IOException e) {

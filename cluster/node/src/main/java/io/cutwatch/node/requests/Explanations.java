@@ -3,9 +3,11 @@ package io.cutwatch.node.requests;
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Insight;
+import io.cutwatch.node.checking.Candidates;
 import io.cutwatch.node.checking.Plan;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
@@ -27,16 +29,18 @@ final class Explanations {
   /** With the patience of the last share asked, still less than a client waits. */
   private static final Duration SHARES_PATIENCE = Duration.ofSeconds(2);
 
+  private final LedgerView ledger;
   private final Peers peers;
   private final Reports reports;
 
-  Explanations(Peers peers, Reports reports) {
+  Explanations(LedgerView ledger, Peers peers, Reports reports) {
+    this.ledger = ledger;
     this.peers = peers;
     this.reports = reports;
   }
 
   Explanation of(Run run, Question question) {
-    var plan = new Plan(run, peers.addresses());
+    var plan = new Plan(run, Candidates.of(ledger, peers.addresses()));
     String watch = question.watch();
     if (watch != null) {
       String name = run.watch(watch).name();

@@ -26,8 +26,7 @@ final class FailedCheckers {
     Map<Job, List<NodeHealth.Checking>> byJob =
         peers.ask(peers.addresses(), Peer::health).values().stream()
             .flatMap(node -> node.checkers().stream())
-            .filter(c -> c.job().run().equals(run.name()))
-            .filter(c -> c.job().shares() == run.spread())
+            .filter(c -> c.job().isOf(run))
             .collect(Collectors.groupingBy(NodeHealth.Checking::job));
     for (List<NodeHealth.Checking> rivals : byJob.values()) {
       if (rivals.stream().allMatch(c -> c.failures() >= HOPELESS_FAILURES)) {

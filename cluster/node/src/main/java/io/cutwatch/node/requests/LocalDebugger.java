@@ -30,9 +30,6 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.node.checking.Split;
-import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.Threads;
@@ -102,7 +99,6 @@ public class LocalDebugger implements Debugger {
   @Override
   public void startRun(String run, RunStart start) {
     Inputs.checkRange("the spread", start.spread(), 0, Spread.MAX);
-    int spread = start.spread() > 0 ? start.spread() : spreadFor(start.roster());
     List<String> roster = Inputs.roster(start.roster());
     List<WatchSpec> watches = Inputs.watches(start.watches());
     watchRequests.start(
@@ -116,8 +112,8 @@ public class LocalDebugger implements Debugger {
             start.onlyTheseHosts(),
             start.retainMillis(),
             clockTolerance(start.clockToleranceMicros())));
-    if (spread > 1) {
-      Threads.await(ledger.submit(new Command.RaiseSpread(run, spread)), WRITE_PATIENCE);
+    if (start.spread() > 1) {
+      Threads.await(ledger.submit(new Command.RaiseSpread(run, start.spread())), WRITE_PATIENCE);
     }
   }
 
@@ -126,18 +122,6 @@ public class LocalDebugger implements Debugger {
       throw new BadInputException("the clock tolerance must be from 0 to 1h");
     }
     return micros == null ? Clocks.DEFAULT_TOLERANCE_MICROS : micros;
-  }
-
-  private int spreadFor(@Nullable List<String> roster) {
-    List<Address> nodes = peers.addresses();
-    return Split.spreadFor(
-        roster == null ? 0 : roster.size(),
-        nodes.size(),
-        () ->
-            peers.ask(nodes, Peer::health).values().stream()
-                .mapToInt(NodeHealth::cores)
-                .min()
-                .orElse(1));
   }
 
   @Override
@@ -312,7 +296,7 @@ public class LocalDebugger implements Debugger {
 
   public Explanation explain(Question question) {
     Run run = caughtUp().run(question.run());
-    Explanation explanation = new Explanations(peers, reports).of(run, question);
+    Explanation explanation = new Explanations(ledger.view(), peers, reports).of(run, question);
     return trimmings(run.name()).mention(explanation);
   }
 

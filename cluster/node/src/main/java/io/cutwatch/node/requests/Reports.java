@@ -65,8 +65,8 @@ final class Reports {
     Run state = ledger.run(run);
     // With a retention, a watch that was added late is at first checked on one node alone.
     boolean allHere =
-        here != null && !here.behind() && state.spread() == 1 && state.retention() == null;
-    return peers.progress(run, allHere ? List.of(peers.self()) : peers.addresses());
+        here != null && !here.behind() && state.spread().size() == 1 && state.retention() == null;
+    return peers.progress(state, allHere ? List.of(peers.self()) : peers.addresses());
   }
 
   private WatchReport report(Run run, RunWatch watch, @Nullable WatchProgress progress) {

@@ -6,8 +6,12 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Share;
+import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchProgress;
+import io.cutwatch.node.checking.Candidates;
 import io.cutwatch.node.checking.JobPlacement;
+import io.cutwatch.node.checking.Plan;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
@@ -20,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -112,7 +117,7 @@ final class StatusSurvey {
         inventory == null ? null : inventory.diskFullSeconds(),
         node.heapUsedBytes(),
         inventory == null ? node.store().missingCopies() : inventory.missingCopies(),
-        node.checkers().stream().map(StatusSurvey::job).sorted(JOB_ORDER).toList(),
+        node.checkers().stream().map(this::job).sorted(JOB_ORDER).toList(),
         problems);
   }
 
@@ -164,19 +169,23 @@ final class StatusSurvey {
                     .formatted(HistoryIds.format(hole.history()), hole.run()));
   }
 
-  private static Status.Job job(NodeHealth.Checking worker) {
-    return new Status.Job(worker.job().run(), worker.job().part(), worker.behind());
+  private Status.Job job(NodeHealth.Checking worker) {
+    Job job = worker.job();
+    Share share = ledger.findRun(job.run()).map(job::shareIn).orElse(job.origin());
+    return new Status.Job(job.run(), share.toString(), worker.behind());
   }
 
   private Status.Run run(Run run) {
-    var split = new Split(run);
+    var plan = new Plan(run, Candidates.of(ledger, peers.addresses()));
+    Split split = plan.split();
     List<Address> checkers = nodesDoing(job -> job.run().equals(run.name()));
-    Map<String, WatchProgress> progress = peers.progress(run.name(), checkers);
+    Map<String, WatchProgress> progress = peers.progress(run, checkers);
     List<Peer.Held> histories = peers.histories(run.name(), health.keySet());
     return new Status.Run(
         run.name(),
         run.facts().finished(),
-        run.spread(),
+        run.spread().size(),
+        run.spread().entries().stream().map(entry -> share(run, plan, entry)).toList(),
         run.watches().stream()
             .map(
                 w -> watch(w, nodesDoing(split.jobsOf(w.name())::contains), progress.get(w.name())))
@@ -185,6 +194,28 @@ final class StatusSurvey {
         run.facts().offRoster(histories.stream().map(Peer.Held::process)),
         new Trimmings(ledger, run).status(() -> holds(run)),
         run.facts().clocks());
+  }
+
+  private Status.Share share(Run run, Plan plan, Spread.Entry entry) {
+    Job job = Job.of(run.name(), entry);
+    List<Address> doing = nodesDoing(job::equals);
+    Optional<Address> keeper =
+        plan.ranking(job).stream().filter(node -> keptAge(node, job).isPresent()).findFirst();
+    return new Status.Share(
+        entry.share().toString(),
+        Objects.toString(entry.donor(), null),
+        plan.racers(job).stream().map(Address::toString).toList(),
+        plan.ranking(job).stream().filter(doing::contains).map(Address::toString).toList(),
+        keeper.map(Address::toString).orElse(null),
+        keeper.flatMap(node -> keptAge(node, job)).orElse(null));
+  }
+
+  private Optional<Long> keptAge(Address node, Job job) {
+    return Stream.ofNullable(health.get(node))
+        .flatMap(each -> each.kept().stream())
+        .filter(kept -> kept.job().equals(job))
+        .map(NodeHealth.Kept::ageMillis)
+        .findFirst();
   }
 
   private List<Needs.Hold> holds(Run run) {

@@ -116,7 +116,7 @@ final class Compaction {
    */
   private @Nullable Needs needsOf(Job job, Map<String, Long> ids) {
     Stream<Address> level =
-        peers.ask(plans.likelyDonors(job), peer -> peer.index(job)).entrySet().stream()
+        peers.ask(plans.likelyLenders(job), peer -> peer.index(job)).entrySet().stream()
             .filter(answer -> answer.getValue() == Peer.Index.OPEN)
             .map(Map.Entry::getKey);
     for (Address node : Stream.concat(level, Stream.of(peers.self())).toList()) {
@@ -126,7 +126,9 @@ final class Compaction {
       } catch (UncheckedIOException down) {
         continue;
       }
-      if (survey != null && survey.watchIds().equals(ids)) {
+      if (survey != null
+          && survey.share().equals(job.shareIn(run))
+          && survey.watchIds().equals(ids)) {
         return survey.needs();
       }
     }

@@ -15,6 +15,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,12 +30,28 @@ import java.util.stream.Stream;
  */
 public final class DiskPageFile implements PageFile, AutoCloseable {
   private final Path directory;
+  private final Witness witness;
   private final Map<Integer, FileChannel> channels = new ConcurrentHashMap<>();
   private final Set<FileChannel> unsynced = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean hasNewFiles = new AtomicBoolean();
 
+  /** Hears of each write before it is made. */
+  public interface Witness {
+    void wrote(long offset, int length);
+  }
+
   public DiskPageFile(Path directory) {
+    this(directory, (offset, length) -> {});
+  }
+
+  private DiskPageFile(Path directory, Witness witness) {
     this.directory = directory;
+    this.witness = witness;
+  }
+
+  /** Use that instead of this, which must be unused. */
+  public DiskPageFile seenBy(Witness other) {
+    return new DiskPageFile(directory, other);
   }
 
   @Override
@@ -53,6 +71,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
 
   @Override
   public void write(long offset, ByteBuffer from) {
+    witness.wrote(offset, from.remaining());
     try {
       FileChannel channel = channelAt(offset);
       long start = inPart(offset) - from.position();
@@ -118,16 +137,49 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   /** Reads with no channel left open, and makes no file. What is not there reads as zeros. */
   byte[] peek(long offset, int length) {
     ByteBuffer into = ByteBuffer.allocate(length);
-    try (FileChannel channel = FileChannel.open(fileOf(PageFile.partOf(offset)), READ)) {
-      for (int read = 0; read >= 0 && into.hasRemaining(); ) {
-        read = channel.read(into, inPart(offset) + into.position());
+    peekAll(PageFile.partOf(offset), Map.of(offset, into));
+    return into.array();
+  }
+
+  /** The same for extents of one part: of each its offset, its length and its bytes. */
+  byte[] pack(List<ChangedPages.Extent> extents) {
+    int size = extents.stream().mapToInt(each -> Long.BYTES + Integer.BYTES + each.length()).sum();
+    ByteBuffer packed = ByteBuffer.allocate(size);
+    Map<Long, ByteBuffer> places = new LinkedHashMap<>();
+    for (ChangedPages.Extent extent : extents) {
+      packed.putLong(extent.offset()).putInt(extent.length());
+      places.put(extent.offset(), take(packed, extent.length()));
+    }
+    peekAll(PageFile.partOf(extents.get(0).offset()), places);
+    return packed.array();
+  }
+
+  /** Writes what another file has packed. */
+  public void apply(byte[] packed) {
+    for (ByteBuffer left = ByteBuffer.wrap(packed); left.hasRemaining(); ) {
+      write(left.getLong(), take(left, left.getInt()));
+    }
+  }
+
+  private static ByteBuffer take(ByteBuffer from, int length) {
+    ByteBuffer taken = from.slice(from.position(), length);
+    from.position(from.position() + length);
+    return taken;
+  }
+
+  private void peekAll(int part, Map<Long, ByteBuffer> byOffset) {
+    try (FileChannel channel = FileChannel.open(fileOf(part), READ)) {
+      for (var place : byOffset.entrySet()) {
+        ByteBuffer into = place.getValue();
+        for (int read = 0; read >= 0 && into.hasRemaining(); ) {
+          read = channel.read(into, inPart(place.getKey()) + into.position());
+        }
       }
     } catch (NoSuchFileException inNoSnapshot) {
-      return into.array();
+      // It reads as zeros.
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return into.array();
   }
 
   /** By part, the length of its file. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 
 /**
  * A page file that is still being copied from another node. A checker can use it at once: what it
@@ -24,7 +25,7 @@ public final class StateTransfer implements PageFile {
   private static final int TRIES = 3;
   private static final long NONE = -1;
 
-  /** The donor no longer serves the snapshot. That is no fault of the checker. */
+  /** The lender no longer serves the snapshot. That is no fault of the checker. */
   public static final class BrokenException extends UncheckedIOException {
     private static final long serialVersionUID = 1L;
 
@@ -34,24 +35,31 @@ public final class StateTransfer implements PageFile {
   }
 
   private final PageFile local;
-  private final LongFunction<byte[]> donor;
+  private final LongFunction<byte[]> lender;
 
   /** By part, the chunks that have yet to come. No set is empty. */
   private final Map<Integer, BitSet> missing = new HashMap<>();
 
   private volatile boolean complete;
 
-  /** {@code donor} gives the {@link Donor#chunk} at an offset. */
-  public StateTransfer(PageFile local, Map<Integer, Long> lengths, LongFunction<byte[]> donor) {
+  /** {@code lender} gives the {@link Lender#chunk} at an offset. */
+  public StateTransfer(PageFile local, Map<Integer, Long> lengths, LongFunction<byte[]> lender) {
     this.local = local;
-    this.donor = donor;
-    lengths.forEach(
-        (part, length) -> {
-          var chunks = new BitSet();
-          chunks.set(0, Math.toIntExact((length + CHUNK_BYTES - 1) / CHUNK_BYTES));
-          missing.put(part, chunks);
-        });
+    this.lender = lender;
+    for (long offset : chunksOf(lengths)) {
+      missing.computeIfAbsent(PageFile.partOf(offset), part -> new BitSet()).set(chunkOf(offset));
+    }
     forgetWholeParts();
+  }
+
+  /** The offset of each chunk of a page file whose parts have these lengths. */
+  public static long[] chunksOf(Map<Integer, Long> lengths) {
+    return lengths.entrySet().stream()
+        .flatMapToLong(
+            part ->
+                LongStream.iterate(0, at -> at < part.getValue(), at -> at + CHUNK_BYTES)
+                    .map(at -> PageFile.startOf(part.getKey()) + at))
+        .toArray();
   }
 
   public boolean isComplete() {
@@ -79,7 +87,7 @@ public final class StateTransfer implements PageFile {
     for (int tries = 1; !complete && isMissing(start); tries++) {
       byte[] chunk;
       try {
-        chunk = donor.apply(start);
+        chunk = lender.apply(start);
       } catch (RuntimeException e) {
         if (tries == TRIES) {
           throw new BrokenException(e);

@@ -5,6 +5,7 @@ import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.os.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,22 @@ public final class Workspace {
         Directories.deleteTree(entry);
       }
     }
+  }
+
+  /** Deletes all but a usable snapshot, and returns the number of a page file that is free. */
+  public long clearForCopy() throws IOException {
+    Manifest stored;
+    try {
+      stored = load();
+    } catch (IOException | UncheckedIOException damaged) {
+      stored = null;
+    }
+    if (stored == null) {
+      erase();
+      return 1;
+    }
+    keepOnly(stored);
+    return stored.pages() + 1;
   }
 
   /** The manifest goes first, and for good, so that it never meets pages of a later checker. */

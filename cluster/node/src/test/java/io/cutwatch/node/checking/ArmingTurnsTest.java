@@ -195,7 +195,7 @@ class ArmingTurnsTest {
     var saved =
         new JobSnapshots(
             new JobSnapshots.Config(
-                ledger, histories, root, Donors.NONE, time, Runnable::run, true));
+                ledger, histories, root, Lenders.NONE, time, Runnable::run, true));
     var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole("r"), context);
     checker.runIsNow(ledger.view().run("r"), true);

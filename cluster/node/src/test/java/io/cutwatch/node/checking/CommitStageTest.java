@@ -115,7 +115,7 @@ class CommitStageTest implements DetectionBatches.Timer {
     var saved =
         new JobSnapshots(
             new JobSnapshots.Config(
-                ledger, histories, root, Donors.NONE, time, Runnable::run, true));
+                ledger, histories, root, Lenders.NONE, time, Runnable::run, true));
     var memory = new MemoryAccount(64 << 20);
     var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole("r"), context);

@@ -26,17 +26,18 @@ class HealthRoundTest {
 
   private static NodeHealth troubled(int failures) {
     NodeHealth well = node(true, 0);
-    var checking = new NodeHealth.Checking(JOB, true, "some problem", failures);
-    return new NodeHealth(well.quorum(), 1, 0, 0, well.store(), List.of(checking));
+    var checking =
+        new NodeHealth.Checking(JOB, true, "some problem", failures, NodeHealth.Pace.UNKNOWN);
+    return new NodeHealth(well.quorum(), 0, 0, well.store(), List.of(checking), List.of());
   }
 
   private static NodeHealth node(boolean behind, int missingCopies) {
     return new NodeHealth(
         new NodeHealth.Quorum(true, false, true, ""),
-        1,
         0,
         0,
         new NodeHealth.Store(0, missingCopies, null),
-        List.of(new NodeHealth.Checking(JOB, behind, null, 0)));
+        List.of(new NodeHealth.Checking(JOB, behind, null, 0, NodeHealth.Pace.UNKNOWN)),
+        List.of());
   }
 }

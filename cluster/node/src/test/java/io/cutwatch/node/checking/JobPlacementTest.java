@@ -4,19 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +37,9 @@ class JobPlacementTest {
   private final Set<Address> down = new HashSet<>();
   private BiPredicate<Address, Job> behind = (node, job) -> false;
   private BiPredicate<Address, Job> troubled = (node, job) -> false;
+  private ToLongBiFunction<Address, Job> lag = (node, job) -> 1;
+  private int matchingPercent;
+  private final Map<Address, Spreader> spreaders = new HashMap<>();
   private List<Address> ranked;
   private int questions;
   private long nowNanos;
@@ -129,18 +136,128 @@ class JobPlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "600, 12, 2, 1",
-    "10030, 3, 2, 1",
-    "10030, 3, 8, 1",
-    "10030, 12, 2, 6",
-    "10030, 12, 8, 5",
-    "10030, 100, 2, 17",
-    "100000, 5, 2, 2"
-  })
-  void aRunGetsTheSharesThatItsSizeCallsForAndThatHaveNodes(
-      int processes, int nodes, int cores, int shares) {
-    assertThat(Split.spreadFor(processes, nodes, () -> cores)).isEqualTo(shares);
+  @CsvSource({"6, 1", "6, 3", "9, 4", "12, 6", "9, 30"})
+  void racersAndTheNodeAfterThemAreInThreeZones(int nodes, int spread) {
+    join(nodes - members.size());
+    nameZones(3);
+    raise(spread);
+    List<Address> seats = new ArrayList<>();
+    for (Job job : plan().split().jobs()) {
+      assertThat(plan().ranking(job).subList(0, 3))
+          .map(node -> members.indexOf(node) % 3)
+          .doesNotHaveDuplicates();
+      seats.addAll(plan().racers(job));
+    }
+    assertThat(members)
+        .allMatch(node -> Collections.frequency(seats, node) <= (2 * spread + nodes - 1) / nodes);
+  }
+
+  @Test
+  void aClusterInOneZonePlacesAsOneWithNone() {
+    nameZones(1);
+    assertThat(plan().ranking(WHOLE)).isEqualTo(JobPlacement.ranked(WHOLE, members));
+  }
+
+  @Test
+  void aSlowRacerMakesWayForAnIdleNodeOrElseGoesSecond() {
+    ledger.submit(new Command.MarkSlow(ranked.get(0).toString(), true)).join();
+    assertThat(plan().racers(WHOLE)).isEqualTo(ranked.subList(1, 3));
+    ledger.submit(new Command.MarkSlow(ranked.get(0).toString(), false)).join();
+
+    join(1);
+    raise(3);
+    Job share = plan().split().jobs().get(0);
+    List<Address> racers = plan().racers(share);
+    ledger.submit(new Command.MarkSlow(racers.get(0).toString(), true)).join();
+    assertThat(plan().racers(share)).containsExactly(racers.get(1), racers.get(0));
+  }
+
+  @Test
+  void theFirstNodeThatIsFreeKeepsTheSecondRacersSnapshot() {
+    pass(10);
+    assertThat(keepers()).isEqualTo(Map.of(ranked.get(2), ranked.get(1)));
+    down.add(ranked.get(2));
+    pass(10);
+    assertThat(keepers()).isEqualTo(Map.of(ranked.get(3), ranked.get(1)));
+    down.add(ranked.get(1));
+    pass(30);
+    assertThat(keepers()).containsOnlyKeys(ranked.get(4));
+  }
+
+  @Test
+  void anOverloadedRunIsSplitOntoNodesThatJoinAndItsDonorStays() {
+    overload((node, job) -> nowNanos + (ranked.subList(0, 2).contains(node) ? 0 : 1));
+    pass(3);
+    join(1);
+    pass(8);
+    assertThat(run().spread().size()).as("shares while nodes may still be joining").isOne();
+    pass(4);
+    assertThat(run().spread().cover()).containsExactly(Share.WHOLE);
+    assertThat(plan().racers(WHOLE)).isEqualTo(ranked.subList(0, 2));
+    assertThat(plan().split().jobs())
+        .flatMap(plan()::racers)
+        .hasSameSizeAs(members)
+        .doesNotHaveDuplicates();
+
+    lag = (node, job) -> job.equals(WHOLE) ? nowNanos : nowNanos + 1;
+    pass(30);
+    assertThat(run().spread().cover()).containsExactly(Share.WHOLE);
+    lag = (node, job) -> nowNanos;
+    pass(4);
+    assertThat(run().spread().cover()).isEqualTo(Share.WHOLE.split(3));
+    assertThat(members).allMatch(node -> jobs(node).size() == 1);
+  }
+
+  @Test
+  void onlyTheShareThatIsOverloadedIsSplitAndItsHeirsAreInTwoZones() {
+    join(1);
+    nameZones(2);
+    raise(2);
+    overload((node, job) -> nowNanos);
+    behind = (node, job) -> job.shareIn(run()).equals(new Share(1, 2));
+    pass(60);
+    assertThat(run().spread().cover())
+        .containsExactly(new Share(0, 2), new Share(1, 4), new Share(3, 4));
+    assertThat(members).allMatch(node -> jobs(node).size() == 1);
+  }
+
+  @Test
+  void aRunIsNotSplitWhileItCatchesUpOrMostlyIndexesOrHasNoPairOfNodesLeft() {
+    overload((node, job) -> Duration.ofSeconds(70).toNanos() - nowNanos);
+    pass(60);
+    overload((node, job) -> nowNanos);
+    matchingPercent = 10;
+    pass(60);
+    matchingPercent = 90;
+    down.addAll(ranked.subList(3, 5));
+    pass(60);
+    assertThat(run().spread().size()).isOne();
+    down.clear();
+    pass(1);
+    assertThat(run().spread().size()).isEqualTo(2);
+  }
+
+  private void overload(ToLongBiFunction<Address, Job> lagBytes) {
+    behind = (node, job) -> true;
+    lag = lagBytes;
+    matchingPercent = 90;
+  }
+
+  private void nameZones(int zones) {
+    for (Address node : members) {
+      ledger
+          .submit(new Command.SetZone(node.toString(), "z" + members.indexOf(node) % zones))
+          .join();
+    }
+  }
+
+  /** Each with the node that it copies from. */
+  private Map<Address, Address> keepers() {
+    Map<Address, Address> keepers = new HashMap<>();
+    standbys.forEach(
+        (node, standby) -> keepers.computeIfAbsent(node, n -> standby.kept().get(WHOLE)));
+    keepers.keySet().removeAll(down);
+    return keepers;
   }
 
   @Test
@@ -221,6 +338,8 @@ class JobPlacementTest {
       members.add(node);
       var plans = new Plans(node, ledger.view(), () -> List.copyOf(members));
       standbys.put(node, new Standby(ledger.view(), plans));
+      spreaders.put(node, new Spreader(ledger, plans, () -> 0));
+      ledger.submit(new Command.PutMember(new Member(node.toString()))).join();
     }
   }
 
@@ -233,7 +352,7 @@ class JobPlacementTest {
   }
 
   private Plan plan() {
-    return new Plan(run(), members);
+    return new Plan(run(), Candidates.of(ledger.view(), members));
   }
 
   private Set<Job> jobs(Address node) {
@@ -253,6 +372,7 @@ class JobPlacementTest {
                   return health;
                 });
         standbys.get(node).review(survey, nowNanos);
+        spreaders.get(node).review(survey, node.equals(members.get(0)), nowNanos);
       }
     }
   }
@@ -273,7 +393,6 @@ class JobPlacementTest {
   private NodeHealth health(Address node) {
     return new NodeHealth(
         new NodeHealth.Quorum(true, false, true, ""),
-        1,
         0,
         0,
         new NodeHealth.Store(0, 0, null),
@@ -284,7 +403,12 @@ class JobPlacementTest {
                         job,
                         behind.test(node, job),
                         troubled.test(node, job) ? "waiting for the store" : null,
-                        0))
-            .toList());
+                        0,
+                        new NodeHealth.Pace(
+                            behind.test(node, job) ? lag.applyAsLong(node, job) : 0,
+                            matchingPercent,
+                            true)))
+            .toList(),
+        List.of());
   }
 }

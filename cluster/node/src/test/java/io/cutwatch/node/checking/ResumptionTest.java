@@ -11,6 +11,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.histories.Histories;
@@ -19,6 +20,7 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
+import io.cutwatch.node.peers.SnapshotSource;
 import io.cutwatch.node.snapshots.Manifest;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.node.snapshots.Workspace;
@@ -26,6 +28,7 @@ import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import io.cutwatch.wire.Address;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,7 +46,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,7 +87,7 @@ class ResumptionTest {
 
   @Test
   void aCheckerGoesOnThroughBasesAndTrimsAndReadsNothingAgain() {
-    var node = new Node("n", Donors.NONE);
+    var node = new Node("n", Lenders.NONE);
     takeTurns(100);
     node.unreadable = offset -> offset == 0;
 
@@ -98,14 +104,14 @@ class ResumptionTest {
 
   @Test
   void aSnapshotFromBeforeATrimGoesOnIfItHadReadTheCut() {
-    var first = new Node("first", Donors.NONE);
+    var first = new Node("first", Lenders.NONE);
     takeTurns(100);
     makeBase(first);
     takeTurns(100);
     first.storeSnapshot();
     trim(first);
 
-    var second = new Node("second", first::donate);
+    var second = new Node("second", first::lend);
     second.unreadable = first.unreadable;
     time.pass(Duration.ofSeconds(1));
     first.checks = false;
@@ -118,8 +124,8 @@ class ResumptionTest {
 
   @Test
   void aNodeThatReturnsWithASnapshotFromWithinTheCutStartsAtTheBase() {
-    var first = new Node("first", Donors.NONE);
-    var second = new Node("second", Donors.NONE);
+    var first = new Node("first", Lenders.NONE);
+    var second = new Node("second", Lenders.NONE);
     takeTurns(100);
     second.checks = false;
     time.pass(Duration.ofSeconds(1));
@@ -140,7 +146,7 @@ class ResumptionTest {
   void aSnapshotThatIsNewerThanARestoredLedgerHidesNoDetection() {
     saveAfterAClashAndRestoreLedger();
 
-    var restarted = new Node("n", Donors.NONE);
+    var restarted = new Node("n", Lenders.NONE);
     time.pass(Duration.ofSeconds(1));
 
     assertThat(restarted.health().problem()).isNull();
@@ -153,7 +159,7 @@ class ResumptionTest {
     var other = new Encoded("another instance", Encoded.of(lost).bytes());
     submit(new Command.RecordDetections("r", run().watch("w").id(), List.of(other)));
 
-    var restarted = new Node("n", Donors.NONE);
+    var restarted = new Node("n", Lenders.NONE);
     time.pass(Duration.ofSeconds(1));
 
     assertThat(restarted.health().problem()).isNull();
@@ -161,7 +167,7 @@ class ResumptionTest {
   }
 
   private Detection saveAfterAClashAndRestoreLedger() {
-    var node = new Node("n", Donors.NONE);
+    var node = new Node("n", Lenders.NONE);
     takeTurns(100);
     assertClash(7, 2);
     node.checks = false;
@@ -176,7 +182,7 @@ class ResumptionTest {
 
   @Test
   void aLateWatchIsCheckedFromTheOldestBaseWhileTheOthersStayOnTime() {
-    var node = new Node("n", Donors.NONE);
+    var node = new Node("n", Lenders.NONE);
     takeTurns(100);
     assertClash(7, 2);
     takeTurns(5);
@@ -193,10 +199,10 @@ class ResumptionTest {
 
   @Test
   void aNodeThatStepsInIsLevelBeforeItHasTheSnapshotAndSavesOnceItHas() {
-    var first = new Node("first", Donors.NONE);
+    var first = new Node("first", Lenders.NONE);
     takeTurns(100_000);
     first.storeSnapshot();
-    var second = new Node("second", first::donate);
+    var second = new Node("second", first::lend);
     second.unreadable = offset -> offset == 0;
     second.paused = true;
     time.pass(Duration.ofSeconds(1));
@@ -215,8 +221,8 @@ class ResumptionTest {
   }
 
   @Test
-  void aDonorsDiskStaysLevelHoweverLongATransferTakes() {
-    var node = new Node("n", Donors.NONE);
+  void aLendersDiskStaysLevelHoweverLongATransferTakes() {
+    var node = new Node("n", Lenders.NONE);
     takeTurns(5_000);
     node.storeSnapshot();
     List<Long> sizes = new ArrayList<>();
@@ -232,8 +238,8 @@ class ResumptionTest {
 
   @Test
   void aTransferThatBreaksOffLeavesTheNodesOwnSnapshot() {
-    var first = new Node("first", Donors.NONE);
-    var second = new Node("second", first::donate);
+    var first = new Node("first", Lenders.NONE);
+    var second = new Node("second", first::lend);
     takeTurns(1_000);
     second.checks = false;
     time.pass(Duration.ofSeconds(1));
@@ -251,8 +257,84 @@ class ResumptionTest {
   }
 
   @Test
+  void aKeeperGoesOnFromItsCopyWhereverTheLastOneBrokeOff() {
+    var first = new Node("first", Lenders.NONE);
+    takeTurns(3_000);
+    time.pass(Duration.ofSeconds(50));
+    List<Node> keepers = new ArrayList<>();
+    List<AtomicInteger> answersLeft = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      var keeper = new Node("keeper-" + i, Lenders.NONE);
+      var left = new AtomicInteger(Integer.MAX_VALUE);
+      keeper.keep(first, bytes -> left.getAndDecrement() > 0);
+      keepers.add(keeper);
+      answersLeft.add(left);
+    }
+    time.pass(Duration.ofSeconds(1));
+    answersLeft.forEach(left -> left.set(answersLeft.indexOf(left)));
+    for (int round = 0; round < 4; round++) {
+      takeTurns(3_000);
+      time.pass(Duration.ofSeconds(29));
+    }
+    assertThat(answersLeft).anyMatch(left -> left.get() < 0);
+    first.checks = false;
+    time.pass(Duration.ofSeconds(1));
+
+    for (Node keeper : keepers) {
+      keeper.unreadable = offset -> offset == 0;
+      keeper.checks = true;
+      time.pass(Duration.ofSeconds(1));
+      assertClash(400 * keepers.indexOf(keeper), 6);
+      assertThat(keeper.health().problem()).isNull();
+      keeper.checks = false;
+    }
+  }
+
+  @Test
+  void aKeeperFetchesOnlyWhatChangedAndItsCopyGoesSomeTimeAfterItsRole() {
+    var first = new Node("first", Lenders.NONE);
+    takeTurns(100_000);
+    var keeper = new Node("keeper", Lenders.NONE);
+    var fetched = new AtomicInteger();
+    keeper.keep(first, bytes -> fetched.addAndGet(bytes) > 0);
+    time.pass(Duration.ofSeconds(50));
+    int whole = fetched.getAndSet(0);
+    takeTurns(10);
+    time.pass(Duration.ofSeconds(50));
+    assertThat(fetched.get()).isPositive().isLessThan(whole / 10);
+    assertThat(keeper.snapshots.kept()).hasSize(1);
+
+    keeper.snapshots.keep(Map.of(), node -> first.snapshots);
+    assertThat(JOB.directory(keeper.directory)).doesNotExist();
+  }
+
+  @Test
+  void anHeirGoesOnFromItsDonorsSnapshotAndEachThenHasOnlyItsOwnKeys() {
+    var donor = new Node("donor", Lenders.NONE);
+    takeTurns(100);
+    donor.storeSnapshot();
+    submit(new Command.SplitShare("r", Share.WHOLE, List.of(List.of(), List.of())));
+    var heir = new Node("heir", (job, worst) -> job.equals(JOB) ? donor.lend(job, worst) : null);
+    heir.job = new Job("r", 2, 1);
+    heir.unreadable = donor.unreadable = offset -> offset == 0;
+    time.pass(Duration.ofSeconds(2));
+    assertThat(heir.health().pace()).isEqualTo(new NodeHealth.Pace(0, 0, true));
+
+    submit(new Command.NarrowShare("r", Share.WHOLE));
+    heir.checks = false;
+    time.pass(Duration.ofSeconds(1));
+    IntStream.range(0, 100)
+        .forEach(key -> probes.forEach(each -> each.probe().keyedFlag("lock").set(key, true)));
+    ship();
+    assertThat(run().watch("w").detections()).isBetween(30L, 70L);
+    heir.checks = true;
+    time.pass(Duration.ofSeconds(1));
+    assertThat(run().watch("w").detections()).isEqualTo(100);
+  }
+
+  @Test
   void aDiskThatRefusesASnapshotLeavesTheLastOne() throws IOException {
-    var node = new Node("n", Donors.NONE);
+    var node = new Node("n", Lenders.NONE);
     takeTurns(1_000);
     node.storeSnapshot();
     node.unreadable = offset -> offset == 0;
@@ -270,7 +352,7 @@ class ResumptionTest {
 
   @Test
   void aNodeThatLagsCatchesUpBeforeItExplainsAWatch() {
-    var node = new Node("n", Donors.NONE);
+    var node = new Node("n", Lenders.NONE);
     takeTurns(1);
     var added = new Command.AddWatches("r", List.of(new WatchSpec("new", CLASH, null)));
     var lagging =
@@ -302,7 +384,7 @@ class ResumptionTest {
 
   @Test
   void aSnapshotOfAnEarlierReleaseIsReplacedWithNoFailure() throws IOException {
-    var old = new Node("old", Donors.NONE);
+    var old = new Node("old", Lenders.NONE);
     takeTurns(100);
     old.storeSnapshot();
     old.checks = false;
@@ -314,7 +396,7 @@ class ResumptionTest {
     ByteBuffer.wrap(stored.state()).putInt(body, (int) checksum.getValue());
     new Workspace(JOB.directory(root.resolve("upgraded"))).store(stored);
 
-    var upgraded = new Node("upgraded", Donors.NONE);
+    var upgraded = new Node("upgraded", Lenders.NONE);
     for (int step = 0; step < 1_000; step++) {
       time.pass(Duration.ofMillis(1));
       assertThat(upgraded.checkers.health()).allMatch(checking -> checking.problem() == null);
@@ -401,6 +483,7 @@ class ResumptionTest {
     final JobSnapshots snapshots;
     final Queue<Runnable> held = new ArrayDeque<>();
     LongPredicate unreadable = offset -> false;
+    Job job = JOB;
     boolean checks = true;
     boolean paused;
     boolean diskFull;
@@ -410,7 +493,7 @@ class ResumptionTest {
     long offeredBytes;
     Offer offer = Offer.NONE;
 
-    Node(String name, Donors donors) {
+    Node(String name, Lenders lenders) {
       directory = root.resolve(name);
       var store =
           (Histories)
@@ -426,12 +509,30 @@ class ResumptionTest {
       snapshots =
           new JobSnapshots(
               new JobSnapshots.Config(
-                  ledger, store, directory, donors, time, this::inBackground, true));
+                  ledger, store, directory, lenders, time, this::inBackground, true));
       var memory = new MemoryAccount(32 << 20);
       var context = new NodeContext(time, ledger, store, snapshots, memory);
-      new CheckerHost(checkers, context, run -> checks ? Set.of(JOB) : Set.of(), job -> true)
+      new CheckerHost(checkers, context, run -> checks ? Set.of(job) : Set.of(), any -> true)
           .start();
       nodes.add(this);
+    }
+
+    /** {@code arrives} is given the size of each answer that has pages. */
+    void keep(Node racer, IntPredicate arrives) {
+      checks = false;
+      var source =
+          (SnapshotSource)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {SnapshotSource.class},
+                  (proxy, method, arguments) -> {
+                    Object answer = method.invoke(racer.snapshots, arguments);
+                    if (answer instanceof byte[] pages && !arrives.test(pages.length)) {
+                      throw new UncheckedIOException(new IOException("reset"));
+                    }
+                    return answer;
+                  });
+      snapshots.keep(Map.of(JOB, new Address("racer", 1)), node -> source);
     }
 
     private void inBackground(Runnable task) {
@@ -466,14 +567,14 @@ class ResumptionTest {
       assertThat(workspace().hasSnapshot()).isTrue();
     }
 
-    Donors.Found donate(Job job, Peer.Index worst) {
+    Lenders.Found lend(Job job, Peer.Index worst) {
       Manifest manifest = offer.manifest();
       if (manifest == null || gone) {
         return null;
       }
       gone = dieAfterOffering;
       offeredBytes = offer.lengths().values().stream().mapToLong(Long::longValue).sum();
-      return new Donors.Found(
+      return new Lenders.Found(
           manifest,
           offer.lengths(),
           offset -> {
@@ -482,7 +583,8 @@ class ResumptionTest {
             }
             chunksGiven++;
             return snapshots.chunk(job, offer.lease(), manifest.pages(), offset);
-          });
+          },
+          () -> snapshots.endLease(job, offer.lease()));
     }
   }
 }

@@ -46,7 +46,7 @@ class RunCheckerTest {
   private final ScriptedHistories histories = new ScriptedHistories();
   private final ManualScheduler time = new ManualScheduler();
   private MemoryAccount memory = new MemoryAccount(32 << 20);
-  private Donors donors = Donors.NONE;
+  private Lenders lenders = Lenders.NONE;
   private Path root;
   private Workspace workspace;
 
@@ -262,7 +262,7 @@ class RunCheckerTest {
   void noReportWaitsForACheckerThatIsLookingForASnapshot() {
     List<RunChecker> looking = new ArrayList<>();
     List<Boolean> answered = new ArrayList<>();
-    donors =
+    lenders =
         (job, worst) -> {
           answered.add(looking.get(0).progress(Duration.ofHours(1)).isDone());
           return null;
@@ -338,7 +338,7 @@ class RunCheckerTest {
   private RunChecker open(String run, boolean first) {
     var saved =
         new JobSnapshots(
-            new JobSnapshots.Config(ledger, histories, root, donors, time, Runnable::run, true));
+            new JobSnapshots.Config(ledger, histories, root, lenders, time, Runnable::run, true));
     var context = new NodeContext(time, ledger, histories, saved, memory);
     var checker = new RunChecker(Job.whole(run), context);
     checker.runIsNow(ledger.view().run(run), first);

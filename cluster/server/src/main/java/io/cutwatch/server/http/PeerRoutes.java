@@ -6,6 +6,7 @@ import static io.cutwatch.server.http.Routes.text;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.snapshots.Offer;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -27,7 +28,12 @@ public final class PeerRoutes implements Routes {
         "/peer/explain",
         request -> answer(request, local.explain(job(request), Routes.question(request))));
     routes.get("/peer/offer", request -> answer(request, local.offer(job(request))));
+    routes.get("/peer/offer-after", this::offerAfter);
     routes.get("/peer/chunk", this::chunk);
+    routes.get("/peer/changes", this::changes);
+    routes.get(
+        "/peer/end-lease",
+        request -> local.snapshots().endLease(job(request), Routes.number(request, "lease")));
     routes.get("/peer/survey", this::survey);
     // In the ledger's form, which writes the gaps that all watches share only once.
     routes.get(
@@ -43,12 +49,31 @@ public final class PeerRoutes implements Routes {
 
   private void chunk(Context request) {
     byte[] chunk =
-        local.chunk(
-            job(request),
-            Routes.number(request, "lease"),
-            Routes.number(request, "pages"),
-            Routes.number(request, "offset"));
+        local
+            .snapshots()
+            .chunk(
+                job(request),
+                Routes.number(request, "lease"),
+                Routes.number(request, "pages"),
+                Routes.number(request, "offset"));
     request.contentType(ContentType.OCTET_STREAM).result(chunk);
+  }
+
+  private void offerAfter(Context request) {
+    Offer offer = local.snapshots().offerAfter(job(request), Routes.number(request, "kept"));
+    request.contentType(ContentType.OCTET_STREAM).result(Codec.encode(offer));
+  }
+
+  private void changes(Context request) {
+    byte[] batch =
+        local
+            .snapshots()
+            .changes(
+                job(request),
+                Routes.number(request, "lease"),
+                Routes.number(request, "pages"),
+                Routes.count(request, "batch", 0));
+    request.contentType(ContentType.OCTET_STREAM).result(batch);
   }
 
   private void survey(Context request) {

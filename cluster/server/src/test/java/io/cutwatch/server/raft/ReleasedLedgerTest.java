@@ -49,13 +49,13 @@ class ReleasedLedgerTest extends ClusterFixture {
     try (RaftLedger ledger = open()) {
       for (String name : RUNS) {
         assertThat(ledger.view().run(name).watch("half").verdict()).isEqualTo(Verdict.NEVER_HELD);
-        assertThat(ledger.view().run(name).spread()).isEqualTo(2);
+        assertThat(ledger.view().run(name).spread().size()).isEqualTo(2);
       }
     }
   }
 
   private static void assertAsWritten(LedgerView view, Run run) {
-    assertThat(run.spread()).isEqualTo(1);
+    assertThat(run.spread().size()).isEqualTo(1);
     assertThat(run.facts().roster()).containsExactly("a", "b");
     assertThat(run.facts().listed())
         .containsExactly(new Listed(1, "a", 10, 3), new Listed(2, "b", 20, 4));

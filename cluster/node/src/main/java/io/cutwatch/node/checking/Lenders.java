@@ -14,18 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds another node's snapshot of a job. */
 @FunctionalInterface
-public interface Donors {
-  Donors NONE = (job, worst) -> null;
+public interface Lenders {
+  Lenders NONE = (job, worst) -> null;
 
   /** A snapshot, and the way to its pages. */
-  record Found(Manifest manifest, Map<Integer, Long> lengths, LongFunction<byte[]> chunks) {}
+  record Found(
+      Manifest manifest,
+      Map<Integer, Long> lengths,
+      LongFunction<byte[]> chunks,
+      Runnable endLease) {}
 
   /** Null if no node that is at least as ready as {@code worst} has one. */
   @Nullable Found find(Job job, Peer.Index worst);
 
   /** Asks these nodes, those that keep up first. */
   static @Nullable Found among(Peers peers, List<Address> nodes, Job job, Peer.Index worst) {
-    System.Logger log = System.getLogger(Donors.class.getName());
+    System.Logger log = System.getLogger(Lenders.class.getName());
     List<Address> bestFirst =
         peers.ask(nodes, peer -> peer.index(job)).entrySet().stream()
             .filter(answer -> answer.getValue().compareTo(worst) <= 0)
@@ -34,8 +38,8 @@ public interface Donors {
             .toList();
     for (Address node : bestFirst) {
       try {
-        Peer donor = peers.at(node);
-        Offer offer = donor.offer(job);
+        Peer lender = peers.at(node);
+        Offer offer = lender.offer(job);
         Manifest manifest = offer.manifest();
         if (manifest != null) {
           log.log(
@@ -43,7 +47,8 @@ public interface Donors {
           return new Found(
               manifest,
               offer.lengths(),
-              offset -> donor.chunk(job, offer.lease(), manifest.pages(), offset));
+              offset -> lender.snapshots().chunk(job, offer.lease(), manifest.pages(), offset),
+              () -> lender.snapshots().endLease(job, offer.lease()));
         }
       } catch (RuntimeException e) {
         log.log(Level.INFO, "Cannot get a snapshot from {0}: {1}", node, e);
