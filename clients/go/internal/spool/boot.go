@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -73,4 +74,10 @@ func monotonicNanos() int64 {
 	return now.Nano()
 }
 
-func wallMicros() int64 { return time.Now().UnixMicro() }
+func wallMicros() int64 {
+	// This reads one clock where time.Now reads two. On other processors it is a system call.
+	if now := new(syscall.Timeval); runtime.GOARCH == "amd64" && syscall.Gettimeofday(now) == nil {
+		return now.Nano() / 1000
+	}
+	return time.Now().UnixMicro()
+}
