@@ -13,10 +13,9 @@ import gc
 import operator
 import os
 import sysconfig
-from collections import deque
 from collections.abc import Callable
 from functools import partial
-from itertools import chain, compress, islice
+from itertools import chain, compress
 from typing import Any, Generic, TypeVar
 
 from .own_errors import is_own
@@ -44,16 +43,19 @@ def _nested(depth: int) -> list[Any]:
     return [_nested(depth - 1)] if depth else []
 
 
+_call: Callable[[Step], object] = getattr(operator, "call", partial.__call__)
 # It goes deeper than any step, so a RecursionError cannot come half-way.
 _NEED_STACK = partial(operator.eq, _nested(6), _nested(6))
-_RESUME_COLLECTOR = partial(gc.enable)
 # Such a build collects only between instructions, and its threads would race for the collector's setting.
 _FREE_THREADED = bool(sysconfig.get_config_var("Py_GIL_DISABLED"))
 
-
-def _new_turn() -> dict[None, bool]:
-    """Whoever empties it has the right to replace the value. Unlike a list's, its pop fails with no error."""
-    return {None: True}
+# These iterators never end, so they serve every commit. Nothing is allocated between reading the collector's setting
+# and pausing it, so no finalizer can let another thread in.
+_was_collecting: list[bool] = []
+_pauses = zip(map(_was_collecting.append, iter(gc.isenabled, None)), iter(gc.disable, True))
+_restorers = map((partial(gc.disable), partial(gc.enable)).__getitem__, iter(_was_collecting.pop, None))
+_PAUSE_COLLECTOR = () if _FREE_THREADED else (partial(next, _pauses),)
+_RESTORE_COLLECTOR = () if _FREE_THREADED else (partial(next, map(_call, _restorers)),)
 
 
 class Versioned(Generic[T]):
@@ -61,40 +63,37 @@ class Versioned(Generic[T]):
 
     def __init__(self, value: T) -> None:
         self._process = this_process()
-        self._still_here = partial(_processes.__getitem__, os.getpid())
-        self._version = value, _new_turn()
+        still_here = partial(_processes.__getitem__, os.getpid())
+        self._opening: tuple[Step, ...] = (_NEED_STACK, still_here, *_PAUSE_COLLECTOR)
+        self._calls_if_overtaken = len(self._opening) + len(_RESTORE_COLLECTOR)
+        self.version = value, {None: True}
+        """The second is the turn. Whoever empties it may replace the value. Unlike a list's, its pop cannot fail."""
 
     def peek(self) -> T:
-        return self._version[0]
+        return self.version[0]
 
     def update(self, draft: Callable[[T], tuple[T, list[Step]]]) -> None:
         """The draft gives the next value and the steps to it. It may be run again, so it must change nothing."""
         while True:
             if self._process is not this_process():
                 raise Forked
-            value, turn = self._version
+            value, turn = self.version
             try:
                 following, steps = draft(value)
             except (LookupError, RuntimeError, ValueError) as error:
                 if turn or not is_own(error):
                     raise
                 continue  # What it read was changing.
-            if self._commit(turn, following, steps) if steps else turn:
+            if self.commit(turn, following, steps) if steps else turn:
                 return
 
-    def _commit(self, turn: dict[None, bool], following: T, steps: list[Step]) -> bool:
-        """The iterators are lazy, so the turn and the collector's setting are read within the one step."""
-        collecting: list[bool] = []
-        done: list[bool] = []
-        # Nothing is allocated between the two calls, so no finalizer can let another thread in.
-        pause = partial(collecting.extend, chain(islice(iter(gc.isenabled, None), 1), iter(gc.disable, None)))
-        ending = [partial(setattr, self, "_version", (following, _new_turn())), partial(done.append, True)]
-        effects = chain.from_iterable(compress([[*steps, *ending]], map(turn.pop, [None], [False])))
-        opening = [_NEED_STACK, self._still_here] if _FREE_THREADED else [_NEED_STACK, self._still_here, pause]
-        calls = chain(opening, effects, compress([_RESUME_COLLECTOR], collecting))
+    def commit(self, turn: dict[None, bool], following: T, steps: list[Step]) -> bool:
+        """False if overtaken or forked. The iterators are lazy, so the turn is read within the one step."""
+        steps.append(partial(setattr, self, "version", (following, {None: True})))
+        effects = chain.from_iterable(compress((steps,), map(turn.pop, (None,), (False,))))
         try:
-            deque(map(partial.__call__, calls), maxlen=0)
+            return len([*map(_call, chain(self._opening, effects, _RESTORE_COLLECTOR))]) > self._calls_if_overtaken
         except KeyError as error:
             if not is_own(error):
                 raise
-        return bool(done)
+            return False

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from . import encoding, stamps
-from .history import Writer
+from .history import State, Writer
 from .stamps import DIFFERENCE, SHOWS_KEY, TAINTED, WHOLE, OtherRun
 
 MAX_ENTRIES = 1 << 14
@@ -28,27 +28,28 @@ class DirectClock:
     def __init__(self, run: str, history: int) -> None:
         self._keys = stamps.RunKeys(run)
         self._id = history
-        self._peers: dict[int, tuple[int, int]] = {}
+        self.peers: dict[int, tuple[int, int]] = {}
         """Each one's number, and the latest time recorded of it."""
 
     def stamp(self, writer: Writer, link: Link | None) -> bytes:
-        state = writer.state
+        return self.stamp_of(writer.state)
+
+    def stamp_of(self, state: State) -> bytes:
         return stamps.direct(self._keys.direct, self._id, 2 * state.time + state.tainted)
 
     def accept(self, writer: Writer, stamp: bytes, link: Link | None) -> None:
         if len(stamp) != stamps.DIRECT_BYTES:
             self._keys.refuse(stamp)
-        sent_at, tainted = divmod(stamps.direct_clock(self._keys.direct, stamp), 2)
-        sender = int.from_bytes(stamp[:6], "little")
+        sender, sent_at, tainted = stamps.read_direct(self._keys.direct, stamp)
         if sender == self._id and sent_at > writer.state.time:
             raise ValueError("impossible time")
         if tainted and not writer.state.tainted:
             writer.taint()
         if sender == self._id:
             return
-        number, latest = self._peers.get(sender) or (self._meet(writer, sender), 0)
+        number, latest = self.peers.get(sender) or (self._meet(writer, sender), 0)
         if sent_at > latest and writer.heard(number, sent_at, tick=1):
-            writer.later(self._peers.update, {sender: (number, sent_at)})
+            writer.later(self.peers.update, {sender: (number, sent_at)})
 
     def before_event(self, writer: Writer) -> None:
         """Nothing waits: a receive is recorded at once."""
@@ -57,10 +58,10 @@ class DirectClock:
         """The writer's time is the whole clock."""
 
     def _meet(self, writer: Writer, sender: int) -> int | None:
-        if len(self._peers) == MAX_ENTRIES:
-            writer.later(self._peers.clear)
+        if len(self.peers) == MAX_ENTRIES:
+            writer.later(self.peers.clear)
         if (number := writer.peer(sender)) is not None:
-            writer.later(self._peers.update, {sender: (number, 0)})
+            writer.later(self.peers.update, {sender: (number, 0)})
         return number
 
 

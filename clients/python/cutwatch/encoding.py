@@ -6,12 +6,15 @@ from .unicode13 import nfc
 
 ID_BYTES = 6
 MAX_TEXT_BYTES = 1024
+MASK = (1 << 64) - 1
 
-_MASK = (1 << 64) - 1
 _DIGEST_BYTES = 17
+_ONE_BYTE = tuple(bytes([value]) for value in range(0x80))
 
 
 def varint(value: int) -> bytes:
+    if value < 0x80:
+        return _ONE_BYTE[value]
     out = bytearray()
     while value >= 0x80:
         out.append(value & 0x7F | 0x80)
@@ -33,8 +36,10 @@ def text(value: str) -> bytes:
     return varint(len(utf8)) + utf8
 
 
-def key(value: str) -> bytes:
-    if value.isascii() and value.isdigit() and len(value) <= 18 and str(int(value)) == value:
+def key(value: str | None) -> bytes:
+    if value is None:
+        return b""
+    if value.isascii() and value.isdigit() and len(value) <= 18 and (value[0] != "0" or value == "0"):
         return varint(2 * int(value))
     utf8 = value.encode()
     return varint(2 * len(utf8) + 1) + utf8
@@ -42,20 +47,22 @@ def key(value: str) -> bytes:
 
 def storable(value: str) -> str:
     """The text in NFC. If it is too long or not valid Unicode, it is cut and ends in a digest."""
+    if type(value) is str and value.isascii() and len(value) <= MAX_TEXT_BYTES:
+        return value
     normal = nfc(value)
     utf8 = normal.encode(errors="replace")
     if len(utf8) <= MAX_TEXT_BYTES and utf8.decode() == normal:
         return utf8.decode()  # Never a subclass of str, whose hash could run Python code.
     digest = 0
     for (unit,) in struct.iter_unpack("<H", normal.encode("utf-16-le", "surrogatepass")):
-        digest = _mix(digest + 1 + unit & _MASK)
+        digest = mix(digest + 1 + unit & MASK)
     return f"{utf8[: MAX_TEXT_BYTES - _DIGEST_BYTES].decode(errors='ignore')}~{digest:016x}"
 
 
 def hash64(seed: int, data: bytes) -> int:
-    value = seed + len(data) & _MASK
+    value = seed + len(data) & MASK
     for (word,) in struct.iter_unpack("<Q", data + bytes(8 - len(data) % 8)):
-        value = _mix(value ^ word)
+        value = mix(value ^ word)
     return value
 
 
@@ -63,9 +70,9 @@ def check(hashed: int) -> bytes:
     return (hashed >> 32).to_bytes(4, "little")
 
 
-def _mix(x: int) -> int:
-    x = (x ^ x >> 33) * 0xFF51AFD7ED558CCD & _MASK
-    x = (x ^ x >> 33) * 0xC4CEB9FE1A85EC53 & _MASK
+def mix(x: int) -> int:
+    x = (x ^ x >> 33) * 0xFF51AFD7ED558CCD & MASK
+    x = (x ^ x >> 33) * 0xC4CEB9FE1A85EC53 & MASK
     return x ^ x >> 33
 
 

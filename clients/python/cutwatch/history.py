@@ -1,9 +1,10 @@
 """Drafts a history's records."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from enum import IntEnum
 from functools import partial
+from operator import attrgetter
 from typing import NamedTuple, Protocol
 
 from . import encoding
@@ -42,6 +43,19 @@ class Record(IntEnum):
         return encoding.varint(argument * 32 + self * 2 + 1)
 
 
+_CHANGES = (Record.LOWER, Record.RAISE), (Record.LOWER_KEY, Record.RAISE_KEY)
+
+
+def change_head(flag: int, key: str | None, value: bool, note: str | None) -> bytes:
+    """All that precedes a change's wall time."""
+    head = _CHANGES[key is not None][value].head(flag)
+    return head if note is None else Record.NOTE.head() + encoding.text(note) + head
+
+
+def heard_record(peer: int, ahead: int) -> bytes:
+    return encoding.varint(2 * peer) + encoding.signed(ahead)
+
+
 class Identity(NamedTuple):
     """What a history's OPEN says."""
 
@@ -54,7 +68,7 @@ class Identity(NamedTuple):
     """The machine, the spool root, and the wall clock less the monotonic one."""
 
 
-@dataclass
+@dataclass(slots=True)
 class State:
     """What the next writer of a history must know to go on, and then what only this one needs."""
 
@@ -81,6 +95,16 @@ class State:
     unborn: bool = False
     """The history has its OPEN or RESTART, and not yet the RESUME from which it has flags."""
 
+    def copy(self) -> "State":
+        return State(*_fields_of(self))
+
+    def is_recording(self) -> bool:
+        """Whether an ordinary record may come next."""
+        return not self.dropping and self.unraised is None and not self.closed
+
+
+_fields_of = attrgetter(*(field.name for field in fields(State)))
+
 
 class Sink(Protocol):
     """Where a history's bytes go."""
@@ -102,6 +126,9 @@ class Sink(Protocol):
 
     def publishing(self, records: bytes, state: State) -> list[Step]:
         """The steps that publish records and the state after them."""
+
+    def publishing_in_place(self, record: bytes, state: State) -> list[Step]:
+        """The same, adding to state.length. It gives none if the record needs a new block, or a search for room."""
 
     def saving_entry(self, index: int, history: int, time: int) -> list[Step]:
         """The steps that keep an entry of the vector clock for a successor."""
@@ -133,7 +160,7 @@ class Writer:
 
     def __init__(self, sink: Sink, state: State, wall_micros: Callable[[], int]) -> None:
         self.sink = sink
-        self.state = State(**vars(state))
+        self.state = state.copy()
         self.records = b""
         self.steps: list[Step] = []
         self.overdrawing = False
@@ -178,17 +205,22 @@ class Writer:
 
     def heard(self, peer: int | None, sent_at: int, tick: int) -> bool:
         """Returns whether the record was written. The peer lacks a number only in a gap."""
-        written = self._append(encoding.varint(2 * (peer or 0)) + encoding.signed(sent_at - self.state.time))
+        written = self._append(heard_record(peer or 0, sent_at - self.state.time))
         self.state.time = max(self.state.time, sent_at) + tick
         return written
 
-    def event(self, kind: Record, argument: int = 0, key: bytes = b"", note: str | None = None) -> None:
-        before = b"" if note is None else Record.NOTE.head() + encoding.text(note)
-        written = self._append_timed(before + kind.head(argument), key)
-        self.state.tainted |= kind == Record.DAMAGE
+    def change(self, flag: int | None, key: str | None, value: bool, note: str | None) -> None:
+        """The flag lacks a number only in a gap."""
+        self._append_timed(change_head(flag or 0, key, value, note), encoding.key(key))
         self._tick()
-        if kind == Record.DAMAGE and not written and self.state.first_dropped_damage is None:
-            self.state.first_dropped_damage = self.state.time
+
+    def event(self, kind: Record, argument: int = 0) -> None:
+        written = self._append_timed(kind.head(argument))
+        self._tick()
+        if kind is Record.DAMAGE:
+            self.state.tainted = True
+            if not written and self.state.first_dropped_damage is None:
+                self.state.first_dropped_damage = self.state.time
 
     def taint(self) -> None:
         self._append(Record.TAINT.head())

@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from . import boot, encoding, forebears, spool_layout
 from .atomic import this_process
+from .direct_recorder import DirectRecorder
 from .history import Identity
 from .name_index import NameIndex
 from .own_errors import is_own
@@ -237,7 +238,8 @@ class _Opener:
     def _recorder(self, history: int, file: SpoolFile, wall_micros: Callable[[], int], inherits: bool) -> Recorder:
         host = encoding.storable(os.uname().nodename)
         identity = Identity(self.direct, history, self.process, host, inherits, boot.provenance(self.directory.parent))
-        return Recorder(self.run, identity, file, file.state(), file.entries(), wall_micros)
+        kind = DirectRecorder if self.direct else Recorder
+        return kind(self.run, identity, file, file.state(), file.entries(), wall_micros)
 
     def _check_unfinished(self) -> None:
         if _has_finished(self.directory, self.run):

@@ -1,6 +1,7 @@
 """The application's view: a probe, its flags and its channels."""
 
 import base64
+import re
 from collections.abc import Callable
 from enum import Enum
 from typing import AnyStr, TypeVar
@@ -17,6 +18,8 @@ from .teardown import survives_teardown
 STAMP_HEADER = "cutwatch-stamp"
 
 _PARTIAL_MARK = b"~"
+# Python 3.10's own validation would swallow a signal handler's KeyError.
+_BASE64 = re.compile(rb"([\w+/-]+={0,2})?")
 
 T = TypeVar("T")
 
@@ -91,7 +94,7 @@ class Probe(_Handle):
         marked = stamp.encode(errors="replace") if isinstance(stamp, str) else bytes(stamp or b"")
         text = marked.removesuffix(_PARTIAL_MARK)
         try:
-            decoded = base64.b64decode(text + b"=" * (-len(text) % 4), b"-_", validate=True)
+            decoded = base64.urlsafe_b64decode(text + b"==") if _BASE64.fullmatch(text) else UNREADABLE
         except ValueError as error:
             if not is_own(error):
                 raise

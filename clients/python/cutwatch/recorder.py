@@ -5,7 +5,6 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from threading import get_ident
 
-from . import encoding
 from .atomic import Forked, Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
 from .history import DAMAGE_DOUBT, GAP_UNRECORDED, Identity, Record, Sink, State, Writer
@@ -15,9 +14,10 @@ from .stamps import UNREADABLE, OtherRun, RunKeys
 FlagId = tuple[str, str | None]
 """A name and a key."""
 
+MAX_TRUE_FLAGS = 1 << 14
+
 _RESTART_BYTES = 40
 _RESTART_UNBORN = 1
-_MAX_TRUE_FLAGS = 1 << 14
 _RAISES_IN_A_DRAFT = 64
 _RESUME_KEYS_MISSING = 1
 
@@ -116,13 +116,13 @@ class Recorder:
                 return
             if not value:
                 writer.later(self._true.pop, flag, None)
-            elif key is None or len(self._true) < _MAX_TRUE_FLAGS:
+            elif key is None or len(self._true) < MAX_TRUE_FLAGS:
                 writer.later(self._true.setdefault, flag, thread)
             else:
                 writer.state.knows_all_true = False
             number = self._number(writer, name)
             with self._events(writer):
-                _change(writer, number, key, value, note)
+                writer.change(number, key, value, note)
 
         if not self._record(draft) and is_change(self._state.peek()) and not self._changed_after_close:
             self.trace.clock_lost = True
@@ -230,13 +230,15 @@ class Recorder:
         try:
             self._state.update(draft)
         except BaseException:  # As from a signal handler.
-            with suppress(Forked):
-                self._state.update(self._forget_timing)
+            self._forget_timing()
             raise
 
-    def _forget_timing(self, state: State) -> tuple[State, list[Step]]:
+    def _forget_timing(self) -> None:
         """This overtakes every call under way, so each that goes on reads the clock again."""
-        return state, [] if state.closed else [self._sink.clearing_timing(state.length)]
+        with suppress(Forked):
+            self._state.update(
+                lambda state: (state, [] if state.closed else [self._sink.clearing_timing(state.length)])
+            )
 
     def _record(self, action: Callable[[Writer], None]) -> bool:
         """First ends any gap that can be ended. Returns False, having done nothing, after the close."""
@@ -267,7 +269,7 @@ class Recorder:
         writer.overdrawing = True
         with self._events(writer):
             for name, key in reversed(batch):
-                _change(writer, self._numbers[name], key, True, None)
+                writer.change(self._numbers[name], key, True, None)
             if not rest:
                 writer.event(Record.RESUME, 0 if state.knows_all_true else _RESUME_KEYS_MISSING)
         state.allowance += len(writer.records)
@@ -297,10 +299,3 @@ class Recorder:
         self._clock.before_event(writer)
         yield
         self._clock.after_event(writer)
-
-
-def _change(writer: Writer, number: int | None, key: str | None, value: bool, note: str | None) -> None:
-    if key is None:
-        writer.event(Record.RAISE if value else Record.LOWER, number or 0, b"", note)
-    else:
-        writer.event(Record.RAISE_KEY if value else Record.LOWER_KEY, number or 0, encoding.key(key), note)

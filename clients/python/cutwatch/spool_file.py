@@ -39,6 +39,7 @@ _PRESENT = 1 << 48
 _GAP_BYTES = 16
 _RESERVED_BYTES = 256
 _RETRY_SECONDS = 0.05
+_STORES_KEEP_THEIR_ORDER = os.uname().machine == "x86_64"
 
 
 class SpoolFile:
@@ -58,8 +59,10 @@ class SpoolFile:
             self._disk = DiskWatch(path, file.fileno())
         # An item of this view is read and written by one instruction, so it is never torn.
         self._words = self._map.cast("Q")
-        self._fence = _fence()
+        self._fence = [] if _STORES_KEEP_THEIR_ORDER else _fence()
         self._retry_at = 0.0
+        self._room_end = 0
+        """Up to here there is known to be room, whatever becomes of any draft."""
 
     def mark_opened(self) -> None:
         """Tells the shipper that a successor would know to look in the archive, and children that this one runs."""
@@ -149,18 +152,23 @@ class SpoolFile:
     def mark_timing(self, length: int) -> None:
         if self._lock:
             self._lock.retake_if_due()
-        if self._load(TIMING) <= length:
+        if self._words[TIMING // 8] <= length:
             self._words[TIMING // 8] = length + 1
 
     def clearing_timing(self, length: int) -> Step:
         return self._storing(TIMING, length)  # Not 0: a shipper may have read a shorter length just before.
 
     def has_room(self, size: int, state: State, overdrawing: bool) -> bool:
-        end = self._length() + size
-        if not overdrawing and end - self._load(RELEASED) > self._limit + state.allowance:
-            return False
+        end = state.length + size
         if not overdrawing and self._disk.is_nearly_full():
             return False
+        if end <= self._room_end:
+            return True
+        released = self._load(RELEASED)
+        if not overdrawing and end - released > self._limit + state.allowance:
+            return False
+        slots_end = (self._first_kept(self._load(SPILLED)) + SLOTS) * BLOCK
+        self._room_end = min(released + self._limit, slots_end - _RESERVED_BYTES)
         end += _GAP_BYTES if overdrawing else _RESERVED_BYTES
         if end <= self._slots_end(state):
             return True
@@ -179,24 +187,26 @@ class SpoolFile:
         return time.monotonic() >= self._retry_at
 
     def publishing(self, records: bytes, state: State) -> list[Step]:
-        length, current = divmod(self._load(COMMIT), 2)
+        length = self._length()
         steps = [self._storing(SPILLED, state.spilled), *self._fence] if state.spilled > self._load(SPILLED) else []
         started: dict[int, int] = {}
         while records:
             block, within = divmod(length, BLOCK)
             slot = self._slot(block)
             if within == 0:
-                taken = {started.get(kept, self._slot(kept)) for kept in range(self._first_kept(state.spilled), block)}
-                slot = started[block] = min(set(range(SLOTS)) - taken)
+                slot = started[block] = self._free_slot(block, started, state)
                 steps.append(partial(setitem, self._map, SLOT_TABLE + block % SLOTS, slot))
             piece, records = records[: BLOCK - within], records[BLOCK - within :]
             steps.append(self._copying(SLOTS_AT + slot * BLOCK + within, piece))
             length += len(piece)
-        counts = state.peers << 32 | state.flags << 3 | state.ended << 2 | state.tainted << 1 | state.dropping
-        spare = current ^ 1
-        numbers = STATE.pack(state.time, state.position, state.wall, counts)
-        steps.append(self._copying(STATES + STATE.size * spare, numbers))
-        return [*steps, *self._fence, self._storing(COMMIT, 2 * length + spare)]
+        return steps + self._committing(state)
+
+    def publishing_in_place(self, record: bytes, state: State) -> list[Step]:
+        block, within = divmod(state.length, BLOCK)
+        state.length += len(record)
+        if not 0 < within <= BLOCK - len(record) or state.length > self._room_end or self._disk.is_nearly_full():
+            return []
+        return [self._copying(SLOTS_AT + self._slot(block) * BLOCK + within, record), *self._committing(state)]
 
     def saving_entry(self, index: int, history: int, time: int) -> list[Step]:
         at = ENTRIES + 16 * index
@@ -257,6 +267,10 @@ class SpoolFile:
     def _first_kept(self, spilled: int) -> int:
         return max(self._load(RELEASED), spilled) // BLOCK
 
+    def _free_slot(self, block: int, started: dict[int, int], state: State) -> int:
+        taken = {started.get(kept, self._slot(kept)) for kept in range(self._first_kept(state.spilled), block)}
+        return min(set(range(SLOTS)) - taken)
+
     def _slot(self, block: int) -> int:
         return self._map[SLOT_TABLE + block % SLOTS]
 
@@ -268,6 +282,13 @@ class SpoolFile:
 
     def _copying(self, at: int, content: bytes) -> Step:
         return partial(setitem, self._map, slice(at, at + len(content)), content)
+
+    def _committing(self, state: State) -> list[Step]:
+        counts = state.peers << 32 | state.flags << 3 | state.ended << 2 | state.tainted << 1 | state.dropping
+        spare = ~self._words[COMMIT // 8] & 1
+        at = STATES + STATE.size * spare
+        saving = partial(STATE.pack_into, self._map, at, state.time, state.position, state.wall, counts)
+        return [saving, *self._fence, partial(setitem, self._words, COMMIT // 8, 2 * state.length + spare)]
 
     def _store_now(self, at: int, value: int) -> None:
         """Others see it before any later load of this thread."""

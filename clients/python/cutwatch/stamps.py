@@ -1,5 +1,6 @@
 """The bits of a direct stamp, and how a stamp of another run is told from damage."""
 
+import struct
 from typing import NoReturn
 
 from . import encoding
@@ -11,6 +12,7 @@ UNREADABLE = b"\xff"
 DIRECT_BYTES = 16
 WHOLE, DIFFERENCE, SHOWS_KEY, TAINTED = 1, 2, 4, 0x80
 
+_DIRECT = struct.Struct("<QII")
 _TAGGED = 1 << 47
 _TAGGED_SEED = 3
 _SIZE_SHIFT = 45
@@ -39,7 +41,7 @@ class RunKeys:
     def refuse(self, stamp: bytes) -> NoReturn:
         """Raises OtherRun for a sound stamp of another run, of either kind, and ValueError for any other."""
         if len(stamp) == DIRECT_BYTES:
-            direct_clock(self.direct, stamp)
+            read_direct(self.direct, stamp)
         elif len(stamp) >= 13 and stamp[0] & ~TAINTED == WHOLE + SHOWS_KEY:
             key = int.from_bytes(stamp[1:9], "little")
             if key != self.vector and stamp[-4:] == encoding.check(encoding.hash64(key, stamp[:-4])):
@@ -54,25 +56,28 @@ def direct(key: int, history: int, clock: int) -> bytes:
         if clock >> bits == 0:
             field |= _TAGGED | size << _SIZE_SHIFT | key & _tag_mask(bits)
             break
-    body = encoding.history_id(history) + field.to_bytes(6, "little")
-    return body + _check(key, field, body)
+    low, high = history | (field & 0xFFFF) << 48, field >> 16
+    return _DIRECT.pack(low, high, _check(key, field, low, high))
 
 
-def direct_clock(key: int, stamp: bytes) -> int:
-    """Twice the sender's time, plus its taint. Raises ValueError or OtherRun."""
-    field = int.from_bytes(stamp[6:12], "little")
-    if stamp[12:] != _check(key, field, stamp[:12]):
+def read_direct(key: int, stamp: bytes) -> tuple[int, int, int]:
+    """The sender, its time and its taint. Raises ValueError or OtherRun."""
+    low, high, check = _DIRECT.unpack(stamp)
+    clock = field = low >> 48 | high << 16
+    if check != _check(key, field, low, high):
         raise ValueError("failed check")
-    if field < _TAGGED:
-        return field
-    bits = _CLOCK_BITS[field >> _SIZE_SHIFT & 3]
-    if (field ^ key) & _tag_mask(bits):
-        raise OtherRun
-    return field & (1 << bits) - 1
+    if field >= _TAGGED:
+        bits = _CLOCK_BITS[field >> _SIZE_SHIFT & 3]
+        if (field ^ key) & _tag_mask(bits):
+            raise OtherRun
+        clock &= (1 << bits) - 1
+    return low & (1 << 48) - 1, clock >> 1, clock & 1
 
 
-def _check(key: int, field: int, body: bytes) -> bytes:
-    return encoding.check(encoding.hash64(_TAGGED_SEED if field & _TAGGED else key, body))
+def _check(key: int, field: int, low: int, high: int) -> int:
+    """From hash64 of the stamp's first twelve bytes, which are given as its two words."""
+    seed = (_TAGGED_SEED if field & _TAGGED else key) + 12 & encoding.MASK
+    return encoding.mix(encoding.mix(seed ^ low) ^ high) >> 32
 
 
 def _tag_mask(clock_bits: int) -> int:

@@ -19,6 +19,7 @@ from typing import Any
 from unittest import mock
 
 from cutwatch import open_probe
+from cutwatch.recorder import Recorder
 
 UNREADABLE = b"\xff"
 
@@ -31,7 +32,7 @@ class Holder:
 sys.modules["holder"] = Holder()
 inside = threading.Event()
 def freeze(frame, event, _):
-    if frame.f_code.co_name == "publishing":
+    if frame.f_code.co_name == "_committing":
         inside.set()
         threading.Event().wait()
 threading.Thread(target=lambda: sys.settrace(freeze) or flag.set(True), daemon=True).start()
@@ -308,3 +309,11 @@ class NestedCallsTest(unittest.TestCase):
     def test_the_interpreter_exits_though_a_daemon_thread_is_inside_a_call(self) -> None:
         self.assertEqual(subprocess.run([sys.executable, "-c", FROZEN_DAEMON, self.root], timeout=50).returncode, 0)
         self.assertEqual(self.committed("b"), (1, False), "the finalizer's change should be recorded")
+
+
+class NestedDraftsTest(NestedCallsTest):
+    """The same for calls that go the general way."""
+
+    def setUp(self) -> None:
+        with mock.patch("cutwatch.opening.DirectRecorder", Recorder):
+            super().setUp()

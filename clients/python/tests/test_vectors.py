@@ -37,6 +37,9 @@ class MemorySink:
     def publishing(self, records: bytes, state: State) -> list[Step]:
         return [partial(self.written.extend, records)]
 
+    def publishing_in_place(self, record: bytes, state: State) -> list[Step]:
+        return []
+
     def saving_entry(self, index: int, history: int, time: int) -> list[Step]:
         return []
 
