@@ -55,6 +55,7 @@ class GoProbeTest {
   void itIsFormattedAndVettedAndItsOwnTestsPassUnderTheRaceDetector() throws IOException {
     runGo("vet ./...");
     assertThat(shell("gofmt -d .")).isEmpty();
+    assumeTrue(Application.isInstalled("gcc"), "gcc, for the race detector, is not installed");
     runGo("test -count=1 -race ./...");
   }
 
