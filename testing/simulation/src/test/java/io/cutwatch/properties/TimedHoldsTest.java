@@ -109,6 +109,10 @@ class TimedHoldsTest {
       long skew = skews.computeIfAbsent(step.process(), first -> random.nextInt(mostSkew));
       steps.add(new Step(step.process(), step.op(), 10L * i + skew));
     }
+    // Under WHILE ALIVE, a match would wait to see an unfinished process again.
+    long end = 10L * orderly.steps().size() + mostSkew;
+    List.copyOf(new Scenario(steps, List.of()).unfinished())
+        .forEach(name -> steps.add(new Step(name, new Step.End(), end)));
     return steps;
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * by a single time. {@link Durations} judges the rest.
  */
 public final class WallLimits {
-  private static final long UNLIMITED = Long.MAX_VALUE;
+  public static final long UNLIMITED = Long.MAX_VALUE;
 
   private final RunIndex run;
 
@@ -33,6 +33,11 @@ public final class WallLimits {
   private final boolean findsOutages;
   private final @Nullable Long sinceMicros;
   private final Origin origin;
+
+  /** The most that lies between any two of so many of the opened histories. */
+  private Distance widest = Distance.SAME_MACHINE;
+
+  private int processesSeen;
 
   public WallLimits(RunIndex run, Condition condition, @Nullable Long sinceMicros, Origin origin) {
     this.run = run;
@@ -151,7 +156,7 @@ public final class WallLimits {
     return isTooEarly(aliveWall, startWall) || isBeforeSince(aliveWall);
   }
 
-  public boolean isTooEarly(long endWall, long startWall) {
+  private boolean isTooEarly(long endWall, long startWall) {
     return hasSlack() && isBefore(endWall, startWall, -slackMicros);
   }
 
@@ -201,5 +206,42 @@ public final class WallLimits {
     return Math.min(
         hasSlack() ? run.clocks().latest(aliveWall, slackMicros, Distance.APART) : UNLIMITED,
         lifeEnd == UNLIMITED ? UNLIMITED : run.clocks().latest(lifeEnd, 0, Distance.APART));
+  }
+
+  /** Whether an interval can have a {@link #deadline} that later starts pass. */
+  public boolean setDeadlines() {
+    return hasSlack() || whileAlive;
+  }
+
+  /** For {@link #isPast}: that of a raised flag that falls at this wall time. */
+  public long deadlineOfEnd(long wall) {
+    return hasSlack() ? run.clocks().latest(wall, slackMicros, Distance.SAME_MACHINE) : UNLIMITED;
+  }
+
+  /** Likewise, that of any flag raised in the life that follows this time. */
+  public long deadlineOfLife(Timeline timeline, long time) {
+    boolean mayBeOver =
+        setDeadlines()
+            && (timeline.hasEnded() || timeline.breaks().nextSplit(time) != Breaks.NEVER);
+    Life life = mayBeOver ? timeline.lifeAfter(time) : null;
+    if (life == null || !life.isOver()) {
+      return UNLIMITED;
+    }
+    long slack = whileAlive ? Math.min(0, slackMicros) : slackMicros;
+    return run.clocks().latest(life.deadByMicros(), slack, Distance.SAME_MACHINE);
+  }
+
+  /** It allows for the tolerance only once the run has histories of several machines. */
+  public boolean isPast(long deadline, long startWall) {
+    if (deadline == UNLIMITED) {
+      return false;
+    }
+    List<Timeline> opened = run.opened();
+    for (; processesSeen < opened.size(); processesSeen++) {
+      if (opened.get(processesSeen).distanceTo(opened.get(0)) == Distance.APART) {
+        widest = Distance.APART;
+      }
+    }
+    return deadline < run.clocks().earliest(startWall, 0, widest);
   }
 }

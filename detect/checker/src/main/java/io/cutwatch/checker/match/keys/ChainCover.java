@@ -76,12 +76,15 @@ final class ChainCover {
       newcomer.missed(
           group, PackedPoint.timeline(log.endOf(tail)), PackedPoint.time(log.endOf(tail)));
     }
-    boolean followsBound = log.bound() == 0 || newcomer.follows(log.bound());
+    boolean followsBound = log.isBoundPassed();
     questionsLeft = MAX_IDLE_QUESTIONS;
     for (int i = 0; followsBound && chains >= holders && i < endedTails.size(); i++) {
       chains -= endedTails.getLong(i) != tail && close(endedTails.getLong(i), added) ? 1 : 0;
     }
     retireAllBut(2L * chains + SPARE_LISTED);
+    if (chains >= holders) {
+      log.expireLives();
+    }
     return followsBound && chains < holders;
   }
 
@@ -91,7 +94,12 @@ final class ChainCover {
     int chains = 0;
     effort.spend(log.count() - log.firstListed());
     for (long index = log.firstListed(); index < log.count(); index++) {
-      if (isTail(index)) {
+      if (!isTail(index)) {
+        continue;
+      }
+      if (log.expire(index)) {
+        log.setLink(index, CLOSED);
+      } else {
         chains++;
         if (log.endOf(index) != 0) {
           boolean likeliest = !endedTails.isEmpty() && rank(index) < rank(endedTails.getLong(0));
@@ -155,6 +163,7 @@ final class ChainCover {
 
   private void link(long hold, long next) {
     log.setLink(hold, (int) (LINKED + next - hold));
+    log.setPredecessor(next, log.endOf(hold));
   }
 
   private boolean precedes(long hold, long later) {
@@ -162,6 +171,7 @@ final class ChainCover {
     long start = log.startOf(later);
     return end != 0
         && PackedPoint.time(end) <= PackedPoint.time(start)
+        && log.deadlineOf(hold) <= log.deadlineOf(later)
         && questionsLeft-- > 0
         && follows(start, end);
   }

@@ -12,40 +12,52 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
- * For each flag and key, a <em>group</em> in scratch: a small hash table of the processes that have
- * held it, each with its track.
+ * The table of keys: for each flag and key, a row of 32 bytes in scratch, called its
+ * <em>group</em>. That is all that a key with one interval takes. Rows lie side by side in the
+ * order in which their keys came, and a hash index leads to them.
+ *
+ * <p>A group's link leads to its <em>record</em>, which is the notes of its {@link Turns} or its
+ * {@link HoldLog}. The first word there, or the link itself if there is no record, leads to its
+ * <em>holders</em>: a small hash table of the processes that have a track.
  *
  * <pre>
- * group:    key's number, flag, holders, {@link HoldLog}, {@link Turns}, then the key's text if it
- *           has no number
- * holders:  six words for {@link Succession}, table, size; made with the first track
+ * group:    key's number; flag, kind of record and link; {@link Turns}; then {@link Deadlines} if
+ *           the watch has those, and the key's text if it has no number
+ * holders:  five words for {@link Succession}, table, size; made with the first track
  * table:    (timeline + 1) * 2^40 + track, or 0
  * </pre>
  */
 final class Groups {
   private static final int NUMBER = 0;
-  private static final int FLAG = 1;
-  private static final int HOLDERS = 2;
-  static final int HOLD_LOG = 3;
-  static final int TURNS = 4;
-  static final int TEXT = TURNS + Turns.WORDS;
+  private static final int LINK = 1;
+  static final int TURNS = 2;
+  static final int DEADLINES = TURNS + Turns.WORDS;
 
-  private static final int TABLE = 6;
-  private static final int SIZE = 7;
-  private static final int HOLDERS_WORDS = 8;
+  private static final int TABLE = 5;
+  private static final int SIZE = 6;
+  private static final int HOLDERS_WORDS = 7;
 
   private static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
 
+  // The kinds of record.
+  static final long NOTES = 1L << ADDRESS_BITS;
+  static final long HOLD_LOG = 2L << ADDRESS_BITS;
+
+  private static final int FLAG_SHIFT = ADDRESS_BITS + 2;
+
+  private final int text;
   private final Scratch scratch;
   private final Allocator space;
   private final HashIndex index;
 
-  Groups(Scratch scratch, Allocator space) {
+  Groups(Scratch scratch, Allocator space, boolean withDeadlines) {
+    text = DEADLINES + (withDeadlines ? Deadlines.WORDS : 0);
     this.space = space;
     this.scratch = scratch;
     index = new HashIndex(scratch);
@@ -59,22 +71,24 @@ final class Groups {
     boolean same = scratch.get(group + NUMBER) == key.number() && flag(group) == flag;
     // The first word of a text is its length, so no word is read that the group lacks.
     for (int i = 0; same && i < key.wordCount(); i++) {
-      same = scratch.get(group + TEXT + i) == key.word(i);
+      same = scratch.get(group + text + i) == key.word(i);
     }
     return same;
   }
 
-  /** Replaces each {@link Key#hash} of a flag by its group's likely address. */
-  void lookUp(Prefetch hashes) {
+  /** Replaces each {@link Key#hash} of a flag by its group's likely address, and loads that. */
+  void lookUp(Prefetch hashes, int keyWords) {
     hashes.lookUpIn(index);
+    hashes.load(text + keyWords);
   }
 
   long create(int flag, Key key) {
-    long group = space.allocate(Arena.GROUPS, (long) TEXT + key.wordCount());
+    long group = space.allocate(Arena.GROUPS, (long) text + key.wordCount());
     scratch.set(group + NUMBER, key.number());
-    scratch.set(group + FLAG, flag);
+    scratch.set(
+        group + LINK, (long) Objects.checkIndex(flag, 1 << (Long.SIZE - FLAG_SHIFT)) << FLAG_SHIFT);
     for (int i = 0; i < key.wordCount(); i++) {
-      scratch.set(group + TEXT + i, key.word(i));
+      scratch.set(group + text + i, key.word(i));
     }
     index.add(key.hash(flag), group);
     return group;
@@ -82,21 +96,25 @@ final class Groups {
 
   /** A group with the same flag and key, and no holder. Call {@link #removeOldest} on the first. */
   long copyEmpty(long group) {
-    return create(flag(group), keyOf(group));
+    long copy = create(flag(group), keyOf(group));
+    for (int word = DEADLINES; word < text; word++) {
+      scratch.set(copy + word, scratch.get(group + word));
+    }
+    return copy;
   }
 
   /** Of all groups, this one must have the lowest address. Returns the address after it. */
   long removeOldest(long group) {
     index.removeLowest(group);
-    return group + TEXT + textWords(group);
+    return group + text + textWords(group);
   }
 
   private int textWords(long group) {
-    return scratch.get(group + NUMBER) >= 0 ? 0 : Key.wordCount(scratch.get(group + TEXT));
+    return scratch.get(group + NUMBER) >= 0 ? 0 : Key.wordCount(scratch.get(group + text));
   }
 
   int flag(long group) {
-    return (int) scratch.get(group + FLAG);
+    return (int) (scratch.get(group + LINK) >>> FLAG_SHIFT);
   }
 
   String key(long group) {
@@ -109,27 +127,47 @@ final class Groups {
       return Key.of(number);
     }
     long[] words = new long[textWords(group)];
-    Arrays.setAll(words, i -> scratch.get(group + TEXT + i));
+    Arrays.setAll(words, i -> scratch.get(group + text + i));
     return Key.ofWords(words);
   }
 
   /** Where the group's words for {@link Succession} are, or NULL if it has no track. */
   long succession(long group) {
-    return scratch.get(group + HOLDERS);
+    return scratch.get(holdersLink(group)) & ADDRESS_MASK;
   }
 
-  /** NULL if the group has none. One that has a log has no turns. */
-  long holdLog(long group) {
-    return scratch.get(group + HOLD_LOG);
+  private long holdersLink(long group) {
+    long record = record(group, NOTES | HOLD_LOG);
+    return record == NULL ? group + LINK : record;
   }
 
-  void setHoldLog(long group, long log) {
-    scratch.set(group + HOLD_LOG, log);
+  /** NULL if the group has no record of that kind. */
+  long record(long group, long kind) {
+    return recordIn(scratch.get(group + LINK), kind);
+  }
+
+  /** The same for a prefetch, which may have a wrong address and reads nothing from disk. */
+  long peekRecord(long group, long kind) {
+    return recordIn(scratch.peek(group + LINK), kind);
+  }
+
+  private static long recordIn(long link, long kind) {
+    return (link & kind) == 0 ? NULL : link & ADDRESS_MASK;
+  }
+
+  /** NULL leaves it with none. */
+  void setRecord(long group, long kind, long record) {
+    long holders = succession(group);
+    long flag = (long) flag(group) << FLAG_SHIFT;
+    scratch.set(group + LINK, flag | (record == NULL ? holders : kind | record));
+    if (record != NULL) {
+      scratch.set(record, holders);
+    }
   }
 
   /** NULL if the group is, or if that process never held it. */
   long track(long group, int timeline) {
-    long holders = group == NULL ? NULL : scratch.get(group + HOLDERS);
+    long holders = group == NULL ? NULL : succession(group);
     if (holders == NULL) {
       return NULL;
     }
@@ -138,10 +176,11 @@ final class Groups {
   }
 
   void addHolder(long group, int timeline, long track) {
-    if (scratch.get(group + HOLDERS) == NULL) {
-      scratch.set(group + HOLDERS, space.allocate(Arena.HOLDERS, HOLDERS_WORDS));
+    if (succession(group) == NULL) {
+      long link = holdersLink(group);
+      scratch.set(link, scratch.get(link) | space.allocate(Arena.HOLDERS, HOLDERS_WORDS));
     }
-    long holders = scratch.get(group + HOLDERS);
+    long holders = succession(group);
     long size = scratch.get(holders + SIZE);
     long capacity = capacity(size + 1);
     if (capacity != capacity(size)) {
@@ -155,7 +194,7 @@ final class Groups {
   }
 
   long holders(long group) {
-    long holders = scratch.get(group + HOLDERS);
+    long holders = succession(group);
     return holders == NULL ? 0 : scratch.get(holders + SIZE);
   }
 
@@ -174,7 +213,7 @@ final class Groups {
   }
 
   private void forEachEntry(long group, LongConsumer action) {
-    long table = scratch.get(scratch.get(group + HOLDERS) + TABLE);
+    long table = scratch.get(succession(group) + TABLE);
     for (long i = capacity(holders(group)) - 1; i >= 0; i--) {
       long entry = scratch.get(table + i);
       if (entry != 0) {

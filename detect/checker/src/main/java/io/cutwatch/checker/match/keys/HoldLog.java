@@ -7,16 +7,15 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.Allocator;
-import io.cutwatch.checker.scratch.Loader;
-import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
-import org.agrona.collections.LongHashSet;
 
 /**
  * The intervals of a key that several processes hold at once, in the order of their rises. Such a
@@ -25,30 +24,39 @@ import org.agrona.collections.LongHashSet;
  *
  * <p>The newest holds are <em>listed</em>: a newcomer compares itself with those. The others are
  * <em>retired</em>. Each of them ended before the log's <em>bound</em>, which is a point on some
- * timeline, or before a listed hold began.
+ * timeline, or before a listed hold began, or has expired.
+ *
+ * <p>If the watch has {@link Deadlines}, that of a hold is the latest of all that had ended with
+ * it, so it can expire together with those that it stands for.
  *
  * <p>The methods are about the log that was last {@link #select selected}.
  *
  * <pre>
- * header:  newest chunk, holds, first listed, first not in a track, open holds, bound,
- *          {@link Readers}' cover, first that it does not cover
- * chunk:   the chunk before, a spare word, then holds
- * hold:    {@link PackedPoint holder and start}, or 0 if it has moved; link, is in a track, end (0 if open)
+ * header:  a word for {@link Groups}, newest chunk, holds, first listed, first not in a track, open holds,
+ *          {@link Clearings} seen, {@link Readers}' cover, first that it does not cover, bound, its deadline
+ * chunk:   the chunk before, then holds
+ * hold:    {@link PackedPoint holder and start}, or 0 if it has gone; link, is in a track, end (0 if open);
+ *          with deadlines, its own, and a point that follows all that it stands for
  * </pre>
  */
 final class HoldLog {
-  static final int NEWEST_CHUNK = 0;
-  private static final int COUNT = 1;
-  private static final int FIRST_LISTED = 2;
-  private static final int FIRST_PENDING = 3;
-  private static final int OPEN = 4;
-  private static final int BOUND = 5;
-  private static final int COVER = 6;
-  private static final int FIRST_UNCOVERED = 7;
-  static final int HEADER_WORDS = 8;
+  private static final int NEWEST_CHUNK = 1;
+  private static final int COUNT = 2;
+  private static final int FIRST_LISTED = 3;
+  private static final int FIRST_PENDING = 4;
+  private static final int OPEN = 5;
+  private static final int CLEARINGS = 6;
+  private static final int COVER = 7;
+  private static final int FIRST_UNCOVERED = 8;
+  private static final int BOUND = 9;
+  private static final int BOUND_DEADLINE = 10;
+  static final int HEADER_WORDS = 11;
 
-  static final int CHUNK_WORDS = 32;
-  private static final int PER_CHUNK = CHUNK_WORDS / 2 - 1;
+  private static final int DEADLINE = 2;
+  private static final int PREDECESSOR = 3;
+
+  private static final int CHUNK_SHIFT = 4;
+  private static final int PER_CHUNK = 1 << CHUNK_SHIFT;
   private static final long IN_TRACK = PackedPoint.of(1, 0);
 
   /** Bounds the work of one newcomer. */
@@ -56,8 +64,6 @@ final class HoldLog {
 
   /** Bounds the work that an overlap has to catch up on. */
   private static final int MAX_PENDING = 8192;
-
-  private static final int MAX_OPEN_GROUPS = 1 << 16;
 
   private final Scratch scratch;
   private final Allocator space;
@@ -67,8 +73,10 @@ final class HoldLog {
   private final Tracks tracks;
   private final Succession succession;
 
-  /** The groups that have an open hold, since a restart must find them. */
-  private final LongHashSet open = new LongHashSet();
+  private final Deadlines deadlines;
+  private final Clearings clearings;
+  private final Newcomer newcomer;
+  private final int holdWords;
 
   private long group;
   private long header;
@@ -77,23 +85,49 @@ final class HoldLog {
   /** The selected log's chunks, newest first, as far as they have been needed. */
   private final LongArrayList chunks = new LongArrayList();
 
-  HoldLog(Shard shard, Allocator space, Groups groups, Tracks tracks, Succession succession) {
+  HoldLog(Shard shard, Tracking tracking) {
     scratch = shard.scratch();
     effort = shard.effort();
     run = shard.run();
-    this.space = space;
-    this.groups = groups;
-    this.tracks = tracks;
-    this.succession = succession;
+    space = tracking.space();
+    groups = tracking.groups();
+    tracks = tracking.tracks();
+    succession = tracking.succession();
+    deadlines = tracking.deadlines();
+    clearings = tracking.clearings();
+    newcomer = tracking.newcomer();
+    holdWords = deadlines.apply() ? 4 : 2;
   }
 
   /** False if the group has no log. */
   boolean select(long newGroup) {
     group = newGroup;
-    header = groups.holdLog(group);
+    header = groups.record(group, Groups.HOLD_LOG);
+    if (header == NULL) {
+      return false;
+    }
     chunks.clear();
-    count = header == NULL ? 0 : scratch.get(header + COUNT);
-    return header != NULL;
+    count = scratch.get(header + COUNT);
+    if (scratch.get(header + CLEARINGS) != clearings.count()) {
+      scratch.set(header + CLEARINGS, clearings.count());
+      endCleared();
+    }
+    return true;
+  }
+
+  private void endCleared() {
+    for (long index = count - 1; index >= firstListed() && hasOpen(); index--) {
+      long start = startOf(index);
+      long cleared = start == 0 || endOf(index) != 0 ? 0 : clearings.firstAfter(start);
+      if (cleared != 0) {
+        close(index, cleared, deadlines.end(group, clearings.lastWall(start)));
+      }
+    }
+  }
+
+  /** For a prefetch: where the newest hold of the log with this header may be. */
+  long predictNewest(long anyHeader) {
+    return inChunk(scratch.peek(anyHeader + NEWEST_CHUNK), scratch.peek(anyHeader + COUNT) - 1);
   }
 
   /**
@@ -101,10 +135,10 @@ final class HoldLog {
    * each. False if there are too many.
    */
   boolean create(long newGroup) {
-    if (groups.holders(newGroup) > MAX_LISTED / 2 || open.size() >= MAX_OPEN_GROUPS) {
+    if (groups.holders(newGroup) > MAX_LISTED / 2) {
       return false;
     }
-    groups.setHoldLog(newGroup, space.allocate(Arena.NOTES, HEADER_WORDS));
+    groups.setRecord(newGroup, Groups.HOLD_LOG, space.allocate(Arena.NOTES, HEADER_WORDS));
     select(newGroup);
     if (groups.holders(group) > 0) {
       groups.forEachTrack(group, any -> true, this::listLastInterval);
@@ -113,23 +147,26 @@ final class HoldLog {
   }
 
   private void listLastInterval(long track) {
+    if (deadlines.expire(group, newcomer.deadlineOf(track))) {
+      return;
+    }
     boolean up = tracks.isUp(track);
     long start = tracks.time(track, tracks.count(track) - (up ? 1 : 2));
     long end = up ? 0 : tracks.lastTime(track);
     append(PackedPoint.of(tracks.timeline(track).number(), start), IN_TRACK | end);
+    setDeadline(count - 1, deadlines.ofEnded(group));
     countOpen(up ? 1 : 0);
   }
 
   /** Whether another hold may be added. If not, {@link #discard} the log. */
   boolean hasRoom() {
-    return count - firstListed() < MAX_LISTED && (hasOpen() || open.size() < MAX_OPEN_GROUPS);
+    return count - firstListed() < MAX_LISTED;
   }
 
   /** Leaves the group with tracks alone. */
   void discard() {
     enterInTracks();
-    open.remove(group);
-    groups.setHoldLog(group, NULL);
+    groups.setRecord(group, Groups.HOLD_LOG, NULL);
   }
 
   /** Adds an open hold, and returns its index. */
@@ -144,7 +181,7 @@ final class HoldLog {
 
   private void append(long start, long end) {
     if (count % PER_CHUNK == 0) {
-      long chunk = space.allocate(Arena.TURNS, CHUNK_WORDS);
+      long chunk = space.allocate(Arena.TURNS, 1 + PER_CHUNK * holdWords);
       scratch.set(chunk, scratch.get(header + NEWEST_CHUNK));
       scratch.set(header + NEWEST_CHUNK, chunk);
       chunks.clear();
@@ -156,25 +193,23 @@ final class HoldLog {
   }
 
   private void countOpen(long more) {
-    long before = scratch.get(header + OPEN);
-    scratch.set(header + OPEN, before + more);
-    if (before == 0 && more > 0) {
-      open.add(group);
-    } else if (before + more == 0) {
-      open.remove(group);
-    }
+    scratch.set(header + OPEN, scratch.get(header + OPEN) + more);
   }
 
   private long address(long index) {
-    int back = (int) ((count - 1) / PER_CHUNK - index / PER_CHUNK);
+    int back = (int) (((count - 1) >> CHUNK_SHIFT) - (index >> CHUNK_SHIFT));
     for (int known = chunks.size(); known <= back; known++) {
       chunks.addLong(scratch.get(known == 0 ? header + NEWEST_CHUNK : chunks.getLong(known - 1)));
     }
-    return chunks.getLong(back) + 2 + 2 * (index % PER_CHUNK);
+    return inChunk(chunks.getLong(back), index);
+  }
+
+  private long inChunk(long chunk, long index) {
+    return chunk + 1 + holdWords * (index & (PER_CHUNK - 1));
   }
 
   /** Ends the holder's open hold. Returns true if that is all: its track need not be lowered. */
-  boolean end(int holder, long time) {
+  boolean end(int holder, long time, long deadline) {
     long unseen = scratch.get(header + OPEN);
     for (long index = count - 1; unseen > 0; index--) {
       long hold = address(index);
@@ -182,8 +217,7 @@ final class HoldLog {
       long end = scratch.get(hold + 1);
       if (start != 0 && PackedPoint.time(end) == 0) {
         if (PackedPoint.timeline(start) == holder) {
-          scratch.set(hold + 1, end | time);
-          countOpen(-1);
+          close(index, time, deadline);
           return (end & IN_TRACK) == 0;
         }
         unseen--;
@@ -192,11 +226,55 @@ final class HoldLog {
     return false;
   }
 
-  /** Ends the holder's holds in all logs, but not in its tracks. */
-  void endAll(int holder, long time) {
-    for (long each : openGroups()) {
-      select(each);
-      end(holder, time);
+  private void close(long index, long time, long deadline) {
+    long word = address(index) + 1;
+    scratch.set(word, scratch.get(word) | time);
+    setDeadline(index, deadline);
+    countOpen(-1);
+  }
+
+  private void setDeadline(long index, long deadline) {
+    if (deadlines.apply()) {
+      scratch.set(address(index) + DEADLINE, deadline);
+    }
+  }
+
+  long deadlineOf(long index) {
+    return deadlines.apply() && endOf(index) != 0
+        ? scratch.get(address(index) + DEADLINE)
+        : WallLimits.UNLIMITED;
+  }
+
+  /** As {@link Deadlines#expire}. */
+  boolean expire(long index) {
+    return deadlines.expire(group, deadlineOf(index));
+  }
+
+  /** All that the hold stands for ended before this {@link PackedPoint}. */
+  void setPredecessor(long index, long point) {
+    if (deadlines.apply()) {
+      scratch.set(address(index) + PREDECESSOR, point);
+    }
+  }
+
+  /**
+   * Nobody need ever follow a holder whose life is over. So each such hold that has no link expires
+   * if it can, and leaves a hold of no length at its predecessor.
+   */
+  void expireLives() {
+    for (long index = deadlines.apply() ? firstListed() : count; index < count; index++) {
+      long start = startOf(index);
+      long predecessor = scratch.get(address(index) + PREDECESSOR);
+      if (start != 0
+          && start != predecessor
+          && link(index) == 0
+          && deadlines.expire(group, newcomer.deadlineOfLife(start))) {
+        enterInTracks();
+        countOpen(endOf(index) == 0 ? -1 : 0);
+        scratch.set(address(index), predecessor);
+        scratch.set(address(index) + 1, IN_TRACK | PackedPoint.time(predecessor));
+        setDeadline(index, deadlines.ofEnded(group));
+      }
     }
   }
 
@@ -220,8 +298,24 @@ final class HoldLog {
   /** Makes a hold the newest, so that those after it can retire. */
   void moveToEnd(long index) {
     long hold = address(index);
-    append(scratch.get(hold), scratch.get(hold + 1));
+    appendCopy(hold);
     scratch.set(hold, 0);
+  }
+
+  private void appendCopy(long hold) {
+    append(0, 0);
+    long copy = address(count - 1);
+    for (int word = 0; word < holdWords; word++) {
+      scratch.set(copy + word, scratch.get(hold + word));
+    }
+  }
+
+  /** Whether the newcomer is too late for the holds that ended before the bound. */
+  boolean isBoundPassed() {
+    if (bound() != 0 && deadlines.expire(group, scratch.get(header + BOUND_DEADLINE))) {
+      setBound(0);
+    }
+    return bound() == 0 || newcomer.follows(bound());
   }
 
   /** A {@link PackedPoint} word, or 0 if no retired hold relies on it. */
@@ -231,6 +325,7 @@ final class HoldLog {
 
   void setBound(long point) {
     scratch.set(header + BOUND, point);
+    scratch.set(header + BOUND_DEADLINE, deadlines.ofEnded(group));
   }
 
   /**
@@ -314,9 +409,9 @@ final class HoldLog {
   /** A faulty history may raise a flag that is up. That starts no interval. */
   private void enter(long track, long start, long end) {
     if (!tracks.isUp(track) && start > tracks.lastTime(track)) {
-      tracks.addInterval(track, start, end);
+      tracks.addInterval(track, start, end, deadlines.ofEnded(group));
     } else if (tracks.isUp(track) && end != 0) {
-      tracks.toggle(track, end, 0);
+      tracks.toggle(track, end, deadlines.ofEnded(group));
     }
   }
 
@@ -344,19 +439,17 @@ final class HoldLog {
     while (first < count && !outlasts(first, floor)) {
       first++;
     }
+    long[] holds = LongStream.range(first, count).map(this::address).toArray();
     // Later ones that have gone leave blanks, so that links stay right.
-    long[] words = new long[(int) (2 * (count - first))];
-    for (int i = 0; i < words.length; i += 2) {
-      words[i] = outlasts(first + i / 2, floor) ? startOf(first + i / 2) : 0;
-      words[i + 1] = scratch.get(address(first + i / 2) + 1);
+    for (int i = 0; i < holds.length; i++) {
+      if (!outlasts(first + i, floor)) {
+        scratch.set(holds[i], 0);
+      }
     }
     long old = header;
-    open.remove(group);
-    groups.setHoldLog(to, space.allocate(Arena.NOTES, HEADER_WORDS));
+    groups.setRecord(to, Groups.HOLD_LOG, space.allocate(Arena.NOTES, HEADER_WORDS));
     select(to);
-    for (int i = 0; i < words.length; i += 2) {
-      append(words[i], words[i + 1]);
-    }
+    Arrays.stream(holds).forEach(this::appendCopy);
     for (int index : new int[] {FIRST_LISTED, FIRST_PENDING, FIRST_UNCOVERED}) {
       scratch.set(header + index, Math.max(0, scratch.get(old + index) - first));
     }
@@ -364,17 +457,5 @@ final class HoldLog {
     setBound(isAbove(scratch.get(old + BOUND), floor) ? scratch.get(old + BOUND) : 0);
     scratch.set(header + COVER, scratch.get(old + COVER));
     countOpen(scratch.get(old + OPEN));
-  }
-
-  private long[] openGroups() {
-    return open.stream().mapToLong(Long::longValue).toArray();
-  }
-
-  void save(Saver out) {
-    out.put(openGroups(), open.size());
-  }
-
-  void load(Loader in) {
-    Arrays.stream(in.nextLongs()).forEach(open::add);
   }
 }

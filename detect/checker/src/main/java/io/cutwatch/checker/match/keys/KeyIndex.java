@@ -30,6 +30,8 @@ public final class KeyIndex {
   private final LastMiss lastMiss;
   private final Newcomer newcomer;
   private final Succession succession;
+  private final Deadlines deadlines;
+  private final Clearings clearings;
   private final Turns turns;
   private final HoldLog log;
   private final SharedHolds shared;
@@ -65,23 +67,24 @@ public final class KeyIndex {
     origin = watch.origin();
     numbering = new Numbering(shard.effort());
     var spaces = new SemiSpaces(shard.scratch());
-    groups = new Groups(shard.scratch(), spaces);
+    groups = new Groups(shard.scratch(), spaces, watch.limits().setDeadlines());
     prefetch = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
 
     tracks = new Tracks(shard, spaces, groups, plan.choosesKeys());
     lastMiss = new LastMiss(shard.run(), groups);
     newcomer = new Newcomer(watch, tracks, lastMiss);
-    succession = new Succession(shard.scratch(), groups, tracks, newcomer);
-    turns = new Turns(shard, spaces, tracks, succession, newcomer);
-    log = new HoldLog(shard, spaces, groups, tracks, succession);
+    deadlines = new Deadlines(shard.scratch(), watch.limits(), newcomer);
+    clearings = new Clearings(shard.run());
+    succession = new Succession(shard.scratch(), groups, tracks, deadlines, newcomer);
+    var tracking = new Tracking(spaces, groups, tracks, succession, deadlines, clearings, newcomer);
+    turns = new Turns(shard, tracking);
+    log = new HoldLog(shard, tracking);
     var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
     collector = new KeyCollector(parts, negated, origin::floor);
     contested.or(plan.contestedFlags());
-    boolean timesSuffice =
-        !watch.limits().hasSlack() && !plan.choosesKeys() && !gated && !plan.isLong();
-    shared =
-        new SharedHolds(shard, plan, timesSuffice ? contested : NO_FLAGS, groups, log, newcomer);
+    boolean timesSuffice = !plan.choosesKeys() && !gated && !plan.isLong();
+    shared = new SharedHolds(shard, plan, timesSuffice ? contested : NO_FLAGS, tracking, log);
     if (timesSuffice) {
       contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
       contested.stream().forEach(flag -> otherTwins.put(flag, plan.otherTwinsOf(flag)));
@@ -109,11 +112,11 @@ public final class KeyIndex {
         }
       }
     }
-    groups.lookUp(prefetch);
-    prefetch.load(Groups.TEXT + keyWords);
+    groups.lookUp(prefetch, keyWords);
     for (int i = 0; i < changes.size(); i++) {
-      if (changes.get(i).raises()) {
-        notes.add(turns.predictNote(prefetch.address(i)));
+      long note = changes.get(i).raises() ? turns.predictNote(prefetch.address(i)) : NULL;
+      if (note != NULL) {
+        notes.add(note);
       }
     }
     notes.load(1);
@@ -134,10 +137,11 @@ public final class KeyIndex {
       return raiseInLog(rise, group);
     }
     BitSet against = rivals.get(flag);
-    if (against != null && followsOtherRivals(rise, against)) {
-      boolean inTurn = turns.begin(group, process, time, against.get(flag));
+    if (against != null) {
+      boolean inTurn = turns.isNext(group, against.get(flag));
       shared.countRise(flag, !inTurn);
-      if (inTurn) {
+      if (inTurn && followsOtherRivals(rise, against)) {
+        turns.begin(group);
         return NULL;
       }
     }
@@ -148,7 +152,7 @@ public final class KeyIndex {
     if (tracks.isUp(track)) {
       return NULL;
     }
-    tracks.toggle(track, time, rise.wall());
+    tracks.raise(track, time);
     if (contested.get(flag)) {
       succession.admit(track);
     }
@@ -194,15 +198,15 @@ public final class KeyIndex {
   }
 
   /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
-  private boolean followsHolders(long group, int process) {
-    return log.select(group) ? shared.areAllFollowed(group) : turns.followsOthers(group, process);
+  private boolean followsHolders(long group) {
+    return log.select(group) ? shared.areAllFollowed(group) : turns.followsOthers(group);
   }
 
   private boolean followsAnOtherTwin(Change rise) {
     BitSet twins = otherTwins.getOrDefault(rise.flag(), NO_FLAGS);
     for (int flag = twins.nextSetBit(0); flag >= 0; flag = twins.nextSetBit(flag + 1)) {
       long group = groups.find(flag, rise.key());
-      if (group == NULL || followsHolders(group, rise.timeline())) {
+      if (group == NULL || followsHolders(group)) {
         return true;
       }
     }
@@ -212,7 +216,7 @@ public final class KeyIndex {
   private boolean followsOtherRivals(Change rise, BitSet against) {
     for (int flag = against.nextSetBit(0); flag >= 0; flag = against.nextSetBit(flag + 1)) {
       long group = flag == rise.flag() ? NULL : groups.find(flag, rise.key());
-      if (group != NULL && !followsHolders(group, rise.timeline())) {
+      if (group != NULL && !followsHolders(group)) {
         return false;
       }
     }
@@ -223,25 +227,25 @@ public final class KeyIndex {
   public void lower(Change fall, LongConsumer fell) {
     int process = fall.timeline();
     long group = groups.find(fall.flag(), fall.key());
-    if (group != NULL && !endOutsideTrack(group, process, fall.time())) {
+    if (group == NULL) {
+      return;
+    }
+    long time = fall.time();
+    long deadline = deadlines.end(group, fall.wall());
+    if (!(log.select(group) ? log.end(process, time, deadline) : turns.end(group, process, time))) {
       long track = groups.track(group, process);
       if (tracks.isUp(track)) {
-        tracks.toggle(track, fall.time(), fall.wall());
+        tracks.toggle(track, time, deadline);
         fell.accept(track);
       }
     }
   }
 
-  private boolean endOutsideTrack(long group, int process, long time) {
-    return log.select(group) ? log.end(process, time) : turns.end(group, process, time);
-  }
-
   public void lowerAll(Change clearing, int flag, LongConsumer fell) {
     Timeline process = clearing.process();
-    turns.enterOpen();
-    log.endAll(process.number(), clearing.time());
+    clearings.add(process.number(), clearing.time(), clearing.wall());
     for (long up = tracks.firstUp(process, flag); up != NULL; up = tracks.firstUp(process, flag)) {
-      tracks.toggle(up, clearing.time(), clearing.wall());
+      tracks.toggle(up, clearing.time(), deadlines.end(tracks.group(up), clearing.wall()));
       fell.accept(up);
     }
   }
@@ -312,8 +316,7 @@ public final class KeyIndex {
   public void save(Saver out) {
     groups.save(out);
     tracks.save(out);
-    turns.save(out);
-    log.save(out);
+    clearings.save(out);
     lastMiss.save(out);
     collector.save(out);
   }
@@ -321,8 +324,7 @@ public final class KeyIndex {
   public void load(Loader in) {
     groups.load(in);
     tracks.load(in);
-    turns.load(in);
-    log.load(in);
+    clearings.load(in);
     lastMiss.load(in);
     collector.load(in);
   }

@@ -39,7 +39,10 @@ public final class Newcomer {
   public void arrive(Change change) {
     process = change.timeline();
     start = change.time();
-    wall = limits.wallAt(change.process(), start);
+    wall =
+        limits.setDeadlines() && !limits.findsOutages()
+            ? change.wall()
+            : limits.wallAt(change.process(), start);
   }
 
   boolean follows(Timeline timeline, long time) {
@@ -77,11 +80,11 @@ public final class Newcomer {
   /** False only if none of the track's intervals so far can be in a match with it. */
   public boolean mayOverlap(long track) {
     if (tracks.count(track) == 0 || tracks.isUp(track)) {
-      return tracks.isUp(track);
+      return tracks.isUp(track) && !isPast(deadlineOf(track));
     }
     Timeline holder = tracks.timeline(track);
     long end = tracks.lastTime(track);
-    boolean excluded = isLongAfter(track) || excludes(holder, end);
+    boolean excluded = isPast(deadlineOf(track)) || excludes(holder, end);
     if (excluded) {
       missed(tracks.group(track), holder.number(), end);
     }
@@ -95,9 +98,26 @@ public final class Newcomer {
     }
   }
 
-  /** Whether the wall clocks alone keep a track that is down from overlapping it. */
-  boolean isLongAfter(long track) {
-    return !tracks.isUp(track) && limits.isTooEarly(tracks.lastWall(track), wall);
+  /** See {@link Deadlines}. */
+  boolean isPast(long deadline) {
+    return limits.isPast(deadline, wall);
+  }
+
+  /** That of the life in which an interval began, at this {@link PackedPoint}. */
+  long deadlineOfLife(long rise) {
+    return limits.deadlineOfLife(run.numbered(PackedPoint.timeline(rise)), PackedPoint.time(rise));
+  }
+
+  /** Of all of a track's intervals. It is the nearest only as far as this newcomer needs. */
+  long deadlineOf(long track) {
+    if (!limits.setDeadlines()) {
+      return WallLimits.UNLIMITED;
+    }
+    long own = tracks.deadline(track);
+    return isPast(own)
+        ? own
+        : limits.deadlineOfLife(
+            tracks.timeline(track), tracks.lastTime(track) - (tracks.isUp(track) ? 0 : 1));
   }
 
   public Timeline process() {

@@ -22,47 +22,69 @@ final class Readers {
 
   /** The newcomer is a reader, of the selected log. */
   void add() {
+    retireExpired();
     long cover = log.cover();
+    long added = log.add(newcomer.timeline(), newcomer.start());
     if (cover != 0 && newcomer.plainlyFollows(cover)) {
       log.setBound(cover);
+      log.setPredecessor(added, cover);
       log.retireBefore(log.firstUncovered());
       log.setCover(0, 0);
     }
-    log.add(newcomer.timeline(), newcomer.start());
   }
 
-  /** Whether the newcomer, a writer, follows the end of every other process's hold in the group. */
-  boolean areAllFollowed(long group) {
-    long first = firstNotKnownToBeFollowed();
-    long count = log.count();
-    if (first < 0 || !mayAllBeFollowed(first)) {
-      return false;
+  private void retireExpired() {
+    long first = log.firstListed();
+    while (first < log.count() && (log.startOf(first) == 0 || log.expire(first))) {
+      first++;
     }
-    for (long index = count - 1; index >= first; index--) {
+    log.retireBefore(first);
+    if (first >= log.firstUncovered()) {
+      log.setCover(0, 0);
+    }
+  }
+
+  /**
+   * Whether the newcomer, a writer, is too late for every other process's listed hold. The first of
+   * those follows the bound, so that needs no question.
+   */
+  boolean areAllFollowed(long group) {
+    retireExpired();
+    long first = isCoverFollowed() ? log.firstUncovered() : log.firstListed();
+    long count = log.count();
+    boolean all = mayAllBeFollowed(first);
+    for (long index = count - 1; index >= first && all; index--) {
       long end = log.endOf(index);
       if (end != 0) {
-        if (!newcomer.follows(end)) {
-          return false;
+        all = log.expire(index) || newcomer.follows(end);
+        if (all) {
+          newcomer.missed(group, PackedPoint.timeline(end), PackedPoint.time(end));
         }
-        newcomer.missed(group, PackedPoint.timeline(end), PackedPoint.time(end));
       } else if (log.startOf(index) != 0) {
         // The writer's own hold is open, so it stays uncovered.
         log.moveToEnd(index);
       }
     }
-    log.setCover(PackedPoint.of(newcomer.timeline(), newcomer.start()), count);
-    return true;
+    if (all) {
+      log.setCover(PackedPoint.of(newcomer.timeline(), newcomer.start()), count);
+    } else {
+      log.expireLives();
+    }
+    return all;
   }
 
   /**
-   * The newcomer follows the end of every hold before this one. -1 if retired ones are in doubt.
+   * The newcomer is too late for every hold before this one. -1 if it may overlap a retired one.
    */
   long firstNotKnownToBeFollowed() {
-    long cover = log.cover();
-    if (cover != 0 && newcomer.plainlyFollows(cover)) {
+    if (isCoverFollowed()) {
       return log.firstUncovered();
     }
-    return log.bound() == 0 || newcomer.follows(log.bound()) ? log.firstListed() : -1;
+    return log.isBoundPassed() ? log.firstListed() : -1;
+  }
+
+  private boolean isCoverFollowed() {
+    return log.cover() != 0 && newcomer.plainlyFollows(log.cover());
   }
 
   private boolean mayAllBeFollowed(long first) {
@@ -72,7 +94,10 @@ final class Readers {
       long start = log.startOf(index);
       if (start != 0 && PackedPoint.timeline(start) != writer) {
         long end = log.endOf(index);
-        possible = end != 0 && PackedPoint.time(end) < newcomer.start();
+        possible =
+            end != 0
+                && (PackedPoint.time(end) < newcomer.start()
+                    || newcomer.isPast(log.deadlineOf(index)));
       }
     }
     return possible;

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.keys;
 
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.pattern.JoinPlan;
@@ -20,11 +22,16 @@ final class SharedHolds {
   private static final int LEAST_SCORE = 3 * RISES_PER_OVERLAP;
   private static final int MOST_SCORE = 4096;
 
+  /** A prefetch loads so many on each side of the newest hold. */
+  private static final int NEAR_WORDS = 4;
+
   private final Groups groups;
+  private final Deadlines deadlines;
   private final HoldLog log;
   private final Readers readers;
   private final ChainCover chains;
-  private final Prefetch prefetch;
+  private final Prefetch headers;
+  private final Prefetch holds;
 
   /** By flag: how many holders of one key a match needs, if a cover counts them; or else 0. */
   private final int[] holdersNeeded;
@@ -36,14 +43,15 @@ final class SharedHolds {
 
   private boolean used;
 
-  /** {@code flags} are those whose intervals need no wall times and no shelves. */
-  SharedHolds(
-      Shard shard, JoinPlan plan, BitSet flags, Groups groups, HoldLog log, Newcomer newcomer) {
-    this.groups = groups;
+  /** {@code flags} are those whose intervals need no shelves. */
+  SharedHolds(Shard shard, JoinPlan plan, BitSet flags, Tracking tracking, HoldLog log) {
+    groups = tracking.groups();
+    deadlines = tracking.deadlines();
     this.log = log;
-    readers = new Readers(log, newcomer);
-    chains = new ChainCover(shard, log, newcomer);
-    prefetch = new Prefetch(shard.scratch());
+    readers = new Readers(log, tracking.newcomer());
+    chains = new ChainCover(shard, log, tracking.newcomer());
+    headers = new Prefetch(shard.scratch());
+    holds = new Prefetch(shard.scratch());
     holdersNeeded = new int[flags.length()];
     overlapScore = new int[flags.length()];
     for (int flag : flags.stream().toArray()) {
@@ -77,7 +85,7 @@ final class SharedHolds {
   boolean add(long group, int flag) {
     used = true;
     if (isCounted(flag)) {
-      return chains.add(group, holdersNeeded[flag]);
+      return chains.add(group, holdersNeeded[flag]) && deadlines.arePassed(group);
     }
     countRise(flag, log.hasOpen());
     readers.add();
@@ -86,7 +94,7 @@ final class SharedHolds {
 
   /** As {@link Readers#areAllFollowed}, for the selected log. */
   boolean areAllFollowed(long group) {
-    return readers.areAllFollowed(group);
+    return deadlines.arePassed(group) && readers.areAllFollowed(group);
   }
 
   /**
@@ -95,14 +103,14 @@ final class SharedHolds {
    */
   boolean forEachRival(long group, BitSet done, LongConsumer action) {
     boolean ofReaders = mayBeRead.get(groups.flag(group)) && log.select(group);
-    long first = ofReaders ? readers.firstNotKnownToBeFollowed() : -1;
+    long first = ofReaders && deadlines.arePassed(group) ? readers.firstNotKnownToBeFollowed() : -1;
     if (first < 0) {
       return false;
     }
     BitSet passed = (BitSet) done.clone();
     for (long index = log.count() - 1; index >= first; index--) {
       int holder = PackedPoint.timeline(log.startOf(index));
-      if (log.startOf(index) != 0 && !passed.get(holder)) {
+      if (log.startOf(index) != 0 && !passed.get(holder) && groups.track(group, holder) != NULL) {
         passed.set(holder);
         action.accept(groups.track(group, holder));
       }
@@ -112,14 +120,18 @@ final class SharedHolds {
 
   /** Loads the logs of the groups at these addresses into the processor's cache. */
   void prefetch(Prefetch ofGroups) {
-    if (used) {
-      prefetch.clear();
-      for (int i = 0; i < ofGroups.size(); i++) {
-        prefetch.add(ofGroups.address(i));
+    for (int i = 0; used && i < ofGroups.size(); i++) {
+      long header = groups.peekRecord(ofGroups.address(i), Groups.HOLD_LOG);
+      if (header != NULL) {
+        headers.add(header);
       }
-      prefetch.follow(Groups.HOLD_LOG);
-      prefetch.follow(HoldLog.NEWEST_CHUNK);
-      prefetch.load(HoldLog.CHUNK_WORDS);
     }
+    headers.load(HoldLog.HEADER_WORDS);
+    for (int i = 0; i < headers.size(); i++) {
+      holds.add(log.predictNewest(headers.address(i)) - NEAR_WORDS);
+    }
+    holds.load(2 * NEAR_WORDS);
+    headers.clear();
+    holds.clear();
   }
 }

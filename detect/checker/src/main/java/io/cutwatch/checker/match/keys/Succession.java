@@ -8,16 +8,14 @@ import io.cutwatch.checker.scratch.Scratch;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongToIntFunction;
 
 /**
  * Spares a newcomer from comparing itself with every earlier holder of a key.
  *
  * <p>Each group has a <em>barrier</em>, the start or end of one of its intervals, and a list of
  * <em>active</em> tracks. Every other track went down before the barrier. So a newcomer that
- * follows the barrier can overlap only the active ones: just one, while holders take turns. Under
- * WITHIN a track may instead have gone down long enough before by the wall clock, since such
- * holders often never talk. A newcomer must then follow the barrier on that clock.
+ * follows the barrier can overlap only the active ones: just one, while holders take turns. A track
+ * may instead have expired: see {@link Deadlines}.
  */
 public final class Succession {
   private static final int BARRIER_TRACK = 0;
@@ -27,13 +25,9 @@ public final class Succession {
   /** How many new barriers are worth making: one, once a newcomer has visited a track in vain. */
   private static final int STALE = 3;
 
-  private static final int BARRIER_WALL = 4;
+  /** The latest of the tracks that went down before the barrier, or still 0 if none did. */
+  private static final int BARRIER_DEADLINE = 4;
 
-  /** In which of these two senses the inactive tracks went down before the barrier. */
-  private static final int SENSES = 5;
-
-  private static final int BY_CAUSE = 1;
-  private static final int BY_WALL = 2;
   private static final int FEW = 3;
   private static final int MAX_ASKED = 4;
 
@@ -43,9 +37,12 @@ public final class Succession {
   private final Scratch scratch;
   private final Groups groups;
   private final Tracks tracks;
+  private final Deadlines deadlines;
   private final Newcomer newcomer;
 
-  Succession(Scratch scratch, Groups groups, Tracks tracks, Newcomer newcomer) {
+  Succession(
+      Scratch scratch, Groups groups, Tracks tracks, Deadlines deadlines, Newcomer newcomer) {
+    this.deadlines = deadlines;
     this.scratch = scratch;
     this.groups = groups;
     this.tracks = tracks;
@@ -69,14 +66,14 @@ public final class Succession {
   /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
   public void advance(long track) {
     long group = tracks.group(track);
-    if (scratch.get(word(group, STALE)) == 0 || groups.holdLog(group) != NULL) {
+    if (scratch.get(word(group, STALE)) == 0 || hasLog(group)) {
       return;
     }
     dropBarrierUnlessFollowed(group);
-    deactivate(group, this::senseInWhichItIsOver);
+    deactivate(group, this::isFollowed);
     scratch.set(word(group, BARRIER_TRACK), track);
     scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
-    scratch.set(word(group, BARRIER_WALL), newcomer.wall());
+
     scratch.set(word(group, STALE), scratch.get(word(group, STALE)) - 1);
   }
 
@@ -98,11 +95,11 @@ public final class Succession {
     long end = tracks.lastTime(last);
     long former = scratch.get(word(group, BARRIER_TRACK));
     long formerTime = scratch.get(word(group, BARRIER_TIME));
-    if (scratch.get(word(group, SENSES)) == 0
+    if (!needsBarrier(group)
         || handoffs.follows(holder, end, tracks.timeline(former), formerTime)) {
       LongPredicate isBefore =
           other -> handoffs.follows(holder, end, tracks.timeline(other), tracks.lastTime(other));
-      deactivate(group, t -> t != last && !tracks.isUp(t) && isBefore.test(t) ? BY_CAUSE : 0);
+      deactivate(group, t -> t != last && !tracks.isUp(t) && isBefore.test(t));
       scratch.set(word(group, BARRIER_TRACK), last);
       scratch.set(word(group, BARRIER_TIME), end);
       scratch.set(word(group, STALE), 0);
@@ -115,7 +112,7 @@ public final class Succession {
     long active = scratch.get(word(group, FIRST_ACTIVE));
     for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
       boolean later = last == NULL || tracks.lastTime(active) > tracks.lastTime(last);
-      last = later && senseInWhichItIsOver(active) != 0 ? active : last;
+      last = later && isFollowed(active) ? active : last;
     }
     return last;
   }
@@ -123,17 +120,41 @@ public final class Succession {
   private void dropBarrierUnlessFollowed(long group) {
     if (!followsBarrier(group)) {
       groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
-      scratch.set(word(group, SENSES), 0);
+      scratch.set(word(group, BARRIER_DEADLINE), 0);
+      if (!hasLog(group)) {
+        deadlines.revive(group);
+      }
     }
   }
 
-  /** Takes each track off the active list for which the function gives a sense. */
-  private void deactivate(long group, LongToIntFunction senseOf) {
+  private boolean hasLog(long group) {
+    return groups.record(group, Groups.HOLD_LOG) != NULL;
+  }
+
+  private boolean needsBarrier(long group) {
+    return scratch.get(word(group, BARRIER_DEADLINE)) != 0;
+  }
+
+  /** Takes each track off the active list that expires, or went down before the next barrier. */
+  private void deactivate(long group, LongPredicate isBefore) {
+    removeActive(
+        group,
+        track -> {
+          if (expire(group, track)) {
+            return true;
+          }
+          boolean before = isBefore.test(track);
+          if (before) {
+            deadlines.raise(word(group, BARRIER_DEADLINE), tracks.deadline(track));
+          }
+          return before;
+        });
+  }
+
+  private void removeActive(long group, LongPredicate goes) {
     long link = word(group, FIRST_ACTIVE);
     for (long active = scratch.get(link); active != END; active = scratch.get(link)) {
-      int sense = senseOf.applyAsInt(active);
-      if (sense != 0) {
-        scratch.set(word(group, SENSES), scratch.get(word(group, SENSES)) | sense);
+      if (goes.test(active)) {
         scratch.set(link, scratch.get(active + Tracks.SUCCESSION));
         scratch.set(active + Tracks.SUCCESSION, NULL);
       } else {
@@ -142,7 +163,7 @@ public final class Succession {
     }
   }
 
-  /** Whether a few questions show that the newcomer follows the end of every holder. */
+  /** Whether a few questions show that the newcomer is too late for every holder. */
   boolean followsAll(long group) {
     if (groups.holders(group) == 0) {
       return true;
@@ -150,12 +171,12 @@ public final class Succession {
     long first = scratch.get(word(group, FIRST_ACTIVE));
     int count = 0;
     for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
-      if (++count > MAX_ASKED || tracks.isUp(active)) {
+      if (++count > MAX_ASKED || (tracks.isUp(active) && !expire(group, active))) {
         return false;
       }
     }
     for (long active = first; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
-      if (senseInWhichItIsOver(active) != BY_CAUSE) {
+      if (!expire(group, active) && !isFollowed(active)) {
         return false;
       }
     }
@@ -169,12 +190,12 @@ public final class Succession {
   void leaveOnly(long track, long end) {
     long group = tracks.group(track);
     if (scratch.get(word(group, FIRST_ACTIVE)) != NULL) {
-      deactivate(group, any -> BY_CAUSE);
+      removeActive(group, any -> true);
     }
     activate(group, track);
     scratch.set(word(group, BARRIER_TRACK), track);
     scratch.set(word(group, BARRIER_TIME), end);
-    scratch.set(word(group, SENSES), BY_CAUSE);
+    deadlines.raise(word(group, BARRIER_DEADLINE), tracks.deadline(track));
     scratch.set(word(group, STALE), 0);
   }
 
@@ -196,7 +217,7 @@ public final class Succession {
       return;
     }
     scratch.set(word(to, BARRIER_TRACK), barrier);
-    for (int offset : new int[] {BARRIER_TIME, STALE, BARRIER_WALL, SENSES}) {
+    for (int offset : new int[] {BARRIER_TIME, STALE, BARRIER_DEADLINE}) {
       scratch.set(word(to, offset), scratch.get(word(group, offset)));
     }
   }
@@ -222,22 +243,23 @@ public final class Succession {
     }
   }
 
-  private int senseInWhichItIsOver(long track) {
-    if (tracks.isUp(track)) {
-      return 0;
-    }
-    if (newcomer.isLongAfter(track)) {
-      return BY_WALL;
-    }
-    return newcomer.follows(tracks.timeline(track), tracks.lastTime(track)) ? BY_CAUSE : 0;
+  private boolean expire(long group, long track) {
+    return deadlines.expire(group, newcomer.deadlineOf(track));
+  }
+
+  private boolean isFollowed(long track) {
+    return !tracks.isUp(track) && newcomer.follows(tracks.timeline(track), tracks.lastTime(track));
   }
 
   private boolean followsBarrier(long group) {
-    long senses = scratch.get(word(group, SENSES));
-    if ((senses & BY_WALL) != 0 && newcomer.wall() < scratch.get(word(group, BARRIER_WALL))) {
+    if (!deadlines.arePassed(group)) {
       return false;
     }
-    if ((senses & BY_CAUSE) == 0) {
+    if (!needsBarrier(group)) {
+      return true;
+    }
+    if (deadlines.expire(group, deadlines.get(word(group, BARRIER_DEADLINE)))) {
+      scratch.set(word(group, BARRIER_DEADLINE), 0);
       return true;
     }
     long track = scratch.get(word(group, BARRIER_TRACK));

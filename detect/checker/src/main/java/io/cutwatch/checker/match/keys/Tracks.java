@@ -6,6 +6,7 @@ import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Lists;
@@ -33,7 +34,7 @@ public final class Tracks {
 
   static final int SUCCESSION = LAST + 5;
   public static final int WAITERS = LAST + 6;
-  private static final int LAST_WALL = LAST + 7;
+  private static final int DEADLINE = LAST + 7;
   private static final int TRACK_WORDS = LAST + 8;
 
   private static final int UP = 0;
@@ -68,19 +69,24 @@ public final class Tracks {
     return track;
   }
 
-  /** For patterns that need neither wall times nor lowered shelves. An end of 0 leaves it open. */
-  void addInterval(long track, long start, long end) {
+  /** For patterns that need no lowered shelves. An end of 0 leaves it open. */
+  void addInterval(long track, long start, long end, long deadline) {
     if (end == 0) {
-      toggle(track, start, 0);
+      raise(track, start);
     } else {
       times.append(track, start);
       times.append(track, end);
       scratch.set(track + LAST, end);
+      scratch.set(track + DEADLINE, deadline);
     }
   }
 
-  void toggle(long track, long time, long wall) {
-    scratch.set(track + LAST_WALL, wall);
+  void raise(long track, long time) {
+    toggle(track, time, WallLimits.UNLIMITED);
+  }
+
+  void toggle(long track, long time, long deadline) {
+    scratch.set(track + DEADLINE, deadline);
     times.append(track, time);
     scratch.set(track + LAST, time);
     unlink(track);
@@ -96,7 +102,7 @@ public final class Tracks {
     for (long index = dropped; index < count(track); index++) {
       times.append(moved, time(track, index));
     }
-    for (int word : new int[] {LAST, WAITERS, LAST_WALL}) {
+    for (int word : new int[] {LAST, WAITERS, DEADLINE}) {
       scratch.set(moved + word, scratch.get(track + word));
     }
     long link = scratch.get(track + LINK);
@@ -166,8 +172,9 @@ public final class Tracks {
     return scratch.get(track + LAST);
   }
 
-  long lastWall(long track) {
-    return scratch.get(track + LAST_WALL);
+  /** See {@link Deadlines}. None of its intervals has a later one. */
+  long deadline(long track) {
+    return scratch.get(track + DEADLINE);
   }
 
   public long count(long track) {

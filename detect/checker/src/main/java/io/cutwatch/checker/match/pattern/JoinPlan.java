@@ -101,7 +101,14 @@ public final class JoinPlan {
       return pattern.count(atom);
     }
     Stream<Atom> twins = sameFlag.stream().filter(other -> areTwins(atom, other));
-    return 1 + (int) twins.map(Atom::processVariable).distinct().count();
+    return 1
+        + (int)
+            twins
+                .map(
+                    twin ->
+                        twin.process() == null ? twin.processVariable() : twin.process().number())
+                .distinct()
+                .count();
   }
 
   /** Whether no other term can be on the same process as this atom. */
@@ -133,6 +140,13 @@ public final class JoinPlan {
           .filter(atom -> atom.flag() != Atom.EXISTS && atom.processVariable() != NO_VARIABLE)
           .forEach(atom -> flags.set(atom.flag()));
     }
+    if (!isLong()) {
+      triggers.stream()
+          .mapToInt(Atom::flag)
+          .distinct()
+          .filter(flag -> flag != Atom.EXISTS && !rivalsOf(flag).isEmpty())
+          .forEach(flags::set);
+    }
     return flags;
   }
 
@@ -141,8 +155,8 @@ public final class JoinPlan {
   }
 
   /**
-   * The flags of this flag's twins: triggers with the same key, on another process variable. None
-   * unless each trigger of this flag has a twin.
+   * The flags of this flag's twins: triggers with the same key, on another process variable or
+   * another named process. None unless each trigger of this flag has a twin.
    */
   public BitSet rivalsOf(int flag) {
     BitSet rivals = new BitSet();
@@ -173,6 +187,9 @@ public final class JoinPlan {
   private boolean areTwins(Atom one, Atom other) {
     if (pattern.isLoose(one) || pattern.isLoose(other)) {
       return one.term() == other.term() && pattern.count(one) > 1;
+    }
+    if (one.process() != null && other.process() != null) {
+      return haveOneKey(one, other) && one.process() != other.process();
     }
     return haveOneKey(one, other)
         && one.processVariable() != NO_VARIABLE
