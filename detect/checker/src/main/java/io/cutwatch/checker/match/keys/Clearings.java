@@ -56,8 +56,7 @@ final class Clearings {
 
   void save(Saver out) {
     out.put(times.size());
-    times.forEachLong(
-        (timeline, time) -> out.put((int) timeline).put(time).put(walls.get(timeline)));
+    times.forEachLong((timeline, time) -> out.put(timeline).put(time).put(walls.get(timeline)));
     out.put(count);
   }
 
