@@ -16,17 +16,30 @@ public record Condition(
   /** {@code $one != $other}. */
   public record Difference(Variable one, Variable other) {}
 
-  /** {@code $variable IN glob}. */
-  public record Restriction(Variable variable, Glob glob) {}
+  /** {@code $variable IN glob}. Only a condition that stands for several has alternatives. */
+  public record Restriction(Variable variable, List<Glob> anyOf) {
+    public Restriction(Variable variable, Glob glob) {
+      this(variable, List.of(glob));
+    }
+
+    public boolean admits(String process) {
+      for (Glob glob : anyOf) {
+        if (glob.matches(process)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
   /** Whether some instance puts the term on a process of this name. */
   public boolean applies(Term term, String process) {
     return term.appliesTo(process)
         && restrictions.stream()
-            .allMatch(each -> !each.variable.equals(term.process()) || each.glob.matches(process));
+            .allMatch(each -> !each.variable.equals(term.process()) || each.admits(process));
   }
 
-  /** All that a process must match to stand for the operand. None if every process can. */
+  /** The globs that limit which processes can stand for the operand. */
   public List<Glob> globsOf(Operand process) {
     Stream<Glob> all;
     if (process instanceof Name name) {
@@ -35,11 +48,24 @@ public record Condition(
       all =
           restrictions.stream()
               .filter(each -> each.variable.equals(process))
-              .map(Restriction::glob);
+              .flatMap(each -> each.anyOf.stream());
     } else {
       all = Stream.of(process instanceof AtLeast some ? some.glob() : (Glob) process);
     }
     return all.filter(glob -> !glob.equals(Glob.ANY)).toList();
+  }
+
+  /** At most how many of a roster of this size it can be about. */
+  public int processesAmong(GlobIndex roster, int size) {
+    long most = 0;
+    for (Operand process : terms.stream().map(Term::process).distinct().toList()) {
+      most +=
+          globsOf(process).stream()
+              .mapToInt(glob -> roster.matching(glob).size())
+              .min()
+              .orElse(size);
+    }
+    return (int) Math.min(most, size);
   }
 
   /**

@@ -47,7 +47,7 @@ public final class RosterCheck {
         check(some.glob());
       }
     }
-    condition.restrictions().forEach(restriction -> check(restriction.glob()));
+    condition.restrictions().forEach(restriction -> restriction.anyOf().forEach(this::check));
   }
 
   /**

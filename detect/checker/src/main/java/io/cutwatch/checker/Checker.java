@@ -277,6 +277,7 @@ public final class Checker {
     if (run.attendance().takeRefutation()) {
       watches.restartThose(WatchChecker::findsOutages);
     }
+    watches.beforeTurns(nowNanos);
     shards.forEach(shard -> shard.setTime(nowNanos));
     runner.runShards(shards);
     file.pagers().forEach(Pager::releaseSome);
@@ -332,6 +333,11 @@ public final class Checker {
     return shards.stream().mapToLong(ShardTask::turnsTaken).sum();
   }
 
+  /** How many matchers it has that serve several watches, or are to. */
+  public int pools() {
+    return watches.pools();
+  }
+
   public WatchProgress progress(String watch) {
     return watches.get(watch).progress(run.lagBytes(), gaps(), new Suggestions(run));
   }
@@ -378,8 +384,13 @@ public final class Checker {
     return new MissInquiry(
         run,
         shards.get(0).effort,
-        asked::nearestMiss,
-        () -> !run.facts().finished() || asked.hasConcluded());
+        () -> watches.withNearMiss(asked).nearestMiss(),
+        () -> (!run.facts().finished() || asked.hasConcluded()) && hasNearMiss(asked));
+  }
+
+  private boolean hasNearMiss(SharedWatch watch) {
+    SharedWatch source = watches.withNearMiss(watch);
+    return source == watch || (run.facts().finished() ? source.isSettled() : source.isLevel());
   }
 
   /**
@@ -409,6 +420,7 @@ public final class Checker {
    * finding handed over so far has been committed, and then call {@link #releaseOlderSnapshots}.
    */
   public Snapshot snapshot() {
+    watches.beforeSnapshot();
     return file.snapshot(this::save);
   }
 

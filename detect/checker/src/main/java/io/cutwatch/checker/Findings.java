@@ -9,6 +9,20 @@ import io.cutwatch.model.Detection;
  * known here by the {@link Arming#key} of each of its armings.
  */
 public interface Findings {
+  Findings IGNORED =
+      new Findings() {
+        @Override
+        public boolean hasRoom() {
+          return true;
+        }
+
+        @Override
+        public void detected(Detection detection) {}
+
+        @Override
+        public void concluded(Conclusion conclusion) {}
+      };
+
   /** While this is false, matches wait on disk. */
   boolean hasRoom();
 

@@ -105,6 +105,7 @@ final class ShardTask implements Runnable {
     Turn removed = turns.stream().filter(turn -> turn.share == share).findAny().orElseThrow();
     removed.asleep.set(false);
     List.of(turns, woken, level, behind).forEach(each -> each.remove(removed));
+    share.close();
   }
 
   int size() {

@@ -3,6 +3,7 @@ package io.cutwatch.checker;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.checker.match.pattern.Range;
 import io.cutwatch.checker.match.results.RunGaps;
 import io.cutwatch.checker.match.results.Suggestions;
 import io.cutwatch.checker.scratch.Pager;
@@ -12,18 +13,28 @@ import io.cutwatch.model.WatchProgress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a checker has of one watch, divided further into one share for each of some shards. */
 final class SharedWatch {
+  final long id;
   Assignment assignment;
+
+  /** Null if it has no kin. */
+  final @Nullable Range range;
+
+  /** Null if it has matchers of its own. */
+  @Nullable Pool pool;
+
   final List<ShardTask> tasks;
   final List<WatchChecker> shares = new ArrayList<>();
   private long concludedVersion = -1;
   private @Nullable Conclusion conclusion;
 
   SharedWatch(
+      long id,
       Assignment assignment,
       List<ShardTask> tasks,
       Function<Pager, Scratch> scratches,
@@ -31,6 +42,8 @@ final class SharedWatch {
       Findings findings) {
     this.assignment = assignment;
     this.tasks = tasks;
+    this.id = id;
+    range = Range.of(assignment.arming());
     for (ShardTask task : tasks) {
       Assignment part = assignment.part(shares.size(), tasks.size());
       shares.add(
@@ -49,6 +62,29 @@ final class SharedWatch {
     }
   }
 
+  Base base() {
+    return shares.get(0).base();
+  }
+
+  boolean needsOwnMatchers() {
+    for (WatchChecker share : shares) {
+      if (share.needsOwnMatcher()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** False if its pool's last near miss may be between processes that this is not about. */
+  boolean knowsItsNearMiss() {
+    return pool == null || pool.range.globs().equals(Objects.requireNonNull(range).globs());
+  }
+
+  /** Whether its last turn left it nothing to do at once. */
+  boolean isLevel() {
+    return shares.stream().allMatch(WatchChecker::isLevel);
+  }
+
   String name() {
     return assignment.spec().name();
   }
@@ -60,7 +96,6 @@ final class SharedWatch {
   void close() {
     for (int i = 0; i < shares.size(); i++) {
       tasks.get(i).remove(shares.get(i));
-      shares.get(i).close();
     }
   }
 

@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.WatchChecker;
 import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.checker.match.pattern.Range;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Pager;
 import io.cutwatch.checker.scratch.Saver;
@@ -14,9 +15,12 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Term;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A checker's watches, each placed on its shards, by the key of its arming. */
 final class Watches {
@@ -40,10 +45,25 @@ final class Watches {
   private static final long CHARACTER_BYTES = 64;
   private static final long LEAST_DIVIDING_BYTES = 2 << 20;
 
+  private static final int NARROW_PART = 8;
+  private static final int MAX_MEMBER_PARTS = 256;
+
+  /** A watch that could share a matcher. */
+  private record Kin(Assignment assignment, Range range, @Nullable SharedWatch started) {
+    List<Object> family() {
+      return List.of(range.kinship(), assignment.share(), assignment.shares());
+    }
+  }
+
   private final RunIndex run;
   private final List<ShardTask> shards;
   private final Findings findings;
   private final Map<String, SharedWatch> watches = new LinkedHashMap<>();
+  private final Map<String, Kin> arriving = new LinkedHashMap<>();
+  private final Pools pools = new Pools();
+  private final Understudies understudies = new Understudies();
+  private boolean regroupingIsDue;
+  private long nextId;
   private KeptBases bases;
   private long dividingBytes;
 
@@ -62,21 +82,117 @@ final class Watches {
   void add(Assignment assignment) {
     SharedWatch present = watches.get(assignment.key());
     if (present != null && present.assignment.contains(assignment)) {
+      regroupingIsDue |= !present.assignment.equals(assignment);
       present.narrow(assignment);
     } else {
-      // Whole watches come first, since a wide one is the longest task of a step.
-      int divided = shards.size() / 2;
-      List<ShardTask> tasks =
-          hasRoomToDivide(assignment) && assignment.dividesByKey()
-              ? shards.subList(divided, divided + parts())
-              : List.of(
-                  Collections.min(
-                      shards.subList(0, parts()), Comparator.comparingInt(ShardTask::size)));
-      var watch = newWatch(assignment, tasks, Pager::newScratch);
+      Range range = Range.of(assignment.arming());
       remove(assignment.key());
-      watches.put(assignment.key(), watch);
-      count(watch, 1);
+      if (range == null) {
+        start(assignment, tasksFor(assignment));
+      } else {
+        arriving.put(assignment.key(), new Kin(assignment, range, null));
+        regroupingIsDue = true;
+      }
     }
+  }
+
+  private List<ShardTask> tasksFor(Assignment assignment) {
+    // Whole watches come first, since a wide one is the longest task of a step.
+    int divided = shards.size() / 2;
+    return parts() > 1
+            && hasRoomToDivide(assignment)
+            && assignment.dividesByKey()
+            && !isNarrow(assignment)
+        ? shards.subList(divided, divided + parts())
+        : List.of(
+            Collections.min(shards.subList(0, parts()), Comparator.comparingInt(ShardTask::size)));
+  }
+
+  /** A watch on a small part of a large roster has too few changes to be worth dividing. */
+  private boolean isNarrow(Assignment assignment) {
+    List<String> roster = run.facts().roster();
+    Condition condition = ConditionParser.parse(assignment.spec().condition());
+    return roster != null
+        && condition.processesAmong(run.rosterIndex(), roster.size()) * NARROW_PART < roster.size();
+  }
+
+  private SharedWatch start(Assignment assignment, List<ShardTask> tasks) {
+    SharedWatch watch = newWatch(nextId++, assignment, tasks, Pager::newScratch);
+    watches.put(assignment.key(), watch);
+    count(watch, 1);
+    return watch;
+  }
+
+  /** Starts the kin that have been added. They wait for this so that they can start together. */
+  private void regroup() {
+    if (!regroupingIsDue) {
+      return;
+    }
+    regroupingIsDue = false;
+    Map<List<Object>, List<Kin>> families = new LinkedHashMap<>();
+    Stream.concat(
+            watches.values().stream()
+                .flatMap(
+                    w -> Stream.ofNullable(w.range).map(range -> new Kin(w.assignment, range, w))),
+            arriving.values().stream())
+        .forEach(
+            kin -> families.computeIfAbsent(kin.family(), first -> new ArrayList<>()).add(kin));
+    arriving.clear();
+    List<List<SharedWatch>> groups = new ArrayList<>();
+    for (List<Kin> family : families.values()) {
+      Clans.among(family, Kin::range).forEach(clan -> groups.addAll(startClan(clan)));
+    }
+    pools.narrow();
+    pools.regroup(groups);
+  }
+
+  /** Returns the watches that should have a pool together. One that began alone stays so. */
+  private Collection<List<SharedWatch>> startClan(List<Kin> clan) {
+    boolean together = Clans.gainsByAPool(clan.stream().map(Kin::range).toList());
+    List<ShardTask> shared = together ? tasksFor(clan) : null;
+    Map<Object, List<SharedWatch>> groups = new LinkedHashMap<>();
+    for (Kin kin : clan) {
+      SharedWatch watch =
+          kin.started != null
+              ? kin.started
+              : start(kin.assignment, shared != null ? shared : tasksFor(kin.assignment));
+      if (watch.pool != null || (together && kin.started == null)) {
+        Object group = together ? List.of(watch.tasks, watch.base().number()) : watch;
+        groups.computeIfAbsent(group, first -> new ArrayList<>()).add(watch);
+      }
+    }
+    return groups.values();
+  }
+
+  /** Each member has a part beside each of the pool's, so a large clan stays whole. */
+  private List<ShardTask> tasksFor(List<Kin> clan) {
+    int divided = shards.size() / 2;
+    Kin first = clan.get(0);
+    return clan.size() * parts() <= MAX_MEMBER_PARTS && first.assignment.dividesByKey()
+        ? shards.subList(divided, divided + parts())
+        : List.of(
+            shards.get(
+                divided
+                    + Math.floorMod(first.range.kinship().terms().toString().hashCode(), divided)));
+  }
+
+  /** Call between reading and the shards' turns. */
+  void beforeTurns(long nowNanos) {
+    regroup();
+    regroupingIsDue |= pools.beforeTurns(run);
+    understudies.expire(nowNanos);
+  }
+
+  /** The watch itself, or a copy of it that goes through the run alone. */
+  SharedWatch withNearMiss(SharedWatch watch) {
+    return watch.knowsItsNearMiss() || watches.get(watch.assignment.key()) != watch
+        ? watch
+        : understudies.of(watch);
+  }
+
+  int pools() {
+    regroup();
+    return pools.size();
   }
 
   /**
@@ -104,8 +220,9 @@ final class Watches {
   }
 
   private SharedWatch newWatch(
-      Assignment assignment, List<ShardTask> tasks, Function<Pager, Scratch> scratches) {
-    return new SharedWatch(assignment, tasks, scratches, bases.of(assignment.arming()), findings);
+      long id, Assignment assignment, List<ShardTask> tasks, Function<Pager, Scratch> scratches) {
+    return new SharedWatch(
+        id, assignment, tasks, scratches, bases.of(assignment.arming()), findings);
   }
 
   /** Each part costs a little at every step, even on one thread, so a small run has fewer. */
@@ -117,21 +234,27 @@ final class Watches {
 
   void remove(String key) {
     SharedWatch removed = watches.remove(key);
+    arriving.remove(key);
     if (removed != null) {
+      regroupingIsDue |= removed.pool != null;
+      pools.remove(removed);
+      understudies.dismiss(removed);
       removed.close();
       count(removed, -1);
     }
   }
 
   SharedWatch get(String key) {
+    regroup();
     return Objects.requireNonNull(watches.get(key), key);
   }
 
   List<String> keys() {
-    return List.copyOf(watches.keySet());
+    return Stream.concat(watches.keySet().stream(), arriving.keySet().stream()).toList();
   }
 
   Stream<SharedWatch> all() {
+    regroup();
     return watches.values().stream();
   }
 
@@ -145,7 +268,10 @@ final class Watches {
     for (SharedWatch watch : watches.values()) {
       watch.shares.forEach(share -> share.rebase(later.of(watch.assignment.arming())));
     }
+    understudies.dismissAll();
+    regroupingIsDue = true;
     restartIfCutWentBack(passed);
+    restart(pools.rebase());
   }
 
   /** By timeline, the time of the newest base's cut. */
@@ -162,7 +288,11 @@ final class Watches {
             .mapToObj(run::numbered)
             .toList();
     if (!regained.isEmpty()) {
-      restart(all().map(watch -> watch.assignment).filter(w -> mayUse(w, regained)).toList());
+      restart(
+          watches.values().stream()
+              .map(watch -> watch.assignment)
+              .filter(w -> mayUse(w, regained))
+              .toList());
     }
   }
 
@@ -181,6 +311,9 @@ final class Watches {
 
   /** The watches that are still within the cut, which only another checker can have got past. */
   List<Assignment> stragglers(Base trimmed) {
+    if (!pools.haveAllPassed(trimmed)) {
+      closeEmptyPools();
+    }
     return watches.values().stream()
         .filter(watch -> !watch.shares.stream().allMatch(share -> share.hasPassed(trimmed)))
         .map(watch -> watch.assignment)
@@ -197,29 +330,52 @@ final class Watches {
       remove(assignment.key());
       add(assignment);
     }
+    if (!stragglers.isEmpty()) {
+      closeEmptyPools();
+    }
+  }
+
+  private void closeEmptyPools() {
+    pools.closeEmpty();
+    regroupingIsDue = true;
+  }
+
+  /** Call before the scratches are frozen, since this opens and closes some. */
+  void beforeSnapshot() {
+    regroup();
   }
 
   void save(Saver out) {
+    understudies.save(out, shards);
     long[] cut = newestCut();
-    out.put(cut, cut.length).put(watches.size());
+    out.put(nextId).put(cut, cut.length).put(watches.size());
     for (SharedWatch watch : watches.values()) {
-      watch.assignment.save(out);
+      watch.assignment.save(out.put(watch.id));
       out.put(watch.tasks.stream().mapToInt(shards::indexOf).toArray(), watch.tasks.size());
       watch.shares.forEach(share -> out.put(share.scratch().number()));
-      watch.shares.forEach(share -> share.save(out));
     }
+    pools.save(
+        out, () -> watches.values().forEach(w -> w.shares.forEach(share -> share.save(out))));
   }
 
   void load(Loader in) {
+    Understudies.discardSaved(in, shards);
+    nextId = in.nextLong();
     long[] passed = in.nextLongs();
+    Map<Long, SharedWatch> byId = new HashMap<>();
     for (int left = in.nextInt(); left > 0; left--) {
+      long id = in.nextLong();
       Assignment assignment = Assignment.load(in);
       List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
-      var watch = newWatch(assignment, tasks, pager -> pager.scratch(in.nextLong()));
+      var watch = newWatch(id, assignment, tasks, pager -> pager.scratch(in.nextLong()));
       watches.put(assignment.key(), watch);
       count(watch, 1);
-      watch.shares.forEach(share -> share.load(in));
+      byId.put(id, watch);
     }
+    pools.load(
+        in, byId, () -> watches.values().forEach(w -> w.shares.forEach(share -> share.load(in))));
+    regroupingIsDue = true;
     restartIfCutWentBack(passed);
+    restart(pools.rebase());
   }
 }

@@ -29,6 +29,7 @@ final class ScriptedRun implements Findings {
   Checker checker;
   StampKind stamps = StampKind.DIRECT;
   Clocks clocks = Clocks.EXACT;
+  Predicate<String> hasRoom = watch -> true;
   Predicate<Detection> fits = found -> true;
 
   private final List<String> names = new ArrayList<>();
@@ -101,7 +102,7 @@ final class ScriptedRun implements Findings {
 
   Insight explain(String watch) {
     Inquiry inquiry = checker.explain(watch);
-    while (inquiry.step()) {
+    for (int waits = 0; inquiry.step() || (inquiry.answer() == null && waits++ == 0); ) {
       settle();
     }
     return inquiry.answer();
@@ -153,6 +154,10 @@ final class ScriptedRun implements Findings {
     }
   }
 
+  void stepWithoutTime() {
+    checker.step(nowNanos);
+  }
+
   void restore(byte[] checkpoint, PageFile file) {
     checker =
         Checker.restore(
@@ -167,6 +172,11 @@ final class ScriptedRun implements Findings {
   @Override
   public boolean hasRoom() {
     return true;
+  }
+
+  @Override
+  public boolean hasRoom(String watch) {
+    return hasRoom.test(watch);
   }
 
   @Override

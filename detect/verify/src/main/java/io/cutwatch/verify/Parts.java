@@ -105,8 +105,8 @@ final class Parts {
       }
     }
     for (Condition.Restriction limit : condition.restrictions()) {
-      if (!limit.glob().matches(valueOf(limit.variable(), detection))) {
-        throw Objection.refuted(limit.variable() + " is not in " + limit.glob());
+      if (!limit.admits(valueOf(limit.variable(), detection))) {
+        throw Objection.refuted(limit.variable() + " is not in " + limit.anyOf().get(0));
       }
     }
   }

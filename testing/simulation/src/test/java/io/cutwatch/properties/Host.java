@@ -131,7 +131,7 @@ final class Host implements Findings {
   /** Works an inquiry out between steps, as a node does. */
   Insight inquire(Function<Checker, Inquiry> begin) {
     Inquiry inquiry = begin.apply(checker);
-    while (inquiry.step()) {
+    for (int waits = 0; inquiry.step() || (inquiry.answer() == null && waits++ < MAX_STEPS); ) {
       step();
     }
     assertThat(inquiry.answer()).as("the inquiry's answer").isNotNull();

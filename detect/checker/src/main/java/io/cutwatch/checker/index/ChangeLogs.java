@@ -1,5 +1,7 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -57,6 +59,26 @@ public final class ChangeLogs {
   /** For a share that reads the histories itself. Returns what ends the waking. */
   public Runnable wakeAt(Interest interest, Runnable wake) {
     return listen(interest, (route, entry, at, length) -> wake.run());
+  }
+
+  /** Takes a change of a keyed flag, while no shard runs. */
+  public interface KeyListener {
+    void changed(int timeline, Key key, boolean raises);
+  }
+
+  /** Returns what ends the telling. */
+  public Runnable tell(Interest interest, KeyListener listener) {
+    return listen(
+        interest,
+        (route, entry, at, length) -> {
+          long number = entry[at + ChangeLog.KEY_NUMBER];
+          listener.changed(
+              PackedPoint.timeline(entry[at + ChangeLog.PLACE]),
+              number == HistoryDecoder.TEXT_KEY
+                  ? Key.ofWords(Arrays.copyOfRange(entry, at + ChangeLog.KEY_TEXT, at + length))
+                  : Key.of(number),
+              PackedPoint.timeline(entry[at + ChangeLog.TYPE_AND_TIME]) == HistoryFormat.RAISE);
+        });
   }
 
   private synchronized Runnable listen(Interest interest, Listeners.Sink sink) {

@@ -25,6 +25,8 @@ import io.cutwatch.checker.match.retention.DormantMatcher;
 import io.cutwatch.checker.match.retention.LatecomerMatcher;
 import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.checker.match.retention.TrimBounds;
+import io.cutwatch.checker.match.variables.Member;
+import io.cutwatch.checker.match.variables.Members;
 import io.cutwatch.checker.match.variables.VariableMatcher;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -51,6 +53,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one watch, from the start of the run to its conclusion. */
@@ -80,21 +83,54 @@ public final class WatchChecker {
   private final List<Tally> tallies;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
   private final Map<List<Timeline>, LatecomerMatcher> latecomerMatchers = new HashMap<>();
+
+  /** Null unless this is a part of a pool. */
+  private final @Nullable Members members;
+
+  /** Null unless this is a member of a pool. */
+  private @Nullable Members fellows;
+
+  private long memberId;
   private @Nullable HistoryChoices historyChoices;
   private long steppedVersion = -1;
   private boolean counting;
+  private boolean level;
   private boolean closed;
   private long lingerNanos = FIRST_LINGER_NANOS;
   private long idleNanos;
   private long lastStepNanos;
 
   public WatchChecker(Shard shard, Assignment assignment, Base base, Findings findings) {
+    this(
+        shard,
+        assignment,
+        ConditionParser.parse(assignment.spec().condition()),
+        base,
+        findings,
+        null);
+  }
+
+  /** Makes one part of a pool. It has no findings, and proposes instances to these members. */
+  public static WatchChecker ofPool(
+      Shard shard, Assignment assignment, Condition condition, Base base, Members members) {
+    return new WatchChecker(shard, assignment, condition, base, Findings.IGNORED, members);
+  }
+
+  private WatchChecker(
+      Shard shard,
+      Assignment assignment,
+      Condition condition,
+      Base base,
+      Findings findings,
+      @Nullable Members members) {
+    this.members = members;
     run = shard.run();
     effort = shard.effort();
     this.assignment = assignment;
-    condition = ConditionParser.parse(assignment.spec().condition());
+    this.condition = condition;
     origin = new Origin(run, shard.handoffs(), assignment.arming(), condition, base);
-    Long since = origin.since(assignment.spec().sinceMicros());
+    Long given = assignment.spec().sinceMicros();
+    Long since = members == null ? origin.since(given) : given;
     WallLimits limits = new WallLimits(run, condition, since, origin);
     context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming's first part does for all.
@@ -110,6 +146,43 @@ public final class WatchChecker {
 
   public Assignment assignment() {
     return assignment;
+  }
+
+  /** Makes it a member of a pool: before its first step, or else if it {@link #mayChangePools}. */
+  public void join(Members pool, long id) {
+    fellows = pool;
+    memberId = id;
+    asMember().forEach(member -> member.moveTo(pool));
+  }
+
+  public boolean mayChangePools() {
+    return asMember().allMatch(Member::hasNothingPending);
+  }
+
+  private Stream<Member> asMember() {
+    return matchers.values().stream().filter(Member.class::isInstance).map(Member.class::cast);
+  }
+
+  /** Whether it skips what doubts hide, which a pool's matcher cannot do for it. */
+  public boolean needsOwnMatcher() {
+    return context.doubtGaps().mayHideAny();
+  }
+
+  /** Checks again from its base, by itself. It keeps its findings. */
+  public void leavePool() {
+    fellows = null;
+    asMember().forEach(Member::close);
+    matchers.replaceAll((cast, matcher) -> matcher instanceof Member ? newMatcher(cast) : matcher);
+    context.shard().wake().run();
+  }
+
+  /** Makes the matchers that it can. A member must have its own before its pool takes a turn. */
+  public void prepare() {
+    recast();
+  }
+
+  public Base base() {
+    return origin.base();
   }
 
   /** Gives up the instances that this lacks. What it has stored of them is never used again. */
@@ -146,7 +219,13 @@ public final class WatchChecker {
     if (context.hasEnded() && !busy) {
       freeIfDormant();
     }
-    return busy || counting;
+    level = !busy && !counting;
+    return !level;
+  }
+
+  /** Whether its last turn left it nothing to do at once. */
+  public boolean isLevel() {
+    return level;
   }
 
   /** As {@link Matcher#maySleep}. An arming that has ended counts the time until it is dormant. */
@@ -239,6 +318,7 @@ public final class WatchChecker {
    */
   public void close() {
     closed = true;
+    keyCounts.close();
     matchers.values().forEach(Matcher::close);
     matchers.clear();
     scratch().close();
@@ -249,8 +329,10 @@ public final class WatchChecker {
       historyChoices = new HistoryChoices(run, condition);
       if (!historyChoices.casts().isEmpty() && !closed) {
         // Past the limit, one matcher takes over from those of the combinations.
-        retainMatchers(historyChoices.casts());
-        historyChoices.casts().forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
+        List<List<Timeline>> casts =
+            members == null ? historyChoices.casts() : List.of(historyChoices.firstCast());
+        retainMatchers(casts);
+        casts.forEach(cast -> matchers.computeIfAbsent(cast, this::newMatcher));
       }
     }
     return historyChoices;
@@ -275,6 +357,14 @@ public final class WatchChecker {
 
   private Matcher newMatcher(List<Timeline> cast) {
     Pattern pattern = patternOf(cast);
+    if (members != null) {
+      return new VariableMatcher(context, pattern, members);
+    }
+    // A namesake may come when the pool has passed what the other processes did.
+    boolean first = cast.stream().allMatch(each -> run.named(each.process()).get(0) == each);
+    if (fellows != null && first && !pattern.hasQuotas()) {
+      return new Member(memberId, context, pattern, fellows, this::hasMatchedLatecomers);
+    }
     return pattern.variables().isEmpty() && !pattern.hasQuotas()
         ? new FixedMatcher(context, pattern)
         : new VariableMatcher(context, pattern);

@@ -172,7 +172,9 @@ public final class MergedEvents {
 
   long eventsBehind() {
     followLogs();
-    return scans.processes().stream().mapToLong(each -> each.eventsAfter(through(each))).sum();
+    return isDrained()
+        ? 0
+        : scans.processes().stream().mapToLong(each -> each.eventsAfter(through(each))).sum();
   }
 
   void save(Saver out) {

@@ -62,7 +62,7 @@ public final class HistoryChoices {
     if (run.facts().roster() != null) {
       unmatched.forEach(term -> addGap("the roster has no process for " + term));
       Stream.concat(
-              condition.restrictions().stream().map(Condition.Restriction::glob),
+              condition.restrictions().stream().flatMap(each -> each.anyOf().stream()),
               terms.stream()
                   .flatMap(
                       t ->
@@ -149,6 +149,11 @@ public final class HistoryChoices {
   /** None while the watch must wait: for its flags, its processes or the roster. */
   public List<List<Timeline>> casts() {
     return casts;
+  }
+
+  /** Once there are any casts: the first history of each name. */
+  public List<Timeline> firstCast() {
+    return named.stream().sorted().map(name -> run.named(name).get(0)).toList();
   }
 
   /** Empty once the watch can be checked. */

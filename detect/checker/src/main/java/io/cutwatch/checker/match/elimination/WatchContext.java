@@ -193,6 +193,11 @@ public final class WatchContext {
     room = findings.hasRoom(assignment.key());
   }
 
+  /** Until its next turn, it has no room. */
+  public void putFindingsOff() {
+    room = false;
+  }
+
   public boolean hasRoom() {
     return room;
   }

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 public final class Constraints {
   private final BitSet processes = new BitSet();
   private final BitSet keys = new BitSet();
-  private final List<Set<Glob>> globs = new ArrayList<>();
+  private final List<Set<List<Glob>>> globs = new ArrayList<>();
 
   /** For each variable, a bit for each that must differ from it. */
   private final long[] different;
@@ -32,7 +32,7 @@ public final class Constraints {
       }
     }
     for (Condition.Restriction each : condition.restrictions()) {
-      globs.get(variables.indexOf(each.variable().name())).add(each.glob());
+      globs.get(variables.indexOf(each.variable().name())).add(each.anyOf());
     }
     for (Condition.Difference each : condition.differences()) {
       int one = variables.indexOf(each.one().name());
@@ -54,8 +54,9 @@ public final class Constraints {
   }
 
   boolean admits(int variable, String text) {
-    Set<Glob> own = globs.get(variable);
-    return own.isEmpty() || own.stream().allMatch(glob -> glob.matches(text));
+    Set<List<Glob>> own = globs.get(variable);
+    return own.isEmpty()
+        || own.stream().allMatch(anyOf -> anyOf.stream().anyMatch(glob -> glob.matches(text)));
   }
 
   public long different(int variable) {

@@ -17,13 +17,13 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Works out which changes a condition can be about. */
-final class Interests {
+public final class Interests {
   private Interests() {}
 
-  /** One for each of its flags, which must have been declared. */
-  static List<Interest> of(Condition condition, FlagNames flags) {
+  /** One for each flag of these terms, which must have been declared. */
+  public static List<Interest> of(Condition condition, List<Term> terms, FlagNames flags) {
     Map<Integer, List<Term>> byFlag = new TreeMap<>();
-    for (Term term : condition.terms()) {
+    for (Term term : terms) {
       byFlag
           .computeIfAbsent(flags.find(term.flag(), term.key() != null), first -> new ArrayList<>())
           .add(term);

@@ -74,6 +74,11 @@ public final class LeastBinding {
     return values;
   }
 
+  /** Null if the pattern, which must have few variables and terms, has no such instance. */
+  public static @Nullable Binding giving(Pattern pattern, Instance instance) {
+    return find(pattern, instance, List::of, List.of());
+  }
+
   /**
    * Null if it gave up.
    *

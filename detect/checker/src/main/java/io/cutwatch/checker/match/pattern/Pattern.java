@@ -125,7 +125,7 @@ public final class Pattern {
 
   /** One for each of its flags. */
   public List<Interest> interests() {
-    return Interests.of(condition, flags);
+    return Interests.of(condition, condition.terms(), flags);
   }
 
   /** In the restarts and gaps of its processes. */

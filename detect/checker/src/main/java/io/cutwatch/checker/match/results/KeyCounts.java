@@ -1,153 +1,211 @@
 package io.cutwatch.checker.match.results;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.pattern.Interests;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Counts how often each of a watch's terms with a literal key came to hold. The index counts only
- * whole flags, so this scans each process's events, once for all the terms.
+ * whole flags. So this scans what had been read when the watch began, and is told of the rest.
  */
 public final class KeyCounts {
   /** The change that makes a term hold. */
   private record Onset(int flag, Key key, boolean raises) {}
 
-  /**
-   * The onsets on one process, from its first raise of the flag. A late roster may leave it out.
-   */
-  private static final class Counter {
-    final RunIndex.FirstRaise since;
-    long onsets;
-
-    Counter(RunIndex.FirstRaise since) {
-      this.since = since;
-    }
-  }
-
-  private record Scan(EventCursor cursor, Map<Onset, Counter> counters) {}
+  /** The events of a process that were read before these flags were followed. */
+  private record Scan(Timeline process, BitSet flags, EventCursor cursor, long lastPosition) {}
 
   private final RunIndex run;
   private final Effort effort;
   private final Condition condition;
-  private final Map<String, List<Term>> termsByFlag = new HashMap<>();
-  private final Map<Term, List<Counter>> countersByTerm = new HashMap<>();
-  private final Map<Timeline, Scan> scans = new LinkedHashMap<>();
-  private final BitSet scannedFlags = new BitSet();
-  private int firstRaisesSeen;
+  private final List<Term> terms;
+
+  /** By timeline. A late roster may leave some out. */
+  private final Map<Onset, Long2LongHashMap> counts = new LinkedHashMap<>();
+
+  private final Int2ObjectHashMap<Interest> followed = new Int2ObjectHashMap<>();
+  private final List<Runnable> unfollowers = new ArrayList<>();
+  private final Queue<Scan> scans = new ArrayDeque<>(0);
+  private int flagsSeen;
 
   public KeyCounts(Shard shard, Condition condition, List<Term> terms) {
     run = shard.run();
     effort = shard.effort();
     this.condition = condition;
-    terms.stream()
-        .filter(term -> term.key() instanceof Name)
-        .distinct()
-        .forEach(
-            term -> termsByFlag.computeIfAbsent(term.flag(), f -> new ArrayList<>()).add(term));
+    this.terms = terms.stream().filter(term -> term.key() instanceof Name).toList();
   }
 
   /** Returns whether the effort ran out before the counts were up to date. */
   public boolean step() {
-    while (!termsByFlag.isEmpty() && firstRaisesSeen < run.firstRaises().size()) {
-      if (effort.exhausted()) {
-        return true;
-      }
-      followNext();
+    if (!terms.isEmpty() && flagsSeen < run.flagNames().all().size()) {
+      flagsSeen = run.flagNames().all().size();
+      planScans(follow(any -> true));
     }
-    for (Scan scan : scans.values()) {
-      for (EventCursor event = scan.cursor; event.hasNext(); event.skip()) {
+    for (Scan scan = scans.peek(); scan != null; scans.remove(), scan = scans.peek()) {
+      for (EventCursor event = scan.cursor;
+          event.hasNext() && event.position() <= scan.lastPosition;
+          event.skip()) {
         if (effort.exhausted()) {
           return true;
         }
         effort.spend(1);
-        if (scannedFlags.get(event.flag())) {
-          count(scan, event);
+        if (scan.flags.get(event.flag())
+            && requireNonNull(followed.get(event.flag())).coversKey(event.keyRoute())) {
+          count(event.flag(), scan.process.number(), event.key(), event.raises());
         }
       }
     }
     return false;
   }
 
-  private static void count(Scan scan, EventCursor change) {
-    Counter counter = scan.counters.get(new Onset(change.flag(), change.key(), change.raises()));
-    if (counter != null && change.time() >= counter.since.time()) {
-      counter.onsets++;
+  /** Returns those of these flags that it was not following. */
+  private BitSet follow(IntPredicate among) {
+    List<Term> fresh =
+        terms.stream()
+            .filter(
+                term ->
+                    flagOf(term) != FlagNames.NONE
+                        && among.test(flagOf(term))
+                        && !followed.containsKey(flagOf(term)))
+            .toList();
+    fresh.forEach(term -> counts.put(onsetOf(term), new Long2LongHashMap(0)));
+    var flags = new BitSet();
+    for (Interest interest : Interests.of(condition, fresh, run.flagNames())) {
+      int flag = interest.flag();
+      flags.set(flag);
+      followed.put(flag, interest);
+      unfollowers.add(
+          run.changes()
+              .tell(interest, (timeline, key, raises) -> count(flag, timeline, key, raises)));
     }
+    return flags;
   }
 
-  private void followNext() {
-    RunIndex.FirstRaise first = run.firstRaises().get(firstRaisesSeen++);
-    Timeline process = first.timeline();
-    List<Term> terms = termsOn(first.flag());
-    effort.spend(1L + terms.size());
-    for (Term term : terms) {
-      if (term.key() instanceof Name key && condition.applies(term, process.process())) {
-        Scan scan =
-            scans.computeIfAbsent(
-                process,
-                p -> new Scan(EventCursor.after(p, first.time() - 1), new LinkedHashMap<>()));
-        var onset = new Onset(first.flag(), Key.of(key.text()), !term.negated());
-        Counter counter = scan.counters.computeIfAbsent(onset, added -> new Counter(first));
-        countersByTerm.computeIfAbsent(term, added -> new ArrayList<>()).add(counter);
-        scannedFlags.set(first.flag());
+  private void planScans(BitSet flags) {
+    Set<Timeline> planned = new HashSet<>();
+    for (int i = 0; !flags.isEmpty() && i < run.firstRaises().size(); i++) {
+      RunIndex.FirstRaise first = run.firstRaises().get(i);
+      Timeline process = first.timeline();
+      if (flags.get(first.flag())
+          && requireNonNull(followed.get(first.flag())).covers(process)
+          && planned.add(process)) {
+        scans.add(
+            new Scan(
+                process, flags, EventCursor.after(process, first.time() - 1), process.position()));
       }
     }
   }
 
-  private List<Term> termsOn(int flag) {
-    return FlagNames.isKeyed(flag)
-        ? termsByFlag.getOrDefault(run.flagNames().name(flag), List.of())
-        : List.of();
+  private void count(int flag, int timeline, Key key, boolean raises) {
+    Long2LongHashMap byTimeline = counts.get(new Onset(flag, key, raises));
+    if (byTimeline != null) {
+      byTimeline.put(timeline, byTimeline.get(timeline) + 1);
+    }
+  }
+
+  private int flagOf(Term term) {
+    return run.flagNames().find(term.flag(), true);
+  }
+
+  private Onset onsetOf(Term term) {
+    return new Onset(
+        flagOf(term), Key.of(((Name) requireNonNull(term.key())).text()), !term.negated());
   }
 
   /** 0 for a term with no literal key. */
   long of(Term term) {
-    Set<String> roster = run.roster();
-    return countersByTerm.getOrDefault(term, List.of()).stream()
-        .filter(counter -> !term.leavesOut(counter.since.timeline().process(), roster))
-        .mapToLong(counter -> counter.onsets)
-        .sum();
+    Long2LongHashMap byTimeline = term.key() instanceof Name ? counts.get(onsetOf(term)) : null;
+    long[] sum = {0};
+    if (byTimeline != null) {
+      byTimeline.forEachLong(
+          (timeline, onsets) -> {
+            String name = run.numbered((int) timeline).process();
+            sum[0] +=
+                condition.applies(term, name) && !term.leavesOut(name, run.roster()) ? onsets : 0;
+          });
+    }
+    return sum[0];
   }
 
   public boolean hasPassed(Base base) {
-    return termsByFlag.isEmpty()
-        || (run.firstRaisesIn(base, firstRaisesSeen)
-                .allMatch(first -> termsOn(first.flag()).isEmpty())
-            && scans.values().stream().allMatch(scan -> scan.cursor.hasPassed(base)));
+    return terms.stream()
+            .mapToInt(this::flagOf)
+            .allMatch(flag -> flag == FlagNames.NONE || followed.containsKey(flag))
+        && scans.stream().allMatch(scan -> scan.cursor.hasPassed(base));
+  }
+
+  public void close() {
+    unfollowers.forEach(Runnable::run);
+    unfollowers.clear();
   }
 
   public void save(Saver out) {
-    out.put(firstRaisesSeen);
-    for (Scan scan : scans.values()) {
-      scan.cursor.save(out);
-      scan.counters.values().forEach(counter -> out.put(counter.onsets));
+    out.put(followed.keySet().stream().mapToInt(flag -> flag).toArray(), followed.size());
+    for (Long2LongHashMap byTimeline : inOrderOfTerms()) {
+      out.put(byTimeline.size());
+      byTimeline.forEachLong((timeline, onsets) -> out.put(timeline).put(onsets));
+    }
+    out.put(scans.size());
+    for (Scan scan : scans) {
+      out.put(scan.process.number()).put(scan.flags.stream().toArray(), scan.flags.cardinality());
+      scan.cursor.save(out.put(scan.lastPosition));
     }
   }
 
+  private List<Long2LongHashMap> inOrderOfTerms() {
+    return terms.stream()
+        .map(this::onsetOf)
+        .distinct()
+        .flatMap(onset -> Stream.ofNullable(counts.get(onset)))
+        .toList();
+  }
+
   public void load(Loader in) {
-    for (int seen = in.nextInt(); firstRaisesSeen < seen; ) {
-      followNext();
+    follow(loadFlags(in)::get);
+    for (Long2LongHashMap byTimeline : inOrderOfTerms()) {
+      for (int left = in.nextInt(); left > 0; left--) {
+        byTimeline.put(in.nextLong(), in.nextLong());
+      }
     }
-    for (Scan scan : scans.values()) {
+    for (int left = in.nextInt(); left > 0; left--) {
+      Timeline process = run.numbered(in.nextInt());
+      var scan = new Scan(process, loadFlags(in), new EventCursor(process, 0), in.nextLong());
       scan.cursor.load(in);
-      scan.counters.values().forEach(counter -> counter.onsets = in.nextLong());
+      scans.add(scan);
     }
+  }
+
+  private static BitSet loadFlags(Loader in) {
+    var flags = new BitSet();
+    Arrays.stream(in.nextInts()).forEach(flags::set);
+    return flags;
   }
 }

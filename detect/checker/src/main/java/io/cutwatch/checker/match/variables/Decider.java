@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Elimination.Outcome;
 import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
@@ -46,8 +47,10 @@ final class Decider implements Decisions {
   private final RetryQueues retries;
   private final Elimination elimination;
 
+  /** {@code shard} is that of the index, whose tracks link to pending instances. */
   Decider(
       WatchContext watch,
+      Shard shard,
       Pattern pattern,
       KeyIndex index,
       ToLongFunction<Timeline> indexedThrough) {
@@ -56,9 +59,9 @@ final class Decider implements Decisions {
     this.index = index;
     this.indexedThrough = indexedThrough;
     effort = watch.shard().effort();
-    pendingInstances = new PendingInstances(watch.shard(), pattern);
+    pendingInstances = new PendingInstances(shard, pattern);
     share = new Share(watch, pattern);
-    retries = new RetryQueues(watch.shard());
+    retries = new RetryQueues(shard);
     elimination = new Elimination(watch);
   }
 
@@ -149,6 +152,10 @@ final class Decider implements Decisions {
   @Override
   public boolean isIdle() {
     return retries.allQueuedMatch(pendingInstance -> !pendingInstances.isPending(pendingInstance));
+  }
+
+  boolean hasNothingPending() {
+    return pendingInstances.isEmpty();
   }
 
   private List<TrackedIntervals> resume(Instance instance, long pendingInstance) {

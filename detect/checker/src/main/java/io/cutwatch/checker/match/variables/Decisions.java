@@ -22,6 +22,11 @@ public interface Decisions {
 
   RetryQueues retries();
 
+  /** A track has gone down. */
+  default void fell(long track) {
+    retries().fell(track, (queues, pendingInstance) -> retries().makeReady(pendingInstance));
+  }
+
   /** Whether the instance was proposed, and waits to be decided. */
   boolean isPending(Instance instance);
 

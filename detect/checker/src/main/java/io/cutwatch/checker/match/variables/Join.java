@@ -76,8 +76,8 @@ public final class Join {
   private final Vacancies vacancies;
   private final Proposals proposals;
 
-  private final SettledPairs settledPairs = new SettledPairs();
-  private final SettledTracks settledTracks = new SettledTracks();
+  private SettledPairs settledPairs = new SettledPairs();
+  private SettledTracks settledTracks = new SettledTracks();
   private final Deque<Level> levels = new ArrayDeque<>();
 
   /** The newcomer's track, as the trigger that is being tried. */
@@ -154,6 +154,12 @@ public final class Join {
       settledTracks.add(newcomerKey, order);
     }
     return true;
+  }
+
+  /** Instances that needed no further proposal may need one again. */
+  void forgetSettled() {
+    settledPairs = new SettledPairs();
+    settledTracks = new SettledTracks();
   }
 
   /** Call for every rise, proposed or not. */

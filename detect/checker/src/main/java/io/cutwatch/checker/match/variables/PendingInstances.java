@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * The instances that were proposed but could not be decided at once, in scratch.
  *
  * <pre>
- * entry:  low half of the id, is pending, five words for {@link RetryQueues}, parts, high half, size,
+ * entry:  low half of the id, is pending, six words for {@link RetryQueues}, parts, high half, size,
  *         each part's place, then its {@link StoredBindings binding}
  * </pre>
  *
@@ -30,10 +30,10 @@ import java.util.stream.IntStream;
 public final class PendingInstances {
   private static final int PENDING = 1;
   static final int RETRY_WORDS = 2;
-  private static final int PART_COUNT = 7;
-  private static final int ID_HIGH = 8;
-  private static final int SIZE = 9;
-  private static final int PLACES = 10;
+  private static final int PART_COUNT = 8;
+  private static final int ID_HIGH = 9;
+  private static final int SIZE = 10;
+  private static final int PLACES = 11;
 
   private final StoredBindings bindings;
   private final Scratch scratch;
@@ -41,6 +41,7 @@ public final class PendingInstances {
   private final HashIndex index;
 
   private final FreeLists records;
+  private long count;
 
   public PendingInstances(Shard shard, Pattern pattern) {
     bindings = new StoredBindings(shard, IntStream.range(0, pattern.variables().size()).toArray());
@@ -63,6 +64,7 @@ public final class PendingInstances {
     scratch.set(pendingInstance, instance.idLow());
     scratch.set(pendingInstance + PART_COUNT, parts);
     bindings.write(pendingInstance + PLACES + parts, binding);
+    count++;
     index.add(instance.idHigh(), pendingInstance);
     return pendingInstance;
   }
@@ -75,6 +77,10 @@ public final class PendingInstances {
 
   public boolean isPending(long pendingInstance) {
     return pendingInstance != NULL && scratch.get(pendingInstance + PENDING) != 0;
+  }
+
+  boolean isEmpty() {
+    return count == 0;
   }
 
   public long place(long pendingInstance, int part) {
@@ -100,17 +106,19 @@ public final class PendingInstances {
   public void close(long pendingInstance) {
     if (isPending(pendingInstance)) {
       scratch.set(pendingInstance + PENDING, 0);
+      count--;
       index.remove(scratch.get(pendingInstance + ID_HIGH), pendingInstance);
       records.free(pendingInstance, scratch.get(pendingInstance + SIZE));
     }
   }
 
   public void save(Saver out) {
-    index.save(out);
+    index.save(out.put(count));
     records.save(out);
   }
 
   public void load(Loader in) {
+    count = in.nextLong();
     index.load(in);
     records.load(in);
   }

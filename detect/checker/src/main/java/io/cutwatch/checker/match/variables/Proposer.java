@@ -81,6 +81,10 @@ final class Proposer {
     join.countRise(risen);
   }
 
+  void forgetSettled() {
+    join.forgetSettled();
+  }
+
   boolean wantsFalls(int fallen) {
     return !bySplit.isEmpty() && byFall.containsKey(fallen);
   }

@@ -11,6 +11,7 @@ import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import io.cutwatch.checker.scratch.Stacks;
 import java.util.function.LongPredicate;
+import org.agrona.collections.LongLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class RetryQueues {
   private static final int HANGS_ON = PendingInstances.RETRY_WORDS + 3;
 
   private static final int ALARM_WALL = PendingInstances.RETRY_WORDS + 4;
+  private static final int HUNG_BY = PendingInstances.RETRY_WORDS + 5;
 
   private static final int READY = 0;
   private static final int QUICK = 1;
@@ -107,15 +109,21 @@ public final class RetryQueues {
   void hang(long pendingInstance, long track) {
     if (scratch.get(pendingInstance + HANGS_ON) != track) {
       scratch.set(pendingInstance + HANGS_ON, track);
+      scratch.set(pendingInstance + HUNG_BY, queues);
       stacks.push(track + Tracks.WAITERS, pendingInstance);
     }
   }
 
-  void fell(long track) {
+  long address() {
+    return queues;
+  }
+
+  /** Gives each instance that waited for the track, after the {@link #address} of its queues. */
+  void fell(long track, LongLongConsumer freed) {
     while (!stacks.isEmpty(track + Tracks.WAITERS)) {
       long pendingInstance = stacks.pop(track + Tracks.WAITERS);
       scratch.set(pendingInstance + HANGS_ON, NULL);
-      makeReady(pendingInstance);
+      freed.accept(scratch.get(pendingInstance + HUNG_BY), pendingInstance);
     }
   }
 

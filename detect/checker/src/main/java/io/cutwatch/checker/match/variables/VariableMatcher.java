@@ -35,6 +35,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -62,11 +63,16 @@ public final class VariableMatcher implements Matcher {
   private final KeyIndex index;
   private final LongConsumer fell;
   private final Decisions decider;
+  private final @Nullable PooledDecisions pooled;
   private final Proposer proposer;
   private final boolean needsRoster;
   private int processesSeen;
   private long changesAtCollection;
   private boolean collecting;
+  private boolean level;
+  private long steppedVersion = -1;
+  private long eventsBehind;
+  private long countedVersion = -1;
 
   /**
    * By timeline: the last restart or end of a gap that was proposed, if the pattern wants those.
@@ -87,6 +93,11 @@ public final class VariableMatcher implements Matcher {
   private long dormantVersion = -1;
 
   public VariableMatcher(WatchContext watch, Pattern pattern) {
+    this(watch, pattern, null);
+  }
+
+  /** With members it is a pool's: it decides nothing, and proposes to them. */
+  public VariableMatcher(WatchContext watch, Pattern pattern, @Nullable Members members) {
     this.watch = watch;
     this.pattern = pattern;
     run = watch.run();
@@ -104,16 +115,24 @@ public final class VariableMatcher implements Matcher {
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
 
     var context = new Join.Context(watch, pattern, index, changes::through, this::isKnown);
-    decider =
-        pattern.hasQuotas()
-            ? new QuotaDecider(context)
-            : new Decider(watch, pattern, index, changes::through);
-    fell = decider.retries()::fell;
+    pooled = members == null ? null : new PooledDecisions(context, members);
+    if (pooled != null) {
+      decider = pooled;
+    } else if (pattern.hasQuotas()) {
+      decider = new QuotaDecider(context);
+    } else {
+      decider = new Decider(watch, shard, pattern, index, changes::through);
+    }
+    fell = decider::fell;
     proposer = new Proposer(context, plan, gated, this::propose);
+    if (members != null) {
+      members.servedBy(this);
+    }
   }
 
   @Override
   public boolean step(long nowNanos, Watermark watermark) {
+    level = false;
     changes.poll(nowNanos);
     dormantVersion = mayRest() ? run.version() : -1;
     // A checker that was restored is told the roster again.
@@ -130,12 +149,48 @@ public final class VariableMatcher implements Matcher {
     if (!takeChanges(watermark) || !takeSplits() || !takeDeaths()) {
       return watch.hasRoom();
     }
-    boolean finished = run.facts().finished();
-    boolean allSeen = watermark.isAllReady() && changes.isDrained();
-    if (!finished || allSeen) {
-      decider.retries().startRounds(version(), finished);
+    level = !effort.exhausted();
+    // Members may have had their turns already, and nothing else need bring another step.
+    boolean hasNews = pooled != null && run.facts().finished() && steppedVersion != version();
+    steppedVersion = version();
+    return retry(decider, watch) || hasNews;
+  }
+
+  /** Tries the pending instances that are due. Returns whether there is more to do at once. */
+  boolean retry(Decisions pending, WatchContext owner) {
+    // A newcomer that is under way may yet propose an earlier match.
+    if (!proposer.isIdle()) {
+      return true;
     }
-    return decider.retry() || (finished && allSeen && watch.hasRoom() && !isSettled());
+    boolean finished = run.facts().finished();
+    boolean allSeen = run.watermark().isAllReady() && changes.isDrained();
+    if (!finished || allSeen) {
+      pending.retries().startRounds(version(), finished);
+    }
+    return pending.retry()
+        || (finished && allSeen && owner.hasRoom() && !(isSettled() && hasTriedAll(pending)));
+  }
+
+  boolean hasTriedAll(Decisions pending) {
+    return pending.retries().isSettled(version());
+  }
+
+  @Nullable Decider deciderOf(Member member) {
+    return Objects.requireNonNull(pooled).deciderOf(member);
+  }
+
+  /** Call when a member comes or goes. */
+  void forget(Member member) {
+    Objects.requireNonNull(pooled).forget(member);
+    proposer.forgetSettled();
+  }
+
+  boolean canTakeOverFrom(VariableMatcher other) {
+    return level
+        && proposer.isIdle()
+        && other.hasProposedAll()
+        && run.opened().stream()
+            .allMatch(each -> changes.through(each) <= other.changes.through(each));
   }
 
   private void collectSome() {
@@ -303,6 +358,10 @@ public final class VariableMatcher implements Matcher {
     effort.spend(only == null ? (long) TERM_EFFORT * terms : 0);
     Instance instance = only == null ? new Instance(pattern, binding) : only;
     only = pattern.variables().isEmpty() ? instance : null;
+    if (pooled != null) {
+      // A gate remembers for good what is done, and a member that comes later may want it.
+      return pooled.propose(instance, binding) && proposer.gates().isEmpty();
+    }
     return !share.owns(instance, binding) || decider.propose(instance, binding);
   }
 
@@ -312,8 +371,7 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public boolean isSettled() {
-    return isDormant()
-        || (changes.isDrained() && hasProposedAll() && decider.retries().isSettled(version()));
+    return isDormant() || (changes.isDrained() && hasProposedAll() && hasTriedAll(decider));
   }
 
   @Override
@@ -323,9 +381,21 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public boolean need(TrimBounds bounds) {
-    ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? decider.need(bounds) : null;
+    return need(bounds, watch, pattern, decider);
+  }
+
+  boolean need(TrimBounds bounds, Member member) {
+    return need(
+        bounds,
+        member.watch,
+        member.pattern,
+        Objects.requireNonNullElse(deciderOf(member), decider));
+  }
+
+  private boolean need(TrimBounds bounds, WatchContext owner, Pattern own, Decisions pending) {
+    ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? pending.need(bounds) : null;
     if (decidedThrough != null) {
-      bounds.searchLater(new CommonPast(watch, pattern, flags, decidedThrough, bounds));
+      bounds.searchLater(new CommonPast(owner, own, flags, decidedThrough, bounds));
     }
     return decidedThrough != null;
   }
@@ -345,7 +415,11 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public long eventsBehind() {
-    return isDormant() ? 0 : changes.eventsBehind();
+    if (countedVersion != version()) { // Each member of a pool asks.
+      countedVersion = version();
+      eventsBehind = changes.eventsBehind();
+    }
+    return isDormant() ? 0 : eventsBehind;
   }
 
   @Override
