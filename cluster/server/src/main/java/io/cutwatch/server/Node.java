@@ -111,6 +111,7 @@ public final class Node implements AutoCloseable {
                 scheduler,
                 background,
                 true));
+    resources.add(saved);
     local =
         new LocalPeer(
             data,

@@ -24,7 +24,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshots of a node's jobs, in one directory, and what other nodes ask about them. */
-public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource {
+public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(JobSnapshots.class.getName());
 
   /**
@@ -54,6 +54,11 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource 
   /** Keeps a copy of the snapshots that these nodes take of these jobs. Call it now and then. */
   public void keep(Map<Job, Address> wanted, Function<Address, SnapshotSource> sources) {
     keepers.keep(wanted, sources);
+  }
+
+  @Override
+  public void close() {
+    keepers.close();
   }
 
   public List<NodeHealth.Kept> kept() {

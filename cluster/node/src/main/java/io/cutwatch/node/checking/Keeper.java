@@ -29,6 +29,9 @@ final class Keeper implements Agent {
   private static final long POLL_NANOS = Duration.ofMillis(250).toNanos();
   private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Enough for a lease to lapse, or tries that keep failing would keep the source from saving. */
+  private static final int MAX_RETRY_DOUBLINGS = 4;
+
   /** It rests for so many times as long as a copy of changes took. */
   private static final int REST_FACTOR = 2;
 
@@ -45,6 +48,8 @@ final class Keeper implements Agent {
 
   private long pagesNumber;
   private @Nullable Copy copy;
+  private @Nullable Long lease;
+  private int failures;
   private volatile boolean stopped;
 
   /** A snapshot on its way. Each piece fetches some pages, writes them, and gives their size. */
@@ -82,15 +87,17 @@ final class Keeper implements Agent {
       return copy == null ? POLL_NANOS : advance(copy, nowNanos);
     } catch (IOException | RuntimeException e) {
       failed(e, nowNanos);
-      return RETRY_NANOS;
+      return RETRY_NANOS << Math.min(failures++, MAX_RETRY_DOUBLINGS);
     }
   }
 
   private synchronized void begin(Offer offer, long nowNanos) throws IOException {
     Manifest theirs = offer.manifest();
+    lease = theirs == null ? null : offer.lease();
     if (theirs == null || stopped) {
       return;
     }
+    requireRoom(offer);
     Integer changes = offer.changes();
     if (changes == null) {
       kept = 0;
@@ -114,6 +121,16 @@ final class Keeper implements Agent {
     }
     var ours = new Manifest(theirs.ledger(), theirs.watchIds(), theirs.state(), pagesNumber);
     copy = new Copy(offer, ours, pages, pieces.iterator(), nowNanos);
+  }
+
+  /** The copy must not crowd out history, so it leaves as much of the disk free as it takes. */
+  private void requireRoom(Offer offer) throws IOException {
+    long bytes = offer.lengths().values().stream().reduce(0L, Long::sum);
+    if (workspace.freeBytes() < (offer.changes() == null ? 2 * bytes : bytes)) {
+      kept = 0;
+      workspace.erase();
+      throw new IOException("the disk is too full for a copy");
+    }
   }
 
   private synchronized int write(byte[] fetched, Consumer<byte[]> writer) {
@@ -142,6 +159,7 @@ final class Keeper implements Agent {
     if (!stopped) {
       workspace.store(whole.manifest());
       kept = whole.offer().number();
+      failures = 0;
       workspace.keepOnly(whole.manifest());
       whole.pages().keepOnly(whole.offer().lengths()::containsKey);
     }
@@ -149,10 +167,14 @@ final class Keeper implements Agent {
 
   private void endCopy() throws IOException {
     Copy ended = copy;
+    Long held = lease;
     copy = null;
+    lease = null;
     if (ended != null) {
       ended.pages().close();
-      source.endLease(job, ended.offer().lease());
+    }
+    if (held != null) {
+      source.endLease(job, held);
     }
   }
 

@@ -35,6 +35,8 @@ final class Keepers {
   /** Their workspaces are their checkers'. */
   private final Set<Job> checked = new HashSet<>();
 
+  private boolean closed;
+
   Keepers(Path directory, Scheduler scheduler) {
     this.directory = directory;
     this.scheduler = scheduler;
@@ -50,7 +52,7 @@ final class Keepers {
         });
     wanted.forEach(
         (job, source) -> {
-          if (!checked.contains(job)) {
+          if (!checked.contains(job) && !closed) {
             wantedNanos.put(job, nowNanos);
             running.computeIfAbsent(
                 job, same -> new Running(source, start(job, sources.apply(source))));
@@ -97,6 +99,11 @@ final class Keepers {
 
   synchronized void stopAllOf(String run) {
     running.keySet().stream().filter(job -> job.run().equals(run)).forEach(this::stop);
+  }
+
+  synchronized void close() {
+    closed = true;
+    running.keySet().forEach(this::stop);
   }
 
   List<NodeHealth.Kept> kept() {

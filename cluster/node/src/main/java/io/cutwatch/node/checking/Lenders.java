@@ -7,6 +7,7 @@ import io.cutwatch.node.snapshots.Manifest;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.wire.Address;
 import java.lang.System.Logger.Level;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
@@ -27,13 +28,13 @@ public interface Lenders {
   /** Null if no node that is at least as ready as {@code worst} has one. */
   @Nullable Found find(Job job, Peer.Index worst);
 
-  /** Asks these nodes, those that keep up first. */
+  /** Asks these nodes in their order, but those that keep up first. */
   static @Nullable Found among(Peers peers, List<Address> nodes, Job job, Peer.Index worst) {
     System.Logger log = System.getLogger(Lenders.class.getName());
     List<Address> bestFirst =
         peers.ask(nodes, peer -> peer.index(job)).entrySet().stream()
             .filter(answer -> answer.getValue().compareTo(worst) <= 0)
-            .sorted(Map.Entry.comparingByValue())
+            .sorted(Comparator.comparing(answer -> answer.getValue() != Peer.Index.OPEN))
             .map(Map.Entry::getKey)
             .toList();
     for (Address node : bestFirst) {

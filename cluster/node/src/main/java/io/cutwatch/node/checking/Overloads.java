@@ -55,6 +55,7 @@ final class Overloads {
       boolean bad =
           trend != null
               && backlogBytes > trend.backlogBytes() - trend.backlogBytes() / RECOVERY_PERIODS
+              && best.lagBytes() > 0
               && best.matchingPercent() >= LEAST_MATCHING_PERCENT;
       trend = new Trend(nowNanos, backlogBytes, trend != null && bad ? trend.badPeriods() + 1 : 0);
       trends.put(job, trend);

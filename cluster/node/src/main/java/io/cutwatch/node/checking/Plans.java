@@ -4,6 +4,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.wire.Address;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,10 @@ public final class Plans {
     return ledger.findRun(job.run()).filter(run -> of(run).rank(job, self) == 0).isPresent();
   }
 
-  /** The few other nodes that may have a snapshot of the job. Asking all would not scale. */
+  /**
+   * The few other nodes that may have a snapshot of the job. Asking all would not scale. The racers
+   * come first, since others may soon end the job, and not in the same order on every node.
+   */
   public List<Address> likelyLenders(Job job) {
     Run run = ledger.findRun(job.run()).orElse(null);
     if (run == null) {
@@ -66,8 +70,12 @@ public final class Plans {
     // A node that has just joined has seen no earlier plan, but can work it out.
     Plan before =
         planned.before() == null ? new Plan(run, Candidates.of(ledger, others)) : planned.before();
-    return Stream.concat(
-            before.racers(job).stream(), planned.plan().ranking(job).stream().limit(LIKELY))
+    Stream<Address> racers =
+        planned.plan().racers(job).stream()
+            .sorted(Comparator.comparingLong(node -> JobPlacement.hash(self + " " + node)));
+    return Stream.of(
+            racers, before.racers(job).stream(), planned.plan().ranking(job).stream().limit(LIKELY))
+        .flatMap(some -> some)
         .filter(others::contains)
         .distinct()
         .toList();

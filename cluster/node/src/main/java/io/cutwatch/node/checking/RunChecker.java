@@ -82,6 +82,7 @@ final class RunChecker implements Agent {
   private long memoryBytes;
   private int processes;
   private boolean outgrown;
+  private boolean transferBroke;
 
   /** While opening, when it may try. While leaving, when it gives up on the ledger. */
   private long dueNanos;
@@ -241,6 +242,8 @@ final class RunChecker implements Agent {
     context
         .histories()
         .list(job.run(), (run, id, length, alive) -> inbox.historyGrew(id, length, alive));
+    problem = transferBroke ? null : problem;
+    transferBroke = false;
     state = State.CHECKING;
     return 0;
   }
@@ -375,9 +378,10 @@ final class RunChecker implements Agent {
   /** No failure ever becomes a verdict. */
   @Override
   public void failed(Throwable cause, long nowNanos) {
+    transferBroke = cause instanceof StateTransfer.BrokenException;
     boolean unreadable =
         cause instanceof HistoryUnreadable
-            || cause instanceof StateTransfer.BrokenException
+            || transferBroke
             || cause instanceof UnknownBaseException
             || cause instanceof TrimmedUnreadException;
     int count = unreadable ? failures.get() : failures.incrementAndGet();

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which jobs this node does. For a job of which it is not one of the racers, it asks the
@@ -47,6 +48,9 @@ public final class Standby {
   /** A smaller cluster has no majority once both racers are down. */
   private static final int LEAST_NODES_TO_KEEP = 4;
 
+  /** A keeper sits out a pause or an election, since starting over means copying it all. */
+  private static final long KEEP_ON_NANOS = Duration.ofSeconds(5).toNanos();
+
   private enum Role {
     RACING,
     HANDING_OVER,
@@ -57,6 +61,9 @@ public final class Standby {
   /** {@code agreedNanos} is when the nodes' health was last found to agree with the role. */
   private record Decision(Role role, long agreedNanos, boolean doubted) {}
 
+  /** The node that a keeper copies from, and when that was last found to be right. */
+  private record Source(Address node, long agreedNanos) {}
+
   private final Address self;
   private final LedgerView ledger;
   private final Plans plans;
@@ -65,7 +72,7 @@ public final class Standby {
   /** The jobs that no node ahead of this one is keeping up with. */
   private volatile Set<Job> uncovered = Set.of();
 
-  private volatile Map<Job, Address> kept = Map.of();
+  private volatile Map<Job, Source> kept = Map.of();
 
   public Standby(LedgerView ledger, Plans plans) {
     this.self = plans.self();
@@ -97,12 +104,13 @@ public final class Standby {
 
   /** The jobs that this node is the keeper of, each with the node to copy from. */
   public Map<Job, Address> kept() {
-    return kept;
+    return kept.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().node()));
   }
 
   /** Asks the nodes that matter, and revises the decisions. One thread at a time. */
   public void review(HealthRound round, long nowNanos) {
-    Map<Job, Address> nowKept = new HashMap<>();
+    Map<Job, Source> nowKept = new HashMap<>();
     Map<Job, Decision> revised = new HashMap<>();
     Set<Job> nowUncovered = new HashSet<>();
     List<Runnable> judgements = new ArrayList<>();
@@ -127,7 +135,8 @@ public final class Standby {
                 if (next.role() == Role.WATCHING
                     && rank < Plans.LIKELY
                     && plan.ranking(job).size() >= LEAST_NODES_TO_KEEP) {
-                  sourceToKeep(job, ahead, round).ifPresent(source -> nowKept.put(job, source));
+                  steadySource(job, sourceToKeep(job, ahead, round), nowNanos)
+                      .ifPresent(source -> nowKept.put(job, source));
                 }
               });
         } else {
@@ -140,6 +149,13 @@ public final class Standby {
     decisions = revised;
     uncovered = nowUncovered;
     kept = nowKept;
+  }
+
+  private Optional<Source> steadySource(Job job, Optional<Address> best, long nowNanos) {
+    return Optional.ofNullable(kept.get(job))
+        .filter(last -> !best.equals(Optional.of(last.node())))
+        .filter(last -> nowNanos - last.agreedNanos() < KEEP_ON_NANOS)
+        .or(() -> best.map(node -> new Source(node, nowNanos)));
   }
 
   /**
@@ -157,6 +173,7 @@ public final class Standby {
     }
     Set<Address> checkers = round.checkers(job, ahead).keySet();
     return Optional.ofNullable(kept.get(job))
+        .map(Source::node)
         .filter(checkers::contains)
         .or(() -> checkers.stream().limit(JobPlacement.RACERS).reduce((first, second) -> second));
   }
@@ -188,7 +205,13 @@ public final class Standby {
     return switch (last.role()) {
       case WATCHING -> move(last, Role.WATCHING, needed, Role.STEPPED_IN, stepInNanos, nowNanos);
       case STEPPED_IN ->
-          move(last, Role.STEPPED_IN, !needed, Role.WATCHING, STEP_OUT_NANOS, nowNanos);
+          move(
+              last,
+              Role.STEPPED_IN,
+              !needed,
+              Role.WATCHING,
+              races(run) ? HAND_OVER_NANOS : STEP_OUT_NANOS,
+              nowNanos);
       case RACING, HANDING_OVER ->
           move(
               last,
@@ -215,6 +238,12 @@ public final class Standby {
                 .count();
     int level = Collections.frequency(round.states(job, ahead), NodeState.KEEPING_UP);
     return Math.max(further, level) >= JobPlacement.RACERS;
+  }
+
+  /** Whether this node has a share of its own, which any other would slow. */
+  private boolean races(Run run) {
+    Plan plan = plans.of(run);
+    return plan.split().jobs().stream().anyMatch(job -> plan.racers(job).contains(self));
   }
 
   /** Moves to the next role once there has been cause for so long. */

@@ -41,6 +41,10 @@ public final class Workspace {
     return directory.resolve("pages-" + number);
   }
 
+  public long freeBytes() throws IOException {
+    return Files.createDirectories(directory).toFile().getUsableSpace();
+  }
+
   public boolean hasSnapshot() {
     return Files.exists(manifestFile);
   }

@@ -176,6 +176,12 @@ class JobPlacementTest {
   void theFirstNodeThatIsFreeKeepsTheSecondRacersSnapshot() {
     pass(10);
     assertThat(keepers()).isEqualTo(Map.of(ranked.get(2), ranked.get(1)));
+    down.add(ranked.get(1));
+
+    pass(1);
+    down.clear();
+    pass(10);
+    assertThat(keepers()).as("after a pause").isEqualTo(Map.of(ranked.get(2), ranked.get(1)));
     down.add(ranked.get(2));
     pass(10);
     assertThat(keepers()).isEqualTo(Map.of(ranked.get(3), ranked.get(1)));
