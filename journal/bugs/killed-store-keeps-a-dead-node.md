@@ -16,7 +16,7 @@ A sync is noted before anyone hears of it. The note is made from what the store 
 
 **Cost.** A CRC-32C of the bytes that go to the log, and a write of a few dozen bytes to shared memory at each sync. A start reads the log up to four times more, and the end of each segment twice. Each segment takes about 200 bytes more of heap.
 
-**Tests.** `LeaveTest.aDeadNodeCanGoThoughTheOtherHolderHasBeenKilledSince`, `AbandoningBesideADeadNodeTest.afterAKill`, and `StoreMarkTest`, which tries a kill before and after each change of a file.
+**Tests.** `LeaveOfADeadNodeTest.aDeadNodeCanGoThoughTheOtherHolderHasBeenKilledSince`, `AbandoningBesideADeadNodeTest.afterAKill`, and `StoreMarkTest`, which tries a kill before and after each change of a file.
 Expected to fail: two in `AbandoningBesideADeadNodeTest`.
 
 **Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, and so are its stalls.

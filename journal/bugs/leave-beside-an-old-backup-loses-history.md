@@ -21,6 +21,6 @@ a silent node may have the last copy if a second node does not vouch either, or 
 **Cost.** If one node is dead for good and another crashes or reboots, the dead one leaves only once the runs have their verdicts, or an empty node is started at its address.
 The verdict on an abandoned history of theirs waits for that node too. Each stopped node leaves a few bytes in `/dev/shm`, and a stop and a start each read the log once more.
 
-**Tests.** `LeaveTest.aStoppedNodeStaysIfTheOtherCopyHasGone` and `aDeadNodeCanGoThoughTheOthersHaveBeenRestartedSince`, `RefillTest`, `StoreCensusTest.oneSilentHolderIsADoubtBesideARefillOrIfItWasAlone`.
+**Tests.** `LeaveOfALastCopyTest.aStoppedNodeStaysIfTheOtherCopyHasGone` and `aDeadNodeCanGoThoughTheOthersHaveBeenRestartedSince`, `RefillTest`, `StoreCensusTest.oneSilentHolderIsADoubtBesideARefillOrIfItWasAlone`.
 
 **Since replaced.** The ledger now [records what was confirmed](../recorded-lengths.md). The mechanism above is gone, and so are its stalls.

@@ -5,10 +5,12 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import io.cutwatch.wire.Placement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +28,7 @@ final class Catalog {
   final TreeSet<String> leaving = new TreeSet<>();
   final TreeSet<String> slow = new TreeSet<>();
 
+  private final Map<String, Presence> notPresent = new TreeMap<>();
   final HandoverRecord handover = new HandoverRecord();
 
   /** The latest requests, oldest first, each with its refusal or the empty string. */
@@ -94,6 +97,33 @@ final class Catalog {
     Member member = members.get(name);
     if (member != null && !member.zone().equals(zone)) {
       members.put(name, new Member(name, zone));
+      membersChanged();
+    }
+  }
+
+  Presence presence(String name) {
+    return notPresent.getOrDefault(name, Presence.PRESENT);
+  }
+
+  boolean isReplaceable(String name) {
+    return members.containsKey(name)
+        && !leaving.contains(name)
+        && members.keySet().stream()
+                .filter(other -> !other.equals(name) && !leaving.contains(other))
+                .filter(other -> presence(other) != Presence.ABSENT)
+                .count()
+            >= Placement.COPIES;
+  }
+
+  void setPresence(String name, Presence next) {
+    Presence last = presence(name);
+    if (next == Presence.PRESENT) {
+      notPresent.remove(name);
+    } else if (isReplaceable(name)
+        && last == (next == Presence.CHALLENGED ? Presence.PRESENT : Presence.CHALLENGED)) {
+      notPresent.put(name, Objects.requireNonNull(next));
+    }
+    if ((last == Presence.ABSENT) != (presence(name) == Presence.ABSENT)) {
       membersChanged();
     }
   }
@@ -174,6 +204,7 @@ final class Catalog {
       throw new BadInputException(name + " has joined again, so it stays");
     }
     members.remove(name);
+    notPresent.remove(name);
     leaving.remove(name);
     slow.remove(name);
   }
@@ -182,6 +213,7 @@ final class Catalog {
     requireMember(name);
     members.remove(name);
     slow.remove(name);
+    notPresent.remove(name);
     membersChanged();
   }
 

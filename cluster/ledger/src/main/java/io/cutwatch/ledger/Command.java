@@ -56,6 +56,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.PutMembers.class),
   @JsonSubTypes.Type(Command.SetZone.class),
+  @JsonSubTypes.Type(Command.SetPresence.class),
   @JsonSubTypes.Type(Command.BeginLeave.class),
   @JsonSubTypes.Type(Command.RecordLengths.class),
   @JsonSubTypes.Type(Command.ReportLengths.class),
@@ -358,6 +359,12 @@ public sealed interface Command {
 
   /** Puts a member in a zone, or in none if that is empty. A leave goes on. */
   record SetZone(String name, String zone) implements Command {}
+
+  /**
+   * Only a present member is challenged. Only one that is challenged becomes absent, and only if
+   * three others stay and are not. Any other step is ignored.
+   */
+  record SetPresence(String name, Presence presence) implements Command {}
 
   /**
    * Marks a member as leaving, so that its copies and its vote go to others. It begins a new epoch

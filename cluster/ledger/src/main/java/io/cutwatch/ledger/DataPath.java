@@ -1,11 +1,13 @@
 package io.cutwatch.ledger;
 
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.ClusterView.RunState;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Translates between the ledger and the data path, whose stores and shippers do not depend on it.
@@ -48,6 +50,22 @@ public final class DataPath {
     }
     var loss = (HostRequest.ReportLoss) request;
     return new Command.Lose(loss.run(), loss.loss());
+  }
+
+  /** Every member as stores and shippers see it. */
+  public static List<ClusterView.Member> membersOf(LedgerView ledger) {
+    // In this order, or a node that leaves in between would be a holder again for a moment.
+    Set<String> leaving = ledger.leaving();
+    return ledger.members().stream()
+        .map(
+            node ->
+                new ClusterView.Member(
+                    node.name(),
+                    Address.parse(node.name()).store(),
+                    leaving.contains(node.name()),
+                    ledger.presence(node.name()) == Presence.ABSENT,
+                    node.zone()))
+        .toList();
   }
 
   /** Every run as stores and shippers see it, the deleted ones last. */

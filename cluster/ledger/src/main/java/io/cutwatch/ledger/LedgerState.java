@@ -156,6 +156,9 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.SetZone set) {
       catalog.setZone(set.name(), set.zone());
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.SetPresence set) {
+      catalog.setPresence(set.name(), set.presence());
+      news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.RemoveMember remove) {
       catalog.removeMember(remove.name());
       news.add(LedgerListener::clusterChanged);
@@ -406,6 +409,16 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized Set<String> slow() {
     return Set.copyOf(shown().slow);
+  }
+
+  @Override
+  public synchronized Presence presence(String member) {
+    return shown().presence(member);
+  }
+
+  @Override
+  public synchronized boolean isReplaceable(String member) {
+    return shown().isReplaceable(member);
   }
 
   @Override

@@ -73,6 +73,13 @@ public interface LedgerView {
   /** The members that sync far more slowly than most voters, or are far from them. */
   Set<String> slow();
 
+  Presence presence(String member);
+
+  /**
+   * Whether a member stays, and three others that stay and are not absent could hold its copies.
+   */
+  boolean isReplaceable(String member);
+
   /** As {@code ClusterView.epoch}. */
   long epoch();
 

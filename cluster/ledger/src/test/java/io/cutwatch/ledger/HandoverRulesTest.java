@@ -60,6 +60,27 @@ class HandoverRulesTest {
   }
 
   @Test
+  void onlyANodeThatWasChallengedAndHasThreeToReplaceItBecomesAbsent() {
+    commit(new Command.PutMembers(List.of(new Member("d"))));
+    long epoch = state.epoch();
+    commit(new Command.SetPresence("d", Presence.CHALLENGED));
+    commit(new Command.SetPresence("d", Presence.PRESENT));
+    commit(new Command.SetPresence("d", Presence.ABSENT));
+    assertThat(state.epoch()).isEqualTo(epoch);
+
+    for (Presence step : List.of(Presence.CHALLENGED, Presence.ABSENT, Presence.CHALLENGED)) {
+      commit(new Command.SetPresence("d", step));
+      commit(new Command.SetPresence("c", step));
+    }
+    assertThat(state.presence("d")).isEqualTo(Presence.ABSENT);
+    assertThat(state.presence("c")).isEqualTo(Presence.CHALLENGED);
+    assertThat(state.epoch()).isEqualTo(epoch + 1);
+
+    commit(new Command.SetPresence("d", Presence.PRESENT));
+    assertThat(state.epoch()).isEqualTo(epoch + 2);
+  }
+
+  @Test
   void aLeaveNeedsTwoOfTheNodesThatStay() {
     beginLeave("c");
     hasToldAll("c");

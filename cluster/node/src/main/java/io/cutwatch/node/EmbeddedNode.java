@@ -155,7 +155,7 @@ public final class EmbeddedNode extends LocalDebugger {
             new Insights(ledger, checkers, saved),
             ledger.view(),
             run -> List.of(),
-            () -> new NodeHealth.Quorum(true, true, true, ""));
+            () -> new NodeHealth.Quorum(true, true, true, 1, ""));
     BiConsumer<UUID, Address> noMembers =
         (request, node) -> {
           throw new BadInputException("an embedded node is not part of a cluster");

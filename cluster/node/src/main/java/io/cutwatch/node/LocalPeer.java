@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's own answers. */
@@ -85,6 +86,7 @@ public final class LocalPeer implements Peer {
         store.blindSpots(),
         missing.knownToStore() + shorter.size(),
         missing.unfillable(shorter),
+        store.share().stored(),
         data.checkerBytes(),
         disk.secondsUntilFull());
   }
@@ -126,13 +128,20 @@ public final class LocalPeer implements Peer {
 
   @Override
   public List<Held> histories(String run) {
+    // These first, since a hole that is filled meanwhile moves their bytes to the others.
+    List<Held> rests =
+        histories.confirmedCopies(run).stream()
+            .filter(copy -> !copy.behindHoles().isEmpty())
+            .map(copy -> new Held(copy.history(), "", 0, 0, copy.behindHoles()))
+            .toList();
     List<Held> unnamed = new ArrayList<>();
     histories.listKept(
         run, (ignored, id, length, alive) -> unnamed.add(new Held(id, "", length, alive)));
-    return unnamed.stream()
-        .filter(held -> held.length() > 0)
-        .map(h -> new Held(h.history(), names.of(run, h), h.length(), h.aliveMicros()))
-        .toList();
+    Stream<Held> starts =
+        unnamed.stream()
+            .filter(held -> held.length() > 0)
+            .map(h -> new Held(h.history(), names.of(run, h), h.length(), h.aliveMicros()));
+    return Stream.concat(starts, rests.stream()).toList();
   }
 
   @Override

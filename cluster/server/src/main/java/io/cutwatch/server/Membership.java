@@ -1,6 +1,7 @@
 package io.cutwatch.server;
 
 import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.waiting.Threads;
@@ -11,7 +12,6 @@ import io.cutwatch.wire.ClusterView;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** This node's place in the cluster: it gets in, and notices being taken out. */
@@ -36,17 +36,7 @@ final class Membership {
   }
 
   List<ClusterView.Member> stores() {
-    // In this order, or a node that leaves in between would be an owner again for a moment.
-    Set<String> leaving = ledger.view().leaving();
-    return ledger.view().members().stream()
-        .map(
-            node ->
-                new ClusterView.Member(
-                    node.name(),
-                    addressOf(node).store(),
-                    leaving.contains(node.name()),
-                    node.zone()))
-        .toList();
+    return DataPath.membersOf(ledger.view());
   }
 
   private Address addressOf(Member member) {

@@ -20,6 +20,7 @@ import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Spreader;
 import io.cutwatch.node.checking.Standby;
 import io.cutwatch.node.checking.ThreadScheduler;
+import io.cutwatch.node.handover.AbsenceMarker;
 import io.cutwatch.node.handover.CopyVerifier;
 import io.cutwatch.node.handover.LengthRecorder;
 import io.cutwatch.node.histories.StoredHistories;
@@ -143,8 +144,14 @@ public final class Node implements AutoCloseable {
                 data.baseAges()));
     var recorder = resources.add(new LengthRecorder(self.toString(), ledger, store.account()));
     var verifier = resources.add(new CopyVerifier(self.toString(), ledger, store.account()));
+    var absences =
+        resources.add(
+            new AbsenceMarker(self.toString(), ledger, store.account(), AbsenceMarker.PATIENCE));
     handover =
-        List.of(scheduler.wakerOf("lengths", recorder), scheduler.wakerOf("verifier", verifier));
+        List.of(
+            scheduler.wakerOf("lengths", recorder),
+            scheduler.wakerOf("verifier", verifier),
+            scheduler.wakerOf("absences", absences));
     var changes = new LedgerChanges();
     ledger.addListener(changes);
     var departures = new Departures(this::remove);
@@ -233,6 +240,7 @@ public final class Node implements AutoCloseable {
         serving.get() && status.leader() != null,
         status.role() == LedgerStatus.Role.LEADER,
         status.role() != LedgerStatus.Role.OBSERVER,
+        status.voters().size(),
         waitingFor);
   }
 

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stores of three nodes are full, and two nodes with room join. */
 @Tag("root")
@@ -69,9 +68,6 @@ class JoiningFullNodesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "placement does not go by room, so some groups keep two full stores",
-      withExceptions = AssertionError.class)
   void everyRunGoesOn() {
     eventually("no run waits", () -> waiting().isEmpty());
   }

@@ -11,6 +11,7 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
@@ -21,6 +22,7 @@ import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class TestCluster implements AutoCloseable {
   final List<Address> addresses;
   final Debugger client;
+
+  /** For the nodes that start from now on. With 0 they name none. */
+  int zones;
+
   private final List<Address> spare;
   private final @Nullable Path viewers;
   private final Path root;
@@ -45,6 +51,12 @@ public final class TestCluster implements AutoCloseable {
 
   /** With {@code viewers}, each node also serves them, on {@link #viewersPort}. */
   TestCluster(Path root, int size, @Nullable Credential credential, @Nullable Path viewers) {
+    this(root, size, credential, viewers, 0);
+  }
+
+  private TestCluster(
+      Path root, int size, @Nullable Credential credential, @Nullable Path viewers, int zones) {
+    this.zones = zones;
     this.root = root;
     this.credential = credential;
     this.viewers = viewers;
@@ -55,6 +67,11 @@ public final class TestCluster implements AutoCloseable {
       start(i, NodeConfig.Start.INITIALISE);
     }
     client = new ClusterClient(addresses, credential, PATIENCE);
+  }
+
+  /** The nodes are dealt out over so many zones. */
+  static TestCluster inZones(Path root, int size, int zones) {
+    return new TestCluster(root, size, null, null, zones);
   }
 
   int viewersPort(int node) {
@@ -70,13 +87,27 @@ public final class TestCluster implements AutoCloseable {
     var access = viewers == null ? null : ViewerFiles.load(viewers, viewersPort(node));
     Node started =
         Node.start(
-            new NodeConfig(self, self, directory(node), start, addresses, credential, access));
+            new NodeConfig(self, self, directory(node), start, addresses, credential, access)
+                .inZone(zones == 0 ? null : "zone-" + node % zones));
     nodes.put(node, started);
     return started;
   }
 
   void stop(int node) {
     Objects.requireNonNull(nodes.remove(node)).close();
+  }
+
+  /** Deletes the history on a node that is stopped. */
+  void emptyStore(int node) {
+    try {
+      for (Path file : Directories.list(directory(node).resolve("store"))) {
+        if (file.getFileName().toString().matches("(pages|run)-.*")) {
+          Directories.deleteTree(file);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** As a node does when it joins. */

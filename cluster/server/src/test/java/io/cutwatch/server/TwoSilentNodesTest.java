@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
@@ -83,10 +84,7 @@ class TwoSilentNodesTest {
     }
     cluster.stopShipper();
     List<StoredHistory> confirmed = cluster.client.histories(RUN);
-    cluster.stop(holders.get(0));
-    cluster.stop(holders.get(1));
-    cluster.start(holders.get(2), Start.RESTART);
-    cluster.client.runs();
+    silenceTheOnlyCopies();
 
     for (int silent = 0; silent < 2; silent++) {
       int holder = silent;
@@ -111,10 +109,7 @@ class TwoSilentNodesTest {
     cluster.stopShipper();
     cluster.client.finishRun(RUN, RunFinish.of(List.of("a", "b")));
     cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HOST, "host"));
-    cluster.stop(holders.get(0));
-    cluster.stop(holders.get(1));
-    cluster.start(holders.get(2), Start.RESTART);
-    cluster.client.runs();
+    silenceTheOnlyCopies();
 
     assertThatThrownBy(() -> leave(0)).hasMessageContainingAll("only copies", "delete the run");
   }
@@ -139,10 +134,7 @@ class TwoSilentNodesTest {
       cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
       cluster.finalReport(RUN);
     }
-    cluster.stop(holders.get(0));
-    cluster.stop(holders.get(1));
-    cluster.start(holders.get(2), Start.RESTART);
-    cluster.client.runs();
+    silenceTheOnlyCopies();
 
     assertThatThrownBy(() -> leave(0)).hasMessageContainingAll("only copies", "delete the run");
     cluster.client.deleteRun(RUN);
@@ -179,6 +171,24 @@ class TwoSilentNodesTest {
     leave(0);
     leave(1);
     assertThat(cluster.client.histories(RUN)).hasSize(2);
+  }
+
+  /** Whichever node stood in for the third holder loses what it has. */
+  private void silenceTheOnlyCopies() {
+    for (int node = 0; node < cluster.addresses.size(); node++) {
+      if (!holders.contains(node)) {
+        cluster.stop(node);
+        cluster.emptyStore(node);
+        cluster.start(node, Start.RESTART);
+        eventually(
+            "it votes again",
+            () -> cluster.client.status().nodes().stream().filter(Status.Node::voter).count() == 4);
+      }
+    }
+    cluster.stop(holders.get(0));
+    cluster.stop(holders.get(1));
+    cluster.start(holders.get(2), Start.RESTART);
+    cluster.client.runs();
   }
 
   private long storedBytes() {

@@ -139,7 +139,7 @@ public final class Dispatcher {
   }
 
   private void ship(long wallMillis) {
-    if (!routed) {
+    if (!routed || router.isOutdated(streams.all())) {
       routed = true;
       router.route(placement, streams.all());
     }
@@ -147,8 +147,9 @@ public final class Dispatcher {
       streams.write(clock);
     }
     long lazyTurn = wallMillis / Message.Hints.LAZY_MILLIS;
+    long now = clock.millis();
     for (StreamWriter stream : streams.all()) {
-      stream.send(lazyTurn != lastLazyTurn);
+      stream.send(lazyTurn != lastLazyTurn, now);
     }
     lastLazyTurn = lazyTurn;
     router.links().forEach(StoreLink::flush);
@@ -161,7 +162,7 @@ public final class Dispatcher {
       lengthReports.advance(view);
     }
     router.connect();
-    if (streams.removeDone() || router.isOutdated()) {
+    if (streams.removeDone()) {
       routeSoon();
     }
     tickMillis = SHORTEST_TICK_MILLIS;
@@ -269,6 +270,11 @@ public final class Dispatcher {
 
   private void greet() {
     router.links().forEach(link -> link.send(registration.greeting()));
+  }
+
+  void note(StoreLink from, List<Message.Position> positions) {
+    long now = clock.millis();
+    positions.forEach(position -> streams.note(from, position, placement, now));
   }
 
   void routeSoon() {

@@ -1,32 +1,52 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.shipper.StreamWriter.Delivery;
+import static io.cutwatch.shipper.Delivery.Mode.LAZY;
+import static io.cutwatch.shipper.Delivery.Mode.ON_TRIAL;
+import static io.cutwatch.shipper.Delivery.Mode.PROMPT;
+
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Link;
+import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Keeps links to the stores that a host needs, and puts each stream on those of its copies. */
+/** Keeps links to the stores that a host needs, and puts each stream on three that answer. */
 final class Router {
   /** Every host dialling every seed would be a storm of its own, so each tries a few at a time. */
   private static final int SEEDS_AT_ONCE = 3;
 
   private static final long SEED_TURN_MILLIS = 2_000;
+  private static final long LOOK_MILLIS = 100;
+  private static final long DIAL_PATIENCE_MILLIS = 500;
+
+  /** A store is stalled once it has missed two acknowledgements, or is so late with one. */
+  private static final long MAX_LATENESS_MILLIS = 400;
+
+  /** A stand-in is fed for so long after it was last needed, since it may soon be again. */
+  private static final long LINGER_MILLIS = 5_000;
+
+  private static final long SPARES_PER_SILENT_STORE = 3;
 
   private final Dispatcher dispatcher;
   private final List<Address> seeds;
   private final Redialer<StoreLink> links;
   private Set<Address> needed = Set.of();
-  private List<StoreLink> stalled = List.of();
-  private boolean someStoreLags;
+  private long lookAtMillis = Long.MIN_VALUE;
+
+  /** Every stream is on its holders alone, and they all work. */
+  private boolean settled;
 
   Router(Dispatcher dispatcher, Link.Dialer dialer, List<Address> seeds) {
     this.dispatcher = dispatcher;
@@ -70,24 +90,25 @@ final class Router {
   }
 
   /** Whether {@link #route} would decide otherwise by now, though nothing has called for it. */
-  boolean isOutdated() {
-    return someStoreLags || !stalled.equals(stalledLinks());
-  }
-
-  private List<StoreLink> stalledLinks() {
-    return links().stream().filter(StoreLink::isStalled).toList();
+  boolean isOutdated(Collection<StreamWriter> streams) {
+    long now = dispatcher.clock.millis();
+    if (now < lookAtMillis) {
+      return false;
+    }
+    lookAtMillis = now + LOOK_MILLIS;
+    return !settled || streams.stream().anyMatch(stream -> !stalledStores(stream).isEmpty());
   }
 
   /** Call when members, streams or links have changed. */
   void route(Placement placement, Collection<StreamWriter> streams) {
     needed = new LinkedHashSet<>();
-    stalled = stalledLinks();
-    someStoreLags = false;
+    settled = true;
     streams.forEach(stream -> route(stream, placement));
     if (needed.isEmpty()) {
       // Even a host with no histories needs a few stores, to hear of runs and reach the ledger.
-      needed.addAll(
-          placement.storesOfGroup(Math.floorMod(dispatcher.host.hashCode(), Placement.GROUPS)));
+      int group = Math.floorMod(dispatcher.host.hashCode(), Placement.GROUPS);
+      List<Address> chosen = choose(placement, group, Set.of(), new HashSet<>());
+      settled = chosen.stream().allMatch(store -> links.upTo(store) != null);
     }
     connect();
   }
@@ -106,40 +127,102 @@ final class Router {
   }
 
   private void route(StreamWriter stream, Placement placement) {
-    List<Address> stores = placement.storesOfGroup(stream.id.group());
-    needed.addAll(stores);
-    List<Delivery> before = List.copyOf(stream.deliveries);
-    stream.deliveries.clear();
-    for (Address store : stores) {
+    long now = dispatcher.clock.millis();
+    int group = stream.id.group();
+    List<Address> holders = placement.storesOfGroup(group);
+    // A leaver gets no more, since no leave would see to the pages that it had helped to confirm.
+    stream.deliveries.removeIf(
+        each -> !each.link.isUp() || !placement.ranking(group).contains(each.link.address));
+    Set<Address> stalled = stalledStores(stream);
+    Set<Address> passedOver = new HashSet<>();
+    List<Address> chosen = choose(placement, group, stalled, passedOver);
+
+    Map<Address, Delivery> before = new LinkedHashMap<>();
+    stream.deliveries.forEach(each -> before.put(each.link.address, each));
+    Map<Address, Delivery> deliveries = new LinkedHashMap<>();
+    for (Address store : chosen) {
       StoreLink link = links.upTo(store);
-      if (link != null && !knowsRun(link, stream.id.run())) {
-        someStoreLags = true;
-      } else if (link != null) {
-        stream.deliveries.add(
-            before.stream()
-                .filter(old -> old.link == link)
-                .findAny()
-                .orElseGet(() -> new Delivery(link)));
+      if (link != null) {
+        Delivery delivery = before.computeIfAbsent(store, none -> new Delivery(link, now));
+        delivery.chosenAtMillis = now;
+        deliveries.put(store, delivery);
       }
     }
-    // A store that a newcomer has displaced goes on counting until all the new ones answer.
-    // A leaver does not, since no leave would see to the pages that it had helped to confirm.
-    boolean settled = stream.deliveries.size() == stores.size();
-    for (Delivery old : before) {
-      Address store = old.link.address;
-      if (!settled
-          && old.link.isUp()
-          && !stores.contains(store)
-          && placement.staying().contains(store)) {
-        needed.add(store);
-        stream.deliveries.add(old);
+    before.forEach(
+        (store, delivery) -> {
+          if (holders.contains(store)
+              || passedOver.contains(store)
+              || now - delivery.chosenAtMillis < LINGER_MILLIS) {
+            deliveries.put(store, delivery);
+          }
+        });
+    needed.addAll(deliveries.keySet());
+    stream.deliveries.clear();
+    stream.deliveries.addAll(deliveries.values());
+
+    List<Address> working = new ArrayList<>();
+    Set<Address> mirrors = new HashSet<>();
+    for (Delivery delivery : stream.deliveries) {
+      delivery.knowsRun = delivery.knowsRun || knowsRun(delivery.link, stream.id.run());
+      if (delivery.knowsRun && !stalled.contains(delivery.link.address)) {
+        working.add(delivery.link.address);
+      }
+      if (delivery.link.hints().mirroredRuns().contains(stream.id.run())) {
+        mirrors.add(delivery.link.address);
       }
     }
-    List<Delivery> working =
-        stream.deliveries.stream().filter(each -> !stalled.contains(each.link)).toList();
-    List<Delivery> prompt =
-        Placement.prompt(
-            working, each -> each.link.hints().mirroredRuns().contains(stream.id.run()));
-    stream.deliveries.forEach(each -> each.prompt = prompt.contains(each));
+    List<Address> prompt = placement.prompt(working, mirrors::contains);
+    deliveries.forEach(
+        (store, delivery) -> {
+          boolean onTrial = stalled.contains(store) && !holders.contains(store);
+          delivery.mode = prompt.contains(store) ? PROMPT : onTrial ? ON_TRIAL : LAZY;
+        });
+    settled &= working.equals(holders) && deliveries.size() == holders.size();
+  }
+
+  /**
+   * The stores that should have a group's pages now: its holders, with a stand-in for each that is
+   * silent. It has all those dialled that it looks at.
+   *
+   * @param passedOver gets the silent ones among them
+   */
+  private List<Address> choose(
+      Placement placement, int group, Set<Address> stalled, Set<Address> passedOver) {
+    needed.addAll(placement.storesOfGroup(group));
+    List<Address> chosen =
+        placement.choose(
+            group,
+            store -> {
+              needed.add(store);
+              if (stalled.contains(store)
+                  || links.hasFailed(store)
+                  || links.downMillis(store) > DIAL_PATIENCE_MILLIS) {
+                passedOver.add(store);
+              }
+              return !passedOver.contains(store);
+            });
+    // Where many are silent, the next may be too. Dialling ahead keeps the waits from adding up.
+    placement.ranking(group).stream()
+        .filter(store -> !chosen.contains(store) && !passedOver.contains(store))
+        .limit(SPARES_PER_SILENT_STORE * Math.max(0, passedOver.size() - 1))
+        .forEach(needed::add);
+    return chosen;
+  }
+
+  /** Those that are connected, but have synced nothing for too long. */
+  private Set<Address> stalledStores(StreamWriter stream) {
+    long now = dispatcher.clock.millis();
+    // If even the quickest was slow, the cause is this host's network or is common to all stores.
+    long quickest =
+        stream.deliveries.stream().mapToLong(each -> each.link.lastWaitMillis()).min().orElse(0);
+    return stream.deliveries.stream()
+        .filter(each -> each.waitMillis(now) > Math.max(2 * quickest, patienceMillis(each.link)))
+        .map(each -> each.link.address)
+        .collect(Collectors.toSet());
+  }
+
+  private static long patienceMillis(StoreLink link) {
+    long between = (long) Message.Hints.TICKS_PER_ACKNOWLEDGEMENT * link.hints().tickMillis();
+    return between + Math.min(2 * between, MAX_LATENESS_MILLIS);
   }
 }

@@ -16,11 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class StoreLink extends DialledLink {
   private static final int FRAME_BYTES = 128 << 10;
 
-  /** A store that has synced nothing for so long no longer counts as one of the prompt two. */
-  private static final long STALLED_TICKS = 3L * Message.Hints.TICKS_PER_ACKNOWLEDGEMENT;
-
-  private static final long NOTHING_AWAITED = Long.MAX_VALUE;
-
   private final Dispatcher dispatcher;
   private List<Stretch> queued = new ArrayList<>();
   private int queuedBytes;
@@ -30,7 +25,8 @@ final class StoreLink extends DialledLink {
   private @Nullable String cluster;
   private @Nullable ClusterView view;
   private String member = "";
-  private long awaitingSinceMillis = NOTHING_AWAITED;
+  private long progressAtMillis = Long.MIN_VALUE;
+  private long lastWaitMillis;
 
   StoreLink(Dispatcher dispatcher, Link.Dialer dialer, Address address) {
     super(dialer, address);
@@ -54,7 +50,7 @@ final class StoreLink extends DialledLink {
     } else if (message instanceof Message.Runs part) {
       viewParts.add(part);
     } else if (message instanceof Message.Positions positions) {
-      positions.positions().forEach(position -> dispatcher.streams.note(this, position));
+      dispatcher.note(this, positions.positions());
     } else if (message instanceof Message.Hints latest) {
       hints = latest;
       dispatcher.routeSoon();
@@ -81,13 +77,21 @@ final class StoreLink extends DialledLink {
       link.send(new Message.Pages(queued, dispatcher.clock.wallMicros(), dispatcher.views.epoch()));
       queued = new ArrayList<>();
       queuedBytes = 0;
-      awaitingSinceMillis = Math.min(awaitingSinceMillis, dispatcher.clock.millis());
     }
   }
 
-  /** The store has synced more. */
-  void progressed() {
-    awaitingSinceMillis = NOTHING_AWAITED;
+  /** The store has synced more, after so long a wait. */
+  void progressed(long waitMillis, long nowMillis) {
+    lastWaitMillis = nowMillis == progressAtMillis ? lastWaitMillis : waitMillis;
+    progressAtMillis = nowMillis;
+  }
+
+  long progressAtMillis() {
+    return progressAtMillis;
+  }
+
+  long lastWaitMillis() {
+    return lastWaitMillis;
   }
 
   void send(Message message) {
@@ -101,10 +105,6 @@ final class StoreLink extends DialledLink {
   /** No disk may count twice, though it answers at two addresses. */
   boolean isSameStore(StoreLink other) {
     return member.equals(other.member);
-  }
-
-  boolean isStalled() {
-    return dispatcher.clock.millis() - awaitingSinceMillis > STALLED_TICKS * hints.tickMillis();
   }
 
   /** The last that this store has sent. */

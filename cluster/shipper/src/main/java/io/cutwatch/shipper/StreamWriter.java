@@ -18,23 +18,6 @@ import org.jspecify.annotations.Nullable;
  * until it is confirmed.
  */
 final class StreamWriter {
-  /**
-   * The stream on its way to one store. Each keeps its own place, so a slow one holds up no other.
-   */
-  static final class Delivery {
-    final StoreLink link;
-
-    /** Whether the copy is sent at every tick. */
-    boolean prompt;
-
-    long sent;
-    long held;
-
-    Delivery(StoreLink link) {
-      this.link = link;
-    }
-  }
-
   private static final int PAGES_PER_WINDOW = 128;
   private static final int PIECES_PER_PAGE = 8;
 
@@ -148,11 +131,16 @@ final class StreamWriter {
   }
 
   /** Has the links that are due send what they have not, for as long as they take it. */
-  void send(boolean lazyToo) {
+  void send(boolean lazyToo, long nowMillis) {
     for (int i = 0; i < deliveries.size(); i++) {
       Delivery delivery = deliveries.get(i);
       delivery.sent = Math.max(delivery.sent, first);
-      boolean due = delivery.prompt || lazyToo || overdue || keptBytes > shareBytes / 4;
+      boolean due =
+          delivery.mode == Delivery.Mode.PROMPT || lazyToo || overdue || keptBytes > shareBytes / 4;
+      if (due && (delivery.sent < first + pages.size() || delivery.held < delivery.awaited)) {
+        delivery.await(nowMillis);
+      }
+      due &= delivery.takesPages();
       while (due && delivery.sent < first + pages.size() && delivery.link.isWritable()) {
         int from = (int) (delivery.sent - first);
         int to = from;
@@ -163,13 +151,14 @@ final class StreamWriter {
         delivery.link.queue(
             new Stretch(id, confirmed, delivery.sent, List.copyOf(pages.subList(from, to))), bytes);
         delivery.sent = first + to;
+        delivery.awaited = delivery.sent;
       }
     }
     overdue = false;
   }
 
-  /** Confirms the stream as far as two stores have it, or one says that it is confirmed. */
-  void note(StoreLink from, Message.Position position) {
+  /** Confirms the stream as far as two stores that are apart have it, or one says so. */
+  void note(StoreLink from, Message.Position position, Placement placement, long nowMillis) {
     if (Math.max(position.held(), position.confirmed()) > first + pages.size()) {
       throw new MalformedException("a store has pages that were never written");
     }
@@ -177,9 +166,10 @@ final class StreamWriter {
     long upTo = position.confirmed();
     for (Delivery delivery : deliveries) {
       if (delivery.link == from && position.held() > delivery.held) {
-        delivery.held = position.held();
-        from.progressed();
-      } else if (delivery.link.isUp() && !delivery.link.isSameStore(from)) {
+        delivery.progressed(position.held(), nowMillis);
+      } else if (delivery.link.isUp()
+          && !delivery.link.isSameStore(from)
+          && placement.areApart(delivery.link.address, from.address)) {
         upTo = Math.max(upTo, Math.min(position.held(), delivery.held));
       }
     }
@@ -223,7 +213,8 @@ final class StreamWriter {
   private void dropConfirmed() {
     long upTo = confirmed;
     for (int i = 0; i < deliveries.size() && keptBytes <= shareBytes / 2; i++) {
-      upTo = Math.min(upTo, deliveries.get(i).sent);
+      Delivery delivery = deliveries.get(i);
+      upTo = delivery.takesPages() ? Math.min(upTo, delivery.sent) : upTo;
     }
     if (upTo > first) {
       List<Page> dropped = pages.subList(0, (int) (upTo - first));

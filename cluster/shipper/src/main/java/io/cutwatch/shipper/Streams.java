@@ -75,10 +75,10 @@ final class Streams {
     }
   }
 
-  void note(StoreLink from, Message.Position position) {
+  void note(StoreLink from, Message.Position position, Placement placement, long nowMillis) {
     for (StreamWriter stream : all()) {
       if (stream.id.equals(position.stream())) {
-        stream.note(from, position);
+        stream.note(from, position, placement, nowMillis);
       }
     }
   }

@@ -52,6 +52,7 @@ final class FileKeeper {
   private final Runnable onRoom;
   private final DiskHealth health;
   private final Scrubber scrubber;
+  private final Pace readBackPace;
   private final Queue<String> doomedRuns = new ArrayDeque<>();
   private final Set<String> keptAside = new HashSet<>();
   private final Map<String, Map<Long, Long>> trims = new LinkedHashMap<>();
@@ -60,6 +61,7 @@ final class FileKeeper {
   private boolean filingWanted;
   private volatile boolean filingIsUrgent;
   private boolean busy;
+  private int readBackTurn;
 
   /**
    * The kind of job whose turn it is, so that one which is always due or failing starves no other.
@@ -83,6 +85,7 @@ final class FileKeeper {
     this.onRoom = onRoom;
     this.health = new DiskHealth("write its segments", clock);
     this.scrubber = new Scrubber(catalog, clock);
+    this.readBackPace = new Pace(clock);
     // What the log has brought back is filed as soon as peers have had time to confirm it.
     this.sealAtMillis = clock.millis() + RECOVERED_LOG_AGE_MILLIS;
   }
@@ -134,13 +137,13 @@ final class FileKeeper {
     step();
   }
 
-  /** Deletes the segments of partitions, unless a job is running that may add to them. */
-  void dropIfIdle(List<Partition> partitions) {
-    if (!partitions.isEmpty() && !busy) {
+  /** Deletes segments now or, if a job is running, not at all. */
+  void dropIfIdle(Map<Partition, List<Segment>> needless) {
+    if (!needless.isEmpty() && !busy) {
       run(
           () -> {
-            for (Partition partition : partitions) {
-              partition.files.drop();
+            for (Map.Entry<Partition, List<Segment>> each : needless.entrySet()) {
+              each.getKey().files.drop(each.getValue());
             }
           },
           () -> {},
@@ -328,9 +331,15 @@ final class FileKeeper {
 
   private boolean readBack() {
     long now = clock.millis();
-    for (Partition partition : catalog.partitions()) {
-      Segment unread = partition.readBack.next(partition.segments, now);
+    List<Partition> partitions = catalog.partitions();
+    for (int tries = 0; tries < partitions.size(); tries++) {
+      readBackTurn = (readBackTurn + 1) % partitions.size();
+      Partition partition = partitions.get(readBackTurn);
+      boolean urgent = partition.readBack.isUrgent(now);
+      Segment unread =
+          urgent || readBackPace.isDue() ? partition.readBack.next(partition.segments, now) : null;
       if (unread != null) {
+        readBackPace.spend(urgent ? 0 : unread.bytes());
         run(() -> partition.files.readBack(unread), () -> {}, () -> {});
         return true;
       }

@@ -112,7 +112,7 @@ final class FollowedStore extends DialledLink {
     }
     stream.claim(this, position.held());
     stream.confirm(position.confirmed());
-    stream.recount(store.catalog.placement().quorum());
+    stream.recount();
     if (position.held() > stream.next()) {
       ahead.add(stream);
     }

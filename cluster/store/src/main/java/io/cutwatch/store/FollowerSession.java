@@ -124,7 +124,7 @@ final class FollowerSession implements Link.Handler {
           positions.add(stream.position());
         }
       }
-      sendInParts(positions, Message.Positions::new);
+      sendInParts(positions, MAX_ITEMS_PER_MESSAGE, Message.Positions::new);
     }
   }
 
@@ -142,10 +142,13 @@ final class FollowerSession implements Link.Handler {
           partition.readBack.want(store.clock.millis());
         }
         Long before = told.put(partition, partition.coverage.version());
-        sendInParts(
+        List<Message.Holding> changed =
             partition.coverage.changedSince(before == null ? 0 : before).stream()
                 .map(each -> partition.holding(each, surplus))
-                .toList(),
+                .toList();
+        sendInParts(
+            changed,
+            perMessage(changed),
             holdings -> new Message.Holdings(partition.run.name, partition.group, holdings));
       }
     }
@@ -155,9 +158,18 @@ final class FollowerSession implements Link.Handler {
     }
   }
 
-  private <T> void sendInParts(List<T> items, Function<List<T>, Message> message) {
-    for (int from = 0; from < items.size(); from += MAX_ITEMS_PER_MESSAGE) {
-      int to = Math.min(items.size(), from + MAX_ITEMS_PER_MESSAGE);
+  /** A store that has often stood in has many extents of each history. */
+  private static int perMessage(List<Message.Holding> holdings) {
+    int most = 1;
+    for (Message.Holding holding : holdings) {
+      most = Math.max(most, holding.behindHoles().size() + holding.verified().size());
+    }
+    return Math.max(1, MAX_ITEMS_PER_MESSAGE / most);
+  }
+
+  private <T> void sendInParts(List<T> items, int perMessage, Function<List<T>, Message> message) {
+    for (int from = 0; from < items.size(); from += perMessage) {
+      int to = Math.min(items.size(), from + perMessage);
       link.send(message.apply(to - from == items.size() ? items : items.subList(from, to)));
     }
   }

@@ -1,6 +1,5 @@
 package io.cutwatch.store;
 
-import io.cutwatch.store.bytes.Coverage;
 import io.cutwatch.store.bytes.HistorySlots;
 import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.store.partitions.Partition;
@@ -12,7 +11,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -89,14 +87,6 @@ final class Offers {
           offers.lacking.values().removeIf(holding -> !isLacking(partition, holding));
           // A history that has ended is never offered again.
           offers.beyondMirror.values().removeIf(holding -> tellMirror(partition, holding));
-          if (!partition.belongsHere) {
-            // The bytes after a hole may have come since the peer's last offer.
-            partition.coverage.withHoles().stream()
-                .map(history -> of(partition, history))
-                .filter(Objects::nonNull)
-                .filter(holding -> isLacking(partition, holding))
-                .forEach(holding -> offers.lacking.put(holding.history(), holding));
-          }
         });
     while (!waiting.isEmpty() && nowMillis - waiting.element().atMillis() >= GRACE_MILLIS) {
       News news = waiting.remove();
@@ -131,19 +121,12 @@ final class Offers {
         && mirror.coverage.firstMissing(holding.history(), 0) < holding.start()) {
       return false;
     }
-    mirror.raise(holding.history(), holding.length(), holding.aliveMicros());
+    mirror.raise(holding.history(), holding.length(), holding.aliveMicros(), holding.behindHoles());
     return true;
   }
 
-  /**
-   * A store offers a history only up to its first hole. So it also fills the holes in a group that
-   * has moved away, while it has the next byte that the peer needs: that may be the only copy.
-   */
   private static boolean isLacking(Partition partition, Message.Holding holding) {
-    Coverage own = partition.coverage;
-    return own.firstMissing(holding.history(), holding.start()) < holding.length()
-        && (partition.belongsHere
-            || own.firstMissing(holding.history(), holding.length()) > holding.length());
+    return partition.belongsHere && partition.coverage.firstLacking(holding) != null;
   }
 
   Map<Partition, OfPartition> byPartition() {
@@ -155,6 +138,12 @@ final class Offers {
     OfPartition offers = byPartition.get(partition);
     int slot = offers == null ? -1 : offers.slots.find(history);
     return offers == null || slot < 0 ? null : offers.latestBySlot.get(slot);
+  }
+
+  /** As {@link Message.Holding#firstMissing}. */
+  long firstMissing(Partition partition, long history, long offset) {
+    Message.Holding holding = of(partition, history);
+    return holding == null ? offset : holding.firstMissing(offset);
   }
 
   void clear() {

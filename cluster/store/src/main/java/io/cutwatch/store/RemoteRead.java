@@ -47,7 +47,7 @@ final class RemoteRead {
     // A store that is paused has questions open, and so is asked last.
     unasked =
         store.repairer.peers().stream()
-            .filter(peer -> owners.contains(peer.address) || offered(peer) >= range.length())
+            .filter(peer -> owners.contains(peer.address) || mayHaveIt(peer))
             .sorted(
                 Comparator.comparing((FollowedStore peer) -> offered(peer) < range.length())
                     .thenComparingInt(FollowedStore::openQuestions))
@@ -56,8 +56,14 @@ final class RemoteRead {
 
   /** How much a peer has said that it has from the offset on. */
   private long offered(FollowedStore peer) {
+    return peer.offers.firstMissing(partition, range.history(), range.offset()) - range.offset();
+  }
+
+  /** A stand-in may have bytes that are newer than its last offer. */
+  private boolean mayHaveIt(FollowedStore peer) {
     Message.Holding holding = peer.offers.of(partition, range.history());
-    return holding == null ? 0 : holding.length() - range.offset();
+    return holding != null
+        && (holding.length() > holding.start() || !holding.behindHoles().isEmpty());
   }
 
   void askNext() {
@@ -80,8 +86,6 @@ final class RemoteRead {
           this::answered);
       store.thread.after(HEDGE_MILLIS, this::askNext);
     } else if (open == 0) {
-      mirror.lower(range.history(), partition.coverage.firstMissing(range.history(), 0));
-      partition.losses.incrementAndGet();
       result.completeExceptionally(
           new IOException(
               "no store has history "

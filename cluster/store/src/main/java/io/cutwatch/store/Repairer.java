@@ -1,8 +1,12 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.bytes.Coverage;
+import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Page;
@@ -17,11 +21,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
  * Follows the other stores, and fetches the confirmed bytes that belong here and that no page has
- * brought: those of an outage, of a damaged file, or of a group that has moved here.
+ * brought: those of an outage, of a stand-in, of a damaged file, or of a group that has moved here.
  */
 final class Repairer {
   /** How much is missing of the histories that belong here. */
@@ -33,17 +38,27 @@ final class Repairer {
   private static final int MAX_RANGES = 10_000;
   private static final int MAX_FETCHES = 4;
 
+  /** Copies of absent nodes leave free at least one byte for so many in segments. */
+  private static final int STORED_PER_FREE_BYTE = 3;
+
   private final Store store;
+  private final Disk disk;
   private final StoreLimits limits;
+  private final Pace pace;
   private final Redialer<FollowedStore> peers;
   private final Set<String> mirroredRuns = new TreeSet<>();
   private final Set<FollowedStore> busy = new HashSet<>();
   private List<Integer> surplusGroups = List.of();
   private int unfiledAnswers;
 
-  Repairer(Store store, Link.Dialer dialer, StoreLimits limits) {
+  /** The groups of absent nodes, while this disk is too full for them. */
+  private Set<Integer> deferredGroups = Set.of();
+
+  Repairer(Store store, Link.Dialer dialer, Disk disk, StoreLimits limits) {
     this.store = store;
+    this.disk = disk;
     this.limits = limits;
+    pace = new Pace(store.clock);
     peers =
         new Redialer<>(
             store.member,
@@ -121,18 +136,45 @@ final class Repairer {
     }
   }
 
+  Map<String, Long> silentMillis(List<ClusterView.Member> members) {
+    Map<String, Long> silent = new TreeMap<>();
+    for (ClusterView.Member member : members) {
+      long millis = peers.downMillis(member.store());
+      if (millis > 0) {
+        silent.put(member.id(), millis);
+      }
+    }
+    return silent;
+  }
+
   /** Call when the partitions' coverage is up to date. */
   void review() {
     peers().forEach(peer -> peer.offers.review(store.clock.millis()));
+    Set<Integer> inherited = store.catalog.inheritedGroups();
+    deferredGroups = inherited.isEmpty() || isAwaited() || hasRoomToSpare() ? Set.of() : inherited;
     fetch();
+  }
+
+  /** A third copy of old bytes is not worth the room that new ones need. */
+  private boolean hasRoomToSpare() {
+    long stored = store.catalog.partitions().stream().mapToLong(Partition::diskBytes).sum();
+    return disk.freeBytes() > stored / STORED_PER_FREE_BYTE;
+  }
+
+  private boolean isAwaited() {
+    return store.catalog.placement().hasLeaver();
   }
 
   private void fetch() {
     long now = store.clock.millis();
     for (FollowedStore peer : peers()) {
-      if (peer.isUp() && unfiledAnswers < MAX_FETCHES && !busy.contains(peer)) {
+      if (peer.isUp()
+          && unfiledAnswers < MAX_FETCHES
+          && !busy.contains(peer)
+          && (isAwaited() || pace.isDue())) {
         peer.offers.byPartition().entrySet().stream()
             .filter(each -> !each.getValue().lacking.isEmpty() && !each.getKey().run.deleted)
+            .filter(each -> !deferredGroups.contains(each.getKey().group))
             .filter(each -> store.hasHeardOf(each.getKey().run.name))
             .filter(
                 each ->
@@ -151,6 +193,7 @@ final class Repairer {
       return;
     }
     busy.add(peer);
+    pace.spend(isAwaited() ? 0 : ranges.stream().mapToLong(Message.Range::length).sum());
     partition.repairAgainAtMillis = store.clock.millis() + HEDGE_MILLIS;
     peer.fetchBytes(
         partition.run.name,
@@ -191,12 +234,11 @@ final class Repairer {
       Message.Holding offer = lacking.values().iterator().next();
       long history = offer.history();
       lacking.remove(history);
-      long from = partition.coverage.firstMissing(history, offer.start());
-      long to = Math.min(offer.length(), partition.coverage.nextStart(history, from));
-      if (from < to) {
+      Extent hole = partition.coverage.firstLacking(offer);
+      if (hole != null) {
         lacking.put(history, offer);
-        int length = (int) Math.min(to - from, Math.max(most, limits.blockBytes()));
-        ranges.add(new Message.Range(history, from, length));
+        int length = (int) Math.min(hole.to() - hole.from(), Math.max(most, limits.blockBytes()));
+        ranges.add(new Message.Range(history, hole.from(), length));
         bytes += length;
       }
     }
@@ -225,6 +267,13 @@ final class Repairer {
         .toList();
   }
 
+  private static long countLacking(Coverage own, Message.Holding offer) {
+    return own.countMissing(offer.history(), offer.start(), offer.length())
+        + offer.behindHoles().stream()
+            .mapToLong(each -> own.countMissing(offer.history(), each.from(), each.to()))
+            .sum();
+  }
+
   Missing missing() {
     int histories = 0;
     long bytes = 0;
@@ -236,9 +285,7 @@ final class Repairer {
           Offers.OfPartition offers = peer.offers.byPartition().get(partition);
           for (Message.Holding offer :
               offers == null ? List.<Message.Holding>of() : offers.lacking.values()) {
-            long lacked =
-                offer.length() - partition.coverage.firstMissing(offer.history(), offer.start());
-            missing.merge(offer.history(), Math.max(0, lacked), Math::max);
+            missing.merge(offer.history(), countLacking(partition.coverage, offer), Math::max);
           }
         }
         partition.coverage.withHoles().forEach(history -> missing.putIfAbsent(history, 0L));

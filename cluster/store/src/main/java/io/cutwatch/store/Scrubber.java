@@ -12,17 +12,17 @@ final class Scrubber {
   record Turn(Partition partition, Segment segment) {}
 
   private static final long PASS_SPACING_MILLIS = 6 * 3_600_000L;
-  private static final int BYTES_PER_MILLI = 32 << 10;
 
   private final StoreCatalog catalog;
   private final Clock clock;
+  private final Pace pace;
   private final Queue<Turn> remaining = new ArrayDeque<>();
   private long nextPassAtMillis;
-  private long nextTurnAtMillis;
 
   Scrubber(StoreCatalog catalog, Clock clock) {
     this.catalog = catalog;
     this.clock = clock;
+    pace = new Pace(clock);
   }
 
   /** The segment to read now, if any. It may have gone meanwhile. */
@@ -34,9 +34,9 @@ final class Scrubber {
         partition.segments.all().forEach(segment -> remaining.add(new Turn(partition, segment)));
       }
     }
-    Turn turn = now >= nextTurnAtMillis ? remaining.poll() : null;
+    Turn turn = pace.isDue() ? remaining.poll() : null;
     if (turn != null) {
-      nextTurnAtMillis = now + turn.segment().bytes() / BYTES_PER_MILLI;
+      pace.spend(turn.segment().bytes());
     }
     return turn;
   }

@@ -106,7 +106,7 @@ public final class Store {
             disk, world.workers().apply("files"), clock, catalog, log, limits, this::flush);
     reader = world.workers().apply("reads");
     transposer = world.workers().apply("transposer");
-    repairer = new Repairer(this, world.dialer(), limits);
+    repairer = new Repairer(this, world.dialer(), disk, limits);
     shippers = new Shippers(this);
     surplus = new Surplus(this, limits.surplusMillis());
     fetched = new FetchedBytes(disk, world.workers().apply("fetched"), clock);
@@ -214,7 +214,7 @@ public final class Store {
         // Pages that it held only for its mirror may now need its word.
         stream.kept = stream.partition.belongsHere ? stream.next() : stream.kept;
         log.offer(stream, 0);
-        stream.recount(catalog.placement().quorum());
+        stream.recount();
       }
     }
     if (last != null && last.epoch() != next.epoch()) {
@@ -225,7 +225,12 @@ public final class Store {
 
   private void publishStanding() {
     if (view != null) {
-      account.publish(view.epoch(), catalog.ownGroups(), isStaying() || accountsForAll());
+      account.publish(
+          new StoreAccount.Standing(
+              view.epoch(),
+              catalog.ownGroups(),
+              isStaying() || accountsForAll(),
+              repairer.silentMillis(view.members())));
     }
   }
 
@@ -272,6 +277,7 @@ public final class Store {
       kept(name, (same, history, length, alive) -> mirror.coverage.add(history, 0, length, alive));
     }
     run.mirror = mirror;
+    run.partitions.values().forEach(Partition::retellMirror);
     if (mirror != null) {
       mirror.coverage.report(name, growth);
     }
@@ -345,6 +351,9 @@ public final class Store {
       stretch.pages().get(i).check(stream.id.group());
     }
     log.offer(stream, stream.accept(stretch, keep));
+    if (keep && !stream.partition.belongsHere) {
+      surplus.standingIn(stream.id.group());
+    }
   }
 
   private void synced(List<Stream> streams) {
@@ -353,7 +362,7 @@ public final class Store {
       followers.get(i).synced(streams);
     }
     for (int i = 0; i < streams.size(); i++) {
-      streams.get(i).recount(catalog.placement().quorum());
+      streams.get(i).recount();
     }
     shippers.synced();
     flush();
@@ -478,19 +487,15 @@ public final class Store {
         || offset + length > mirror.coverage.firstMissing(history, 0)) {
       return null;
     }
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
-    thread.execute(
-        () -> {
-          if (run.deleted) {
-            result.completeExceptionally(new IOException("run " + name + " has been deleted"));
-          } else {
-            Partition partition = catalog.partition(name, Placement.groupOf(history));
-            new RemoteRead(
-                    this, partition, mirror, new Message.Range(history, offset, length), result)
-                .askNext();
-          }
-        });
-    return result;
+    return CompletableFuture.completedFuture(Placement.groupOf(history))
+        .thenComposeAsync(
+            group ->
+                run.deleted
+                    ? CompletableFuture.failedFuture(
+                        new IOException("run " + name + " has been deleted"))
+                    : new JoinedRead(this, catalog.partition(name, group), mirror, history)
+                        .read(offset, offset + length),
+            thread);
   }
 
   public StoreStatus status() {
@@ -511,7 +516,7 @@ public final class Store {
         histories,
         missing.histories(),
         missing.bytes(),
-        new StoreStatus.Share(catalog.ownGroups(), missing.lacks()),
+        new StoreStatus.Share(catalog.ownGroups(), missing.lacks(), catalog.storedGroups()),
         problem,
         blindSpots,
         shippers.status());

@@ -22,8 +22,10 @@ public final class StoreAccount {
    *
    * @param groups those that belong on it in this epoch
    * @param mayRecord its {@link #lengths} cover all that a leave of this epoch must get from it
+   * @param silentMillis for how long it has had no link to each member that it has none to
    */
-  public record Standing(long epoch, Set<Integer> groups, boolean mayRecord) {}
+  public record Standing(
+      long epoch, Set<Integer> groups, boolean mayRecord, Map<String, Long> silentMillis) {}
 
   private final StoreCatalog catalog;
   private final FileKeeper files;
@@ -36,8 +38,8 @@ public final class StoreAccount {
     this.clock = clock;
   }
 
-  void publish(long epoch, Set<Integer> groups, boolean mayRecord) {
-    standing = new Standing(epoch, groups, mayRecord);
+  void publish(Standing latest) {
+    standing = latest;
   }
 
   /** Null before the store's first view. */
@@ -61,12 +63,15 @@ public final class StoreAccount {
         }
       }
     }
-    for (Partition partition : partitionsOf(run)) {
-      for (Copy copy : partition.copies()) {
-        raise(lengths, new HistoryLength(copy.history(), copy.length(), copy.end()));
-      }
+    for (Copy copy : copies(run)) {
+      raise(lengths, new HistoryLength(copy.history(), copy.length(), copy.end()));
     }
     return List.copyOf(lengths.values());
+  }
+
+  /** All that it can serve of a run. */
+  public List<Copy> copies(String run) {
+    return partitionsOf(run).stream().flatMap(each -> each.copies().stream()).toList();
   }
 
   private static void raise(Map<Long, HistoryLength> lengths, HistoryLength length) {
@@ -96,7 +101,7 @@ public final class StoreAccount {
     if (unread == 0) {
       return 0;
     }
-    partition.readBack.want(clock.millis());
+    partition.readBack.wantUrgently(clock.millis());
     long missing = partition.coverage.countMissing(history, start, length);
     if (missing == 0 && !partition.hasFiled(history, length)) {
       files.fileSoon();

@@ -8,6 +8,7 @@ import io.cutwatch.store.partitions.DirectoryCache;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.store.partitions.SetAside;
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.Placement;
@@ -44,6 +45,8 @@ public final class StoreCatalog {
   private final Map<StreamId, Stream> streams = new LinkedHashMap<>();
   private final Set<String> deletedRuns = new HashSet<>();
   private Set<Integer> ownGroups = Set.of();
+  private Set<Integer> inheritedGroups = Set.of();
+  private @Nullable Address address;
   private Placement placement = new Placement(List.of());
 
   StoreCatalog(String member, Disk disk, StoreLimits limits) {
@@ -76,8 +79,25 @@ public final class StoreCatalog {
     return placement;
   }
 
+  /** Where this store listens, if it is a member. */
+  @Nullable Address address() {
+    return address;
+  }
+
   Set<Integer> ownGroups() {
     return ownGroups;
+  }
+
+  Set<Integer> storedGroups() {
+    return partitions.stream()
+        .filter(each -> each.recent.bytes() > 0 || !each.segments.all().isEmpty())
+        .map(each -> each.group)
+        .collect(Collectors.toSet());
+  }
+
+  /** Those that belong here only while some node is absent. */
+  Set<Integer> inheritedGroups() {
+    return inheritedGroups;
   }
 
   /** The run must not be deleted. */
@@ -114,10 +134,16 @@ public final class StoreCatalog {
 
   void setMembers(List<ClusterView.Member> members) {
     placement = new Placement(members);
+    address = placement.storeOf(member);
     ownGroups =
         IntStream.range(0, Placement.GROUPS)
             .filter(group -> placement.belongsOn(member, group))
             .boxed()
+            .collect(Collectors.toUnmodifiableSet());
+    var allPresent = new Placement(members.stream().map(ClusterView.Member::present).toList());
+    inheritedGroups =
+        ownGroups.stream()
+            .filter(group -> !allPresent.belongsOn(member, group))
             .collect(Collectors.toUnmodifiableSet());
     partitions.forEach(
         partition -> partition.belongsHere = placement.belongsOn(member, partition.group));
@@ -136,7 +162,7 @@ public final class StoreCatalog {
             partition.coverage.add(history, 0, start, 0);
             partition.trimmed = true;
             if (mirror != null) {
-              mirror.raise(history, start, 0);
+              mirror.raise(history, start, 0, List.of());
             }
           }
         });

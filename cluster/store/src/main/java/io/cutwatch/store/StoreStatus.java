@@ -26,9 +26,11 @@ public record StoreStatus(
     List<Host> hosts) {
   /**
    * The groups that belong on a store, and their histories of which it knows bytes to be missing.
+   *
+   * @param stored the groups of which it has bytes, wherever they belong
    */
-  public record Share(Set<Integer> groups, List<Lack> lacks) {
-    public static final Share NONE = new Share(Set.of(), List.of());
+  public record Share(Set<Integer> groups, List<Lack> lacks, Set<Integer> stored) {
+    public static final Share NONE = new Share(Set.of(), List.of(), Set.of());
   }
 
   /**

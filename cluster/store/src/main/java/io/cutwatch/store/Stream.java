@@ -3,6 +3,7 @@ package io.cutwatch.store;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Page;
+import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import java.util.ArrayList;
@@ -149,15 +150,21 @@ final class Stream {
     return claims.stream().filter(claim -> claim.peer == peer).mapToLong(claim -> claim.held).sum();
   }
 
-  /** Confirms what enough stores hold, this one included. */
-  void recount(int quorum) {
-    long longest = synced;
-    long second = quorum == 1 && partition.belongsHere ? synced : 0;
+  /** Confirms what two stores hold that are apart, this one included. */
+  void recount() {
+    Placement placement = catalog.placement();
+    long upTo = placement.quorum() == 1 && partition.belongsHere ? synced : 0;
     for (int i = 0; i < claims.size(); i++) {
-      second = Math.max(second, Math.min(longest, claims.get(i).held));
-      longest = Math.max(longest, claims.get(i).held);
+      Claim claim = claims.get(i);
+      long other = placement.areApart(catalog.address(), claim.peer.address) ? synced : 0;
+      for (int j = 0; j < i; j++) {
+        if (placement.areApart(claims.get(j).peer.address, claim.peer.address)) {
+          other = Math.max(other, claims.get(j).held);
+        }
+      }
+      upTo = Math.max(upTo, Math.min(claim.held, other));
     }
-    confirm(second);
+    confirm(upTo);
   }
 
   void confirm(long upTo) {

@@ -5,8 +5,8 @@
  *   <li>{@code StoreServer} gives the {@code Store} a thread, a disk and a network.
  *   <li>Writing: a {@code ShipperSession} brings the pages of a {@code Stream}, and the {@code
  *       WriteAheadLog} syncs them. Confirmed pages go to {@code partitions}.
- *   <li>Reading: a checker reads a {@code mirror}, and a {@code RemoteRead} fetches what is
- *       elsewhere.
+ *   <li>Reading: a checker reads a {@code mirror}, and a {@code JoinedRead} fetches what is
+ *       elsewhere, with a {@code RemoteRead} for each store.
  *   <li>Upkeep: {@code Recovery} at a start, the {@code Repairer} for missing bytes, the {@code
  *       Scrubber} for damage, and {@code Surplus} for copies that belong elsewhere.
  * </ul>

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.store.SteppedStore.TestLink;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
@@ -129,7 +130,7 @@ class LeavingTest {
   private static List<Long> verifiedLengths(TestLink link) {
     return link.sent(Message.Holdings.class).stream()
         .flatMap(each -> each.holdings().stream())
-        .map(Message.Holding::verified)
+        .map(holding -> Extent.firstMissing(holding.verified(), 0))
         .toList();
   }
 

@@ -8,6 +8,7 @@ import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
@@ -53,7 +54,7 @@ class LostRunsTest {
     try (var node = new SteppedStore(new CountingDisk(directory), LIMITS, "b")) {
       var stream = new StreamId("new", Placement.groupOf(HISTORY), 7);
       var positions = new Message.Positions(List.of(new Message.Position(stream, 2, 1)));
-      var holding = new Message.Holding(HISTORY, 0, 10, 0, 0);
+      var holding = new Message.Holding(HISTORY, 0, 10, 0);
       node.fromPeer("b", positions);
       node.fromPeer("b", new Message.Holdings("new", stream.group(), List.of(holding)));
       node.ticks(10);
@@ -103,7 +104,7 @@ class LostRunsTest {
       node.store.untrimBeyond("kept", Map.of(HISTORY, 20L));
 
       assertThat(node.store.copies("kept"))
-          .containsExactly(new Copy(HISTORY, 20, List.of(new Copy.Part(50, 60))));
+          .containsExactly(new Copy(HISTORY, 20, List.of(new Extent(50, 60))));
     }
   }
 
@@ -148,7 +149,7 @@ class LostRunsTest {
       node.ticks(10);
 
       assertThat(node.store.copies("kept"))
-          .containsExactly(new Copy(HISTORY, 0, List.of(new Copy.Part(5, 10))));
+          .containsExactly(new Copy(HISTORY, 0, List.of(new Extent(5, 10))));
     }
   }
 

@@ -135,7 +135,7 @@ class ReadErrorTest {
     meetTheError();
     assertThat(node.store.status().missingCopies()).isEqualTo(1);
 
-    var holding = new Message.Holding(HISTORY, 0, length, 0, 0);
+    var holding = new Message.Holding(HISTORY, 0, length, 0);
     node.fromPeer("b", new Message.Holdings(RUN, GROUP, List.of(holding)));
     node.ticks(4);
     Message.FetchBytes fetch = node.linkTo("b").sent(Message.FetchBytes.class).get(0);

@@ -123,7 +123,7 @@ class StoreTest {
     node.ticks(5);
     assertThat(node.store.status().blindSpots().unheard()).as("other members").isEqualTo(peer);
 
-    var holding = new Message.Holding(HISTORY, 0, 60, 0, 9);
+    var holding = new Message.Holding(HISTORY, 0, 60, 9);
     node.fromPeer("b", new Message.Holdings(RUN, STREAM.group(), List.of(holding)));
     node.fromPeer("b", new Message.AllTold(placement));
     for (int tick = 0; tick < 5; tick++) {
@@ -145,7 +145,7 @@ class StoreTest {
     assertThat(node.growth).isEmpty();
     assertThat(node.store.status().missingCopies()).isEqualTo(1);
 
-    var holding = new Message.Holding(HISTORY, 0, 60, 0, 9);
+    var holding = new Message.Holding(HISTORY, 0, 60, 9);
     node.fromPeer("b", new Message.Holdings(RUN, STREAM.group(), List.of(holding)));
     node.ticks(3);
     Message.FetchBytes fetch = node.linkTo("b").sent(Message.FetchBytes.class).get(0);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.store.partitions.Partition;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
@@ -40,7 +41,8 @@ class SurplusTest {
             new Message.Follow(
                 owners.get(i), placement.fingerprint(), List.of(), List.of(), List.of());
         node.store.accept(new SteppedStore.TestLink()).received(follow);
-        var holding = new Message.Holding(history, 0, LENGTH, i < ownersWithIt ? LENGTH : 0, 0);
+        var verified = List.of(new Extent(0, i < ownersWithIt ? LENGTH : 0));
+        var holding = new Message.Holding(history, 0, LENGTH, 0, List.of(), verified);
         node.fromPeer(owners.get(i), new Message.Holdings(RUN, group, List.of(holding)));
       }
       node.disk.full = () -> full;

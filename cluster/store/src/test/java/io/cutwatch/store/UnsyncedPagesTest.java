@@ -179,7 +179,7 @@ class UnsyncedPagesTest {
   }
 
   private void assertMissingUpTo(long length) {
-    var holding = new Message.Holding(HISTORY, 0, length, 0, 0);
+    var holding = new Message.Holding(HISTORY, 0, length, 0);
     node.fromPeer("b", new Message.Holdings(RUN, GROUP, List.of(holding)));
     node.ticks(4);
     assertThat(node.store.status().missingBytes()).isEqualTo(10);

@@ -2,10 +2,35 @@ package io.cutwatch.api;
 
 import io.cutwatch.model.Clocks;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's health as one node sees it. It is advice for people, and decides no verdict. */
-public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
+public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placement placement) {
+  /**
+   * Where the copies are.
+   *
+   * @param zones the nodes of each zone that is named
+   * @param absent nodes that have been silent for so long that others hold their copies
+   * @param groups those that have history
+   * @param survivesZoneLoss null if no node names a zone
+   * @param zoneRisks why it would not, in plain words
+   */
+  public record Placement(
+      Map<String, List<String>> zones,
+      List<String> absent,
+      List<Group> groups,
+      @Nullable Boolean survivesZoneLoss,
+      List<String> zoneRisks) {}
+
+  /**
+   * Histories that are kept together.
+   *
+   * @param holders the nodes on which they belong
+   * @param standIns other nodes that have some of their bytes, until the holders have taken those
+   */
+  public record Group(int group, List<String> holders, List<String> standIns) {}
+
   /**
    * A member of the cluster. One that is not {@code up} has 0 for every figure.
    *
@@ -127,5 +152,5 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs) {
    */
   @SuppressWarnings("JavaLangClash") // Always written Status.Process.
   public record Process(
-      String name, String history, long confirmedBytes, @Nullable Long lagMillis) {}
+      String name, String history, int group, long confirmedBytes, @Nullable Long lagMillis) {}
 }

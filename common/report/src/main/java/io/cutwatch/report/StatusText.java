@@ -22,6 +22,7 @@ public final class StatusText {
 
   public static String of(Status status) {
     StringBuilder text = new StringBuilder(nodes(status.nodes()));
+    text.append(placement(status.placement()));
     text.append('\n').append(hosts(status.hosts()));
     for (Status.Run run : status.runs()) {
       text.append("\nRun " + SafeText.of(run.name()) + (run.finished() ? " (finished)\n" : "\n"))
@@ -61,6 +62,25 @@ public final class StatusText {
           String.join("; ", node.problems()));
     }
     return table.text("");
+  }
+
+  private static String placement(Status.Placement placement) {
+    StringBuilder text = new StringBuilder();
+    placement
+        .zones()
+        .forEach(
+            (zone, nodes) -> text.append("Zone " + zone + ": " + String.join(" ", nodes) + "\n"));
+    if (!placement.zoneRisks().isEmpty()) {
+      text.append("The cluster WOULD NOT SURVIVE the loss of a zone:\n");
+      placement.zoneRisks().forEach(risk -> text.append("  " + risk + "\n"));
+    } else if (!placement.zones().isEmpty()) {
+      text.append("The layout survives the loss of any one zone.\n");
+    }
+    if (!placement.absent().isEmpty()) {
+      text.append(
+          "Absent, so others hold their copies: " + String.join(" ", placement.absent()) + "\n");
+    }
+    return text.isEmpty() ? "" : "\n" + text;
   }
 
   private static String fullIn(@Nullable Long seconds) {

@@ -38,15 +38,20 @@ public record ClusterView(
    * A node, and where its store listens.
    *
    * @param leaving no group belongs on it any more, but the others still fetch from it
+   * @param absent it has been silent for so long that its groups belong on others for now
    * @param zone its failure domain, or empty
    */
-  public record Member(String id, Address store, boolean leaving, String zone) {
+  public record Member(String id, Address store, boolean leaving, boolean absent, String zone) {
     public Member(String id, Address store, boolean leaving) {
-      this(id, store, leaving, "");
+      this(id, store, leaving, false, "");
     }
 
     public Member(String id, Address store) {
       this(id, store, false);
+    }
+
+    public Member present() {
+      return new Member(id, store, leaving, false, zone);
     }
   }
 

@@ -174,11 +174,27 @@ public sealed interface Message {
    *
    * @param start the bytes before this are trimmed
    * @param length it can serve all from the start to here; this can fall
-   * @param verified and has read all to here back from its segments; 0 unless the group is among
-   *     the surplus ones of the follower
    * @param aliveMicros a wall time at which the process was alive with no longer a history, or 0
+   * @param behindHoles what else it can serve, in order. A stand-in has nothing but these
+   * @param verified what it has read back from its segments; none unless the group is among the
+   *     surplus ones of the follower
    */
-  record Holding(long history, long start, long length, long verified, long aliveMicros) {}
+  record Holding(
+      long history,
+      long start,
+      long length,
+      long aliveMicros,
+      List<Extent> behindHoles,
+      List<Extent> verified) {
+    public Holding(long history, long start, long length, long aliveMicros) {
+      this(history, start, length, aliveMicros, List.of(), List.of());
+    }
+
+    /** The first offset from this one on that the store neither has nor has trimmed. */
+    public long firstMissing(long offset) {
+      return Extent.firstMissing(behindHoles, Math.max(offset, length));
+    }
+  }
 
   /** Some bytes of a history. */
   record Range(long history, long offset, int length) {}

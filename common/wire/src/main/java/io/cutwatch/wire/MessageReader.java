@@ -133,7 +133,17 @@ public final class MessageReader {
   }
 
   private Message.Holding holding() {
-    return new Message.Holding(history(), in.length(), in.length(), in.length(), micros());
+    return new Message.Holding(
+        history(),
+        in.length(),
+        in.length(),
+        micros(),
+        in.list(this::extent),
+        in.list(this::extent));
+  }
+
+  private Extent extent() {
+    return new Extent(in.length(), in.length());
   }
 
   private Message.Range range() {
@@ -142,7 +152,7 @@ public final class MessageReader {
 
   private ClusterView.Member member() {
     return new ClusterView.Member(
-        in.text(), new Address(in.text(), in.upTo(MAX_PORT)), in.flag(), in.text());
+        in.text(), new Address(in.text(), in.upTo(MAX_PORT)), in.flag(), in.flag(), in.text());
   }
 
   private ClusterView.Run run() {

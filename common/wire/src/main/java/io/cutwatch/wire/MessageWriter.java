@@ -79,8 +79,13 @@ public final class MessageWriter {
 
   private void holding(Message.Holding holding) {
     out.number(holding.history()).number(holding.start());
-    out.number(holding.length()).number(holding.verified());
+    out.number(holding.length());
     micros(holding.aliveMicros());
+    out.list(holding.behindHoles(), this::extent).list(holding.verified(), this::extent);
+  }
+
+  private void extent(Extent extent) {
+    out.number(extent.from()).number(extent.to());
   }
 
   private void view(ClusterView view) {
@@ -91,7 +96,7 @@ public final class MessageWriter {
 
   private void member(ClusterView.Member member) {
     out.text(member.id()).text(member.store().host()).number(member.store().port());
-    out.flag(member.leaving()).text(member.zone());
+    out.flag(member.leaving()).flag(member.absent()).text(member.zone());
   }
 
   private void run(ClusterView.Run run) {

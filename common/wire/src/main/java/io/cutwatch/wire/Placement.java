@@ -1,19 +1,23 @@
 package io.cutwatch.wire;
 
+import static java.util.function.Predicate.not;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which stores keep a history, by rendezvous hashing of its group. It goes by address, so a node
- * that comes back under a new id moves no copies. Thread-safe.
+ * Which stores keep a history, by rendezvous hashing of its group, and in different zones where it
+ * can. It goes by address, so a node that comes back under a new id moves no copies. Thread-safe.
  */
 public final class Placement {
   public static final int COPIES = 3;
@@ -30,13 +34,29 @@ public final class Placement {
   private final List<Address> stores;
   private final List<Address> staying;
   private final Map<String, Address> storesByMember = new HashMap<>();
+  private final Set<Address> absent = new HashSet<>();
+  private final Map<Address, String> namedZones = new HashMap<>();
+  private final boolean spansZones;
+  private final AtomicReferenceArray<List<Address>> rankings = new AtomicReferenceArray<>(GROUPS);
   private final AtomicReferenceArray<List<Address>> byGroup = new AtomicReferenceArray<>(GROUPS);
 
   public Placement(List<ClusterView.Member> members) {
     this.members = members;
-    members.forEach(member -> storesByMember.put(member.id(), member.store()));
+    for (ClusterView.Member member : members) {
+      storesByMember.put(member.id(), member.store());
+      if (member.absent()) {
+        absent.add(member.store());
+      }
+      if (!member.zone().isEmpty()) {
+        namedZones.put(member.store(), member.zone());
+      }
+    }
     stores = sortedStores(members.stream());
     staying = sortedStores(members.stream().filter(member -> !member.leaving()));
+    spansZones =
+        !namedZones.isEmpty()
+            && staying.stream().filter(not(absent::contains)).map(this::zoneOf).distinct().count()
+                >= COPIES;
   }
 
   private static List<Address> sortedStores(Stream<ClusterView.Member> members) {
@@ -62,9 +82,8 @@ public final class Placement {
     return stores;
   }
 
-  /** Those of the members that are not leaving. */
-  public List<Address> staying() {
-    return staying;
+  public boolean hasLeaver() {
+    return staying.size() < stores.size();
   }
 
   /** How many stores must have synced a byte for it to be confirmed. */
@@ -76,10 +95,29 @@ public final class Placement {
     return stayingMembers == 1 ? 1 : 2;
   }
 
+  /**
+   * Whether two different stores confirm a byte together. While there is a zone for each copy, two
+   * of one zone do not.
+   */
+  public boolean areApart(@Nullable Address one, Address other) {
+    String zone = spansZones ? namedZones.get(one) : null;
+    return zone == null || !zone.equals(namedZones.get(other));
+  }
+
+  /** A store that names no zone has one to itself. No zone's name has a colon. */
+  private String zoneOf(Address store) {
+    String named = namedZones.get(store);
+    return named == null ? store.toString() : named;
+  }
+
   /** The same on all nodes that see the same members, and different otherwise. */
   public long fingerprint() {
     return members.stream()
-        .mapToLong(member -> score(member.store(), Objects.hash(member.id(), member.leaving())))
+        .mapToLong(
+            member ->
+                score(
+                    member.store(),
+                    Objects.hash(member.id(), member.leaving(), member.absent(), member.zone())))
         .sum();
   }
 
@@ -103,12 +141,52 @@ public final class Placement {
     return storesOfGroup(groupOf(history));
   }
 
+  /** The group's holders. An absent store is one only if there would be too few without it. */
   public List<Address> storesOfGroup(int group) {
     List<Address> found = byGroup.get(group);
     if (found == null) {
-      Comparator<Address> byScore = Comparator.comparingLong(store -> score(store, group));
-      found = staying.stream().sorted(byScore.reversed()).limit(COPIES).toList();
+      found =
+          Stream.concat(choose(group, not(absent::contains)).stream(), ranking(group).stream())
+              .distinct()
+              .limit(COPIES)
+              .toList();
       byGroup.set(group, found);
+    }
+    return found;
+  }
+
+  /**
+   * Up to three usable stores for a group: the best of each zone, and then the best of the rest.
+   * Those that are not its holders are their stand-ins.
+   */
+  public List<Address> choose(int group, Predicate<Address> usable) {
+    Set<String> zones = new HashSet<>();
+    List<Address> chosen = new ArrayList<>(COPIES);
+    for (Address store : ranking(group)) {
+      if (chosen.size() < COPIES
+          && !absent.contains(store)
+          && !zones.contains(zoneOf(store))
+          && usable.test(store)) {
+        zones.add(zoneOf(store));
+        chosen.add(store);
+      }
+    }
+    for (Address store : ranking(group)) {
+      if (chosen.size() < COPIES && !chosen.contains(store) && usable.test(store)) {
+        chosen.add(store);
+      }
+    }
+    return chosen;
+  }
+
+  /** All stores that stay, the best for a group first, and the absent ones last. */
+  public List<Address> ranking(int group) {
+    List<Address> found = rankings.get(group);
+    if (found == null) {
+      Comparator<Address> byScore = Comparator.comparingLong(store -> score(store, group));
+      Comparator<Address> presentFirst = Comparator.comparing(absent::contains);
+      found = staying.stream().sorted(presentFirst.thenComparing(byScore.reversed())).toList();
+      rankings.set(group, found);
     }
     return found;
   }
@@ -120,19 +198,17 @@ public final class Placement {
 
   /**
    * Which of a history's stores should have its news at every tick: all that mirror its run, and
-   * then the best ranked, to make two. Who decides otherwise costs only time.
+   * then the best ranked, to make two that are apart. Who decides otherwise costs only time.
    *
    * @param working those that can take it, in the order of their rank
    */
-  public static <T> List<T> prompt(List<T> working, Predicate<T> mirrors) {
-    List<T> prompt = new ArrayList<>(COPIES);
-    for (T store : working) {
-      if (mirrors.test(store)) {
-        prompt.add(store);
-      }
-    }
-    for (T store : working) {
-      if (prompt.size() < PROMPT_COPIES && !prompt.contains(store)) {
+  public List<Address> prompt(List<Address> working, Predicate<Address> mirrors) {
+    List<Address> prompt = new ArrayList<>(working.stream().filter(mirrors).toList());
+    for (Address store : working) {
+      if (prompt.isEmpty()
+          || (!prompt.contains(store)
+              && areApart(prompt.get(0), store)
+              && prompt.stream().skip(1).noneMatch(other -> areApart(prompt.get(0), other)))) {
         prompt.add(store);
       }
     }

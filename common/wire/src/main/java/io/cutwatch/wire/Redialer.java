@@ -21,6 +21,7 @@ public final class Redialer<T extends DialledLink> {
   private final class Entry {
     T link;
     long waitMillis;
+    long upAtMillis = clock.millis();
     long dialAtMillis = NOT_WAITING;
 
     Entry(Address address) {
@@ -28,6 +29,7 @@ public final class Redialer<T extends DialledLink> {
     }
 
     void redialIfDue() {
+      upAtMillis = link.isUp() ? clock.millis() : upAtMillis;
       if (link.isClosed() && dialAtMillis == NOT_WAITING) {
         long doubled = Math.min(MAX_WAIT_MILLIS, 2 * waitMillis);
         waitMillis = Math.max(FIRST_WAIT_MILLIS, link.wasAnswered() ? 0 : doubled);
@@ -72,6 +74,18 @@ public final class Redialer<T extends DialledLink> {
   /** The latest link to each address, whether or not it is up. */
   public List<T> links() {
     return links;
+  }
+
+  /** For how long an address has been wanted, with no link to it up. */
+  public long downMillis(Address address) {
+    Entry entry = entries.get(address);
+    return entry == null || entry.link.isUp() ? 0 : clock.millis() - entry.upAtMillis;
+  }
+
+  /** Whether a link to an address has ended or was refused, and none has come up since. */
+  public boolean hasFailed(Address address) {
+    Entry entry = entries.get(address);
+    return entry != null && !entry.link.isUp() && (entry.link.isClosed() || entry.waitMillis > 0);
   }
 
   /** The link to an address, if it is up. */

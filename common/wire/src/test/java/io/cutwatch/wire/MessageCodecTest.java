@@ -37,7 +37,8 @@ class MessageCodecTest {
                   "cluster",
                   9,
                   4,
-                  List.of(new ClusterView.Member("n1", new Address("[::1]", 7001), true, "east")),
+                  List.of(
+                      new ClusterView.Member("n1", new Address("[::1]", 7001), true, true, "east")),
                   List.of(
                       new ClusterView.Run(
                           "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST), 5, 3)),
@@ -49,8 +50,14 @@ class MessageCodecTest {
               "a",
               1,
               List.of(
-                  new Message.Holding((1L << 48) - 1, 10, 200, 90, NOW),
-                  new Message.Holding(2, 0, 5, 0, 0))),
+                  new Message.Holding(
+                      (1L << 48) - 1,
+                      10,
+                      200,
+                      NOW,
+                      List.of(new Extent(300, 400), new Extent(500, 1L << 40)),
+                      List.of(new Extent(0, 90))),
+                  new Message.Holding(2, 0, 5, 0))),
           new Message.AllTold(-7),
           new Message.FetchBytes(1, "a", List.of(new Message.Range(1, 5, 100))),
           new Message.Bytes(1, PAGE),

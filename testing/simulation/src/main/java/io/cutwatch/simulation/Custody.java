@@ -48,6 +48,7 @@ final class Custody {
   private int leastQuorum = Placement.PROMPT_COPIES;
   private Set<String> unheardHosts = Set.of();
   private boolean anyRemoved;
+  private long leastZones = Long.MAX_VALUE;
 
   Custody(World world) {
     this.world = world;
@@ -56,6 +57,11 @@ final class Custody {
   /** The fewest copies at which a byte may have been confirmed or handed over. */
   int leastQuorum() {
     return Math.min(leastQuorum, quorum());
+  }
+
+  /** Whether each copy has always had a zone to itself. */
+  boolean alwaysSpannedZones() {
+    return leastZones >= Placement.COPIES && world.ledger.presentZones() >= Placement.COPIES;
   }
 
   void aboutToDamage(SimulatedNode node) {
@@ -101,6 +107,7 @@ final class Custody {
     members = world.ledger.members();
     memberNodes = world.ledger.memberNodes();
     leastQuorum = leastQuorum();
+    leastZones = Math.min(leastZones, world.ledger.presentZones());
     for (SimulatedNode node : before) {
       if (!memberNodes.contains(node)) {
         anyRemoved = true;

@@ -32,5 +32,8 @@ enum PlantedBug {
   HOSTS_REPORT_NOTHING,
 
   /** What is given up is worked out without one of the nodes that answer. */
-  SURVEY_SKIPS_A_NODE
+  SURVEY_SKIPS_A_NODE,
+
+  /** The ledger is not told the nodes' zones, so two stores of one zone confirm bytes. */
+  ZONES_IGNORED
 }

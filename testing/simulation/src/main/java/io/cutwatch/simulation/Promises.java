@@ -9,10 +9,12 @@ import io.cutwatch.oracle.Match;
 import io.cutwatch.properties.Judge;
 import io.cutwatch.store.Store;
 import io.cutwatch.store.StoreStatus;
+import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Placement;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,11 +57,6 @@ final class Promises {
 
   void historyLost() {
     historyLost = true;
-  }
-
-  /** How many undamaged disks must have each confirmed byte. */
-  int copiesOwed() {
-    return world.custody.leastQuorum() - damagedNodes.size();
   }
 
   /**
@@ -111,18 +108,26 @@ final class Promises {
             World.RUN, (run, history, length, alive) -> checkGrowth(history, length, alive));
       }
     }
-    List<Store> survivors = new ArrayList<>();
+    // While each copy has a zone to itself, all the disks of a zone count as one.
+    boolean byZone = world.custody.alwaysSpannedZones();
+    Map<String, List<Store>> survivors = new HashMap<>();
+    Set<String> harmed = new HashSet<>();
     for (SimulatedNode node : world.nodes) {
       Store recovered = Autopsy.recover(node.disk.afterPowerLoss(), world);
       // Whatever a damaged disk can still serve must be right too.
-      world.spools.values().forEach(spool -> copies(List.of(recovered), spool));
-      if (!isDamaged(node)) {
-        survivors.add(recovered);
+      world.spools.values().forEach(spool -> copies(List.of(List.of(recovered)), spool));
+      String unit = byZone ? node.zone : node.name;
+      survivors.computeIfAbsent(unit, none -> new ArrayList<>()).add(recovered);
+      if (isDamaged(node)) {
+        harmed.add(unit);
       }
     }
+    survivors.keySet().removeAll(harmed);
     for (FakeSpool spool : world.spools.values()) {
-      long copies = copies(survivors, spool);
-      require(copies >= copiesOwed(), "confirmed bytes are safe on only " + copies + " disks");
+      long copies = copies(survivors.values(), spool);
+      require(
+          copies >= world.custody.leastQuorum() - harmed.size(),
+          "confirmed bytes are safe on only " + copies + (byZone ? " zones" : " disks"));
     }
   }
 
@@ -172,6 +177,9 @@ final class Promises {
         .anyMatch(node -> node.gone || world.ledger.isLeaving(node))) {
       return "a leave has not ended: " + world.ledger.state().handover();
     }
+    if (world.ledger.members().stream().anyMatch(ClusterView.Member::absent)) {
+      return "a node that runs is absent";
+    }
     if (!world.ledger.run().facts().unconfirmedHosts().isEmpty()) {
       return "a host has not listed its histories";
     }
@@ -200,7 +208,7 @@ final class Promises {
         return "not all of " + spool.process() + " is confirmed";
       }
     }
-    return missingCopy();
+    return missingCopy(world.ledger.memberNodes());
   }
 
   private boolean isShipped(FakeSpool spool) {
@@ -241,9 +249,10 @@ final class Promises {
         && watch.conclusion().gaps().isEmpty() == whole;
   }
 
-  private String missingCopy() {
+  /** Which of these nodes lacks a copy or has one too many, or "" if none does. */
+  String missingCopy(List<SimulatedNode> nodes) {
     Placement placement = new Placement(world.ledger.members());
-    for (SimulatedNode node : world.ledger.memberNodes()) {
+    for (SimulatedNode node : nodes) {
       Store store = node.store();
       for (FakeSpool spool : world.spools.values()) {
         int group = Placement.groupOf(spool.history.id());
@@ -256,7 +265,7 @@ final class Promises {
                     Math.min(confirmed(spool), namedLostFrom(spool))))) {
           return node.name + " lacks its copy of " + spool.process();
         }
-        if (!placement.belongsOn(node.id, group) && hasSegment(node, group) && !hasLoss(group)) {
+        if (!placement.belongsOn(node.id, group) && hasSegment(node, group)) {
           return node.name + " keeps a surplus copy of " + spool.process();
         }
       }
@@ -276,12 +285,6 @@ final class Promises {
         > status.share().lacks().stream()
             .filter(lack -> !lack.offered() && isNamedLost(world.spool(lack.history())))
             .count();
-  }
-
-  /** Bytes behind a hole are never handed over, so their store keeps its copy of the group. */
-  private boolean hasLoss(int group) {
-    return world.spools.values().stream()
-        .anyMatch(spool -> Placement.groupOf(spool.history.id()) == group && isNamedLost(spool));
   }
 
   private static boolean hasSegment(SimulatedNode node, int group) {
@@ -310,23 +313,26 @@ final class Promises {
   }
 
   /**
-   * The fewest of these stores that any confirmed byte is on. Different bytes may be on different
-   * ones.
+   * The fewest of these sets of stores that any confirmed byte is on. Different bytes may be on
+   * different ones.
    */
-  private long copies(List<Store> stores, FakeSpool spool) {
+  private long copies(Collection<List<Store>> stores, FakeSpool spool) {
     long end = Math.min(confirmed(spool), namedLostFrom(spool));
-    List<Store> partial =
-        stores.stream().filter(store -> !serves(store, spool, start(spool), end)).toList();
+    List<List<Store>> partial =
+        stores.stream().filter(set -> !anyServes(set, spool, start(spool), end)).toList();
     int whole = stores.size() - partial.size();
     return whole
         + (whole >= Placement.PROMPT_COPIES
             ? 0
             : LongStream.range(start(spool), end)
                 .map(
-                    at ->
-                        partial.stream().filter(store -> serves(store, spool, at, at + 1)).count())
+                    at -> partial.stream().filter(set -> anyServes(set, spool, at, at + 1)).count())
                 .min()
                 .orElse(Placement.COPIES));
+  }
+
+  private boolean anyServes(List<Store> stores, FakeSpool spool, long from, long to) {
+    return stores.stream().anyMatch(store -> serves(store, spool, from, to));
   }
 
   /** A store may lack bytes, but must never serve wrong ones. */

@@ -32,7 +32,7 @@ final class Saboteur {
     random = world.random;
     victim = world.pick(world.ledger.memberNodes());
     this.operator = operator;
-    anyDiskMayFail = random.nextInt(story.isGeneral() ? 10 : 2) == 0;
+    anyDiskMayFail = random.nextInt(story == Story.CHANGING_MEMBERS ? 2 : 10) == 0;
     maxDurationMillis = 200 << random.nextInt(5);
     world.nodes.forEach(node -> machines.add(node.name));
     world.hosts.forEach(host -> machines.add(host.name));
@@ -61,6 +61,13 @@ final class Saboteur {
       faults.add(this::rebootHost);
     }
     faults.removeIf(fault -> random.nextInt(3) == 0);
+    if (story == Story.SILENT_HOLDERS) {
+      faults.addAll(List.of(this::silenceHolders, this::silenceHolders, this::loseZone));
+      if (random.nextBoolean()) {
+        faults.addAll(
+            List.of(operator::join, this::leaveUnderFire, () -> silenceAndDismiss(member())));
+      }
+    }
     if (story == Story.CHANGING_MEMBERS) {
       faults.addAll(
           List.of(
@@ -263,6 +270,55 @@ final class Saboteur {
               fault.run();
             }
           });
+    }
+  }
+
+  /** Some or all holders of a history are silent for long. Faults strike again as each returns. */
+  private void silenceHolders() {
+    List<SimulatedNode> holders =
+        new ArrayList<>(world.ledger.holdersOf(world.pick(List.copyOf(world.spools.keySet()))));
+    Collections.shuffle(holders, random);
+    for (SimulatedNode node : holders.subList(random.nextInt(holders.size()), holders.size())) {
+      world.time.after(random.nextInt(LONG_ABSENCE_MILLIS), silence(node));
+    }
+    world.time.after(random.nextInt(LONG_ABSENCE_MILLIS), this::followWithFaults);
+  }
+
+  /** Returns what ends the silence. */
+  private Runnable silence(SimulatedNode node) {
+    Life life = node.life;
+    FakeDisk disk = node.disk;
+    switch (random.nextInt(4)) {
+      case 0 -> node.kill();
+      case 1 -> node.losePower();
+      case 2 -> life.setPaused(true);
+      default -> disk.full = true;
+    }
+    world.note(node.name + (disk.full ? " is full for long" : " is silent for long"));
+    return () -> {
+      world.note(node.name + " returns");
+      life.setPaused(false);
+      disk.full = false;
+      node.start();
+      if (random.nextInt(3) == 0) {
+        followWithFaults();
+      }
+    };
+  }
+
+  /** A zone loses power. That of the victim may lose its disks too. */
+  private void loseZone() {
+    SimulatedNode hit = member();
+    boolean disksToo = hit.zone.equals(victim.zone) && random.nextBoolean();
+    for (SimulatedNode node : world.ledger.memberNodes()) {
+      if (!hit.zone.isEmpty() && node.zone.equals(hit.zone)) {
+        if (disksToo) {
+          wipe(node);
+        } else {
+          node.losePower();
+          world.time.after(random.nextInt(LONG_ABSENCE_MILLIS), node::start);
+        }
+      }
     }
   }
 

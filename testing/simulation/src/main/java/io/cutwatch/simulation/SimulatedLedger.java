@@ -5,11 +5,13 @@ import io.cutwatch.ledger.DataPath;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;
+import io.cutwatch.ledger.Presence;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Detection;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
+import io.cutwatch.wire.Placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,17 +84,36 @@ final class SimulatedLedger {
     return memberNodes.stream().filter(node -> !isLeaving(node)).toList();
   }
 
+  /** How many zones have a node that stays and is not absent. */
+  long presentZones() {
+    return stayingNodes().stream()
+        .filter(node -> state().presence(node.id) != Presence.ABSENT)
+        .map(node -> node.zone)
+        .distinct()
+        .count();
+  }
+
+  /** The nodes on which a history belongs, in the order of their rank. */
+  List<SimulatedNode> holdersOf(long history) {
+    return new Placement(members)
+        .storesOf(history).stream()
+            .flatMap(
+                store -> memberNodes.stream().filter(node -> node.address.store().equals(store)))
+            .toList();
+  }
+
   void enrol(List<SimulatedNode> nodes) {
-    apply(new Command.PutMembers(nodes.stream().map(n -> new Member(n.id)).toList()));
+    apply(
+        new Command.PutMembers(
+            nodes.stream()
+                .map(n -> new Member(n.id, world.bug == PlantedBug.ZONES_IGNORED ? "" : n.zone))
+                .toList()));
   }
 
   private void readMembers() {
     List<String> names = ledger.view().members().stream().map(Member::name).toList();
     memberNodes = world.nodes.stream().filter(node -> names.contains(node.id)).toList();
-    members =
-        memberNodes.stream()
-            .map(node -> new ClusterView.Member(node.id, node.address.store(), isLeaving(node)))
-            .toList();
+    members = DataPath.membersOf(state());
   }
 
   ClusterView view() {

@@ -4,6 +4,7 @@ import io.cutwatch.ledger.DataPath;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.handover.AbsenceMarker;
 import io.cutwatch.node.handover.CopyVerifier;
 import io.cutwatch.node.handover.LengthRecorder;
 import io.cutwatch.node.peers.Job;
@@ -29,6 +30,7 @@ final class SimulatedNode {
   final String name;
   final Address address;
   final String id;
+  final String zone;
   Life life;
   FakeDisk disk;
 
@@ -53,7 +55,8 @@ final class SimulatedNode {
   private @Nullable CheckerHost host;
   private long seenVersion;
 
-  SimulatedNode(String name, World world) {
+  SimulatedNode(String name, String zone, World world) {
+    this.zone = zone;
     this.name = name;
     address = new Address(name, 1);
     id = address.toString();
@@ -161,6 +164,9 @@ final class SimulatedNode {
         var scheduler = new SimulatedScheduler(world, life);
         scheduler.wakerOf("lengths", new LengthRecorder(id, copy, opened.account())).run();
         scheduler.wakerOf("verifier", new CopyVerifier(id, copy, opened.account())).run();
+        scheduler
+            .wakerOf("absences", new AbsenceMarker(id, copy, opened.account(), world.patience))
+            .run();
       }
     }
   }

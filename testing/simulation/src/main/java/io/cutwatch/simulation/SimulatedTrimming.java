@@ -69,7 +69,8 @@ final class SimulatedTrimming {
       Run run, Job job, Base parent, HistorySource store, Map<Long, Long> lengths, Needs own) {
     Map<String, Long> ids =
         run.watches().stream().collect(Collectors.toMap(RunWatch::name, RunWatch::id));
-    if (own.coverages().size() < Split.armingIds(job, run).size() || parent != base) {
+    List<String> covered = own.coverages().stream().map(each -> each.watch()).toList();
+    if (!covered.containsAll(Split.armingIds(job, run).keySet()) || parent != base) {
       return () -> {};
     }
     var survey = new Survey(parent, job.shareIn(run), own);

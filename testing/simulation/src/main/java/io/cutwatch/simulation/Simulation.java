@@ -14,10 +14,9 @@ final class Simulation {
 
   /** Returns the number of events. A broken promise throws an {@link AssertionError}. */
   static long run(long seed, Story story, PlantedBug bug) {
-    World world = new World(seed, bug);
+    World world = new World(seed, bug, story);
     try {
-      var operator =
-          new Operator(world, story == Story.CHANGING_MEMBERS && world.random.nextBoolean());
+      var operator = new Operator(world, !story.isGeneral() && world.random.nextBoolean());
       Saboteur saboteur = new Saboteur(world, story, operator);
       world.time.afterEachEvent(world.custody::check);
       runUnderFaults(world, story, saboteur);

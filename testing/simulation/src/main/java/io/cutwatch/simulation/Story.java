@@ -9,7 +9,13 @@ enum Story {
   SPREADING,
 
   /** Members keep joining and leaving, dead or alive, while disks fail and hosts are lost. */
-  CHANGING_MEMBERS;
+  CHANGING_MEMBERS,
+
+  /**
+   * Up to nine nodes, mostly in zones. Holders and zones fall silent for long, and other faults and
+   * leaves strike while stand-ins hand over.
+   */
+  SILENT_HOLDERS;
 
   boolean isGeneral() {
     return this == ANY_FAULT || this == SPREADING;

@@ -7,6 +7,7 @@ import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Recording;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.Placement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ final class World {
   static final String RUN = "scenario";
 
   private static final List<Integer> CLUSTER_SIZES = List.of(1, 3, 3, 3, 3, 4, 5);
+  private static final List<Integer> LARGE_CLUSTER_SIZES = List.of(5, 5, 6, 6, 7, 9);
+  private static final List<Integer> ZONE_COUNTS = List.of(0, 0, 2, 3, 3, 3, 4);
   private static final int SPARES = 2;
 
   final Random random;
@@ -33,6 +36,10 @@ final class World {
   final StampKind stamps;
   final Recording recording;
   final int ticksPerCheckpoint;
+
+  /** A node that is silent for so long is absent, for the nodes that start from now on. */
+  Duration patience;
+
   final SimulatedLedger ledger;
   final Promises promises;
   final Custody custody;
@@ -57,6 +64,10 @@ final class World {
   boolean faulty = true;
 
   World(long seed, PlantedBug bug) {
+    this(seed, bug, Story.ANY_FAULT);
+  }
+
+  World(long seed, PlantedBug bug, Story story) {
     // Random's first outputs are alike for seeds that are close.
     this.random = new Random(new SplittableRandom(seed).nextLong());
     this.bug = bug;
@@ -74,15 +85,18 @@ final class World {
             2 << random.nextInt(3),
             logBytes / 2);
     ticksPerCheckpoint = 2 << random.nextInt(6);
+    patience = Duration.ofMillis(600L << Math.floorMod(seed, 5));
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);
     custody = new Custody(this);
     neighbour = new Neighbour(this);
     trimming = new SimulatedTrimming(this, seed);
 
-    int size = pick(CLUSTER_SIZES);
+    boolean large = story == Story.SILENT_HOLDERS;
+    int size = pick(large ? LARGE_CLUSTER_SIZES : CLUSTER_SIZES);
+    int zones = large ? pick(ZONE_COUNTS) : 0;
     for (int i = 0; i < size + SPARES; i++) {
-      nodes.add(new SimulatedNode("node-" + i, this));
+      nodes.add(new SimulatedNode("node-" + i, zones == 0 ? "" : "zone-" + i % zones, this));
     }
     ledger.enrol(nodes.subList(0, size));
     pick(ledger.memberNodes()).checks = true;

@@ -14,22 +14,33 @@ class SimulationTest {
 
   @Test
   void promisesHoldUnderFaultsAndVerdictsFollowTheHealing() {
-    runSeeds(Story.ANY_FAULT);
+    runSeeds(Story.ANY_FAULT, 400);
   }
 
   @Test
   void noChangeOfMembersLosesConfirmedHistory() {
-    runSeeds(Story.CHANGING_MEMBERS);
+    runSeeds(Story.CHANGING_MEMBERS, 400);
   }
 
   @Test
   void noMoveOfAShareOrASnapshotChangesAnAnswer() {
-    runSeeds(Story.SPREADING);
+    runSeeds(Story.SPREADING, 400);
   }
 
-  private static void runSeeds(Story story) {
+  @Test
+  void nothingConfirmedIsLostWithAZoneOrOnItsWayFromAStandIn() {
+    runSeeds(Story.SILENT_HOLDERS, 200);
+  }
+
+  @Test
+  void catchesCopiesThatShareAZone() {
+    assertThat(Campaign.shows(" zones", 500, Story.SILENT_HOLDERS, PlantedBug.ZONES_IGNORED))
+        .isTrue();
+  }
+
+  private static void runSeeds(Story story, long usually) {
     long first = Long.getLong("simulation.first", 0);
-    long seeds = Long.getLong("simulation.seeds", 400);
+    long seeds = Long.getLong("simulation.seeds", usually);
 
     Campaign.Outcome outcome = Campaign.run(first, seeds, story, PlantedBug.NONE);
 

@@ -19,8 +19,13 @@ public interface Histories extends AutoCloseable {
     list(run, into);
   }
 
-  /** What this node keeps of the run's histories, the bytes behind a hole included. */
+  /** As {@link #confirmedCopies}, with what may have been confirmed before the node's start. */
   default List<Copy> copies(String run) {
+    return confirmedCopies(run);
+  }
+
+  /** What this node keeps of the run's histories, the bytes behind a hole included. */
+  default List<Copy> confirmedCopies(String run) {
     List<Copy> copies = new ArrayList<>();
     listKept(
         run, (same, history, length, alive) -> copies.add(new Copy(history, length, List.of())));

@@ -184,6 +184,11 @@ public final class StoredHistories implements Histories, LedgerListener {
   }
 
   @Override
+  public List<Copy> confirmedCopies(String run) {
+    return store.account().copies(run);
+  }
+
+  @Override
   public void read(String run, long history, long offset, byte[] into, int length) {
     store.read(run, history, offset, into, length);
   }

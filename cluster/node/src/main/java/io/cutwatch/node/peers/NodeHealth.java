@@ -17,9 +17,11 @@ public record NodeHealth(
    * The node's part in the ledger.
    *
    * @param inTouch it has caught up since it started, and knows a leader
+   * @param voters how many there are, as far as it knows
    * @param waitingFor in plain words; empty if all is well
    */
-  public record Quorum(boolean inTouch, boolean leader, boolean voter, String waitingFor) {}
+  public record Quorum(
+      boolean inTouch, boolean leader, boolean voter, int voters, String waitingFor) {}
 
   /** As in {@link StoreStatus}. */
   public record Store(long diskBytes, int missingCopies, @Nullable String problem) {}

@@ -8,15 +8,22 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
+import io.cutwatch.wire.Extent;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one node can say from its own state, without asking any other. It throws if it cannot. */
 public interface Peer {
-  /** A history as far as this node has it. */
-  record Held(long history, String process, long length, long aliveMicros) {}
+  /** A history as far as this node has it. A stand-in has only bytes behind a hole, and no name. */
+  record Held(
+      long history, String process, long length, long aliveMicros, List<Extent> behindHoles) {
+    public Held(long history, String process, long length, long aliveMicros) {
+      this(history, process, length, aliveMicros, List.of());
+    }
+  }
 
   /**
    * What only a status needs, and costs too much for {@link #health}.
@@ -25,6 +32,7 @@ public interface Peer {
    * @param blindSpots what its store has not been able to look at
    * @param missingCopies as in its health, and those that only the ledger's lengths show
    * @param unfillable some of them, with a hole that no other store has offered to fill
+   * @param storedGroups those of which its store has bytes
    * @param checkerDiskBytes its checkers' scratch files and snapshots
    * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
    */
@@ -33,6 +41,7 @@ public interface Peer {
       StoreStatus.BlindSpots blindSpots,
       int missingCopies,
       List<StoreStatus.Lack> unfillable,
+      Set<Integer> storedGroups,
       long checkerDiskBytes,
       @Nullable Long diskFullSeconds) {}
 

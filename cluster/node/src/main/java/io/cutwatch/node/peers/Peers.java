@@ -8,12 +8,16 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.store.StoreStatus;
+import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.Extent;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +29,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -39,9 +42,8 @@ public final class Peers implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Address self;
-  private final Peer local;
+  private final Function<Address, Peer> byAddress;
   private final Supplier<List<Address>> members;
-  private final @Nullable SSLSocketFactory tls;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("peers"));
 
   /**
@@ -51,10 +53,19 @@ public final class Peers implements AutoCloseable {
 
   public Peers(
       Address self, Peer local, Supplier<List<Address>> members, @Nullable Credential credential) {
+    this(self, overHttp(self, local, credential), members);
+  }
+
+  Peers(Address self, Function<Address, Peer> byAddress, Supplier<List<Address>> members) {
     this.self = self;
-    this.local = local;
+    this.byAddress = byAddress;
     this.members = members;
-    tls = credential == null ? null : credential.sslContext().getSocketFactory();
+  }
+
+  private static Function<Address, Peer> overHttp(
+      Address self, Peer local, @Nullable Credential credential) {
+    SSLSocketFactory tls = credential == null ? null : credential.sslContext().getSocketFactory();
+    return node -> node.equals(self) ? local : new RemotePeer(new HttpNode(node, tls));
   }
 
   public Address self() {
@@ -62,7 +73,7 @@ public final class Peers implements AutoCloseable {
   }
 
   public Peer local() {
-    return local;
+    return at(self);
   }
 
   /** The members; this node is among them even before it has joined. */
@@ -71,7 +82,7 @@ public final class Peers implements AutoCloseable {
   }
 
   public Peer at(Address node) {
-    return node.equals(self) ? local : new RemotePeer(new HttpNode(node, tls));
+    return byAddress.apply(node);
   }
 
   /** Asks nodes all at once. One that fails or is slow is left out of the result. */
@@ -101,17 +112,29 @@ public final class Peers implements AutoCloseable {
     return answers;
   }
 
-  /** Each history of a run, as the node with the most of it has it. */
+  /** Each history of a run, as far as these nodes have it together. */
   public List<Peer.Held> histories(String run, Collection<Address> nodes) {
-    Comparator<Peer.Held> newer =
-        Comparator.comparingLong(Peer.Held::length).thenComparingLong(Peer.Held::aliveMicros);
     return ask(nodes, peer -> peer.histories(run)).values().stream()
         .flatMap(List::stream)
-        .collect(Collectors.toMap(Peer.Held::history, h -> h, BinaryOperator.maxBy(newer)))
+        .collect(Collectors.groupingBy(Peer.Held::history))
         .values()
         .stream()
+        .map(Peers::join)
+        .filter(held -> held.length() > 0)
         .sorted(Comparator.comparing(Peer.Held::process).thenComparingLong(Peer.Held::history))
         .toList();
+  }
+
+  private static Peer.Held join(List<Peer.Held> copies) {
+    Peer.Held longest =
+        Collections.max(
+            copies,
+            Comparator.comparingLong(Peer.Held::length).thenComparingLong(Peer.Held::aliveMicros));
+    List<Extent> rest = copies.stream().flatMap(each -> each.behindHoles().stream()).toList();
+    long length = Extent.firstMissing(rest, longest.length());
+    // Stand-ins keep no sightings, and an old one would show a lag that there is not.
+    long aliveMicros = length == longest.length() ? longest.aliveMicros() : 0;
+    return new Peer.Held(longest.history(), longest.process(), length, aliveMicros);
   }
 
   /** Each watch of a run, over all of its shares and checkers. */
@@ -147,8 +170,44 @@ public final class Peers implements AutoCloseable {
     return read(nodes, run, history, offset, length);
   }
 
-  /** Reads from the first of these nodes that can serve, and tries those last that just failed. */
+  /** Reads from one of these nodes, or from several where a stand-in took over. */
   public byte[] read(List<Address> nodes, String run, long history, long offset, int length) {
+    try {
+      return readFromOne(nodes, run, history, offset, length);
+    } catch (BadInputException noneHasAll) {
+      Map<Address, List<Copy>> copies = ask(nodes, peer -> peer.copies(run));
+      List<Extent> extents = extentsOf(history, copies.values());
+      ByteBuffer bytes = ByteBuffer.allocate(length);
+      do {
+        long from = offset + bytes.position();
+        long to =
+            extents.stream()
+                .filter(each -> each.from() <= from)
+                .mapToLong(Extent::to)
+                .reduce(from, Math::max);
+        int count = (int) Math.min(to - from, bytes.remaining());
+        if (count == 0) {
+          throw noneHasAll;
+        }
+        bytes.put(readFromOne(List.copyOf(copies.keySet()), run, history, from, count));
+      } while (bytes.hasRemaining());
+      return bytes.array();
+    }
+  }
+
+  private static List<Extent> extentsOf(long history, Collection<List<Copy>> copies) {
+    return copies.stream()
+        .flatMap(List::stream)
+        .filter(copy -> copy.history() == history)
+        .flatMap(
+            copy ->
+                Stream.concat(Stream.of(new Extent(0, copy.length())), copy.behindHoles().stream()))
+        .toList();
+  }
+
+  /** Reads from the first of these nodes that can serve, and tries those last that just failed. */
+  private byte[] readFromOne(
+      List<Address> nodes, String run, long history, long offset, int length) {
     Set<Address> last = Set.copyOf(unreadable);
     for (Address node : nodes.stream().sorted(Comparator.comparing(last::contains)).toList()) {
       try {

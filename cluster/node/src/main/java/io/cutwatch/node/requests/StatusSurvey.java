@@ -63,7 +63,8 @@ final class StatusSurvey {
         ledger.runs().stream()
             .filter(run -> !run.facts().finished() || JobPlacement.needsChecking(run))
             .map(survey::run)
-            .toList());
+            .toList(),
+        new PlacementSurvey(ledger, survey.health, survey.inventories).status());
   }
 
   private Status.Node node(Address address) {
@@ -253,6 +254,10 @@ final class StatusSurvey {
             ? null
             : Math.max(0, System.currentTimeMillis() - held.aliveMicros() / 1_000);
     return new Status.Process(
-        held.process(), HistoryIds.format(held.history()), held.length(), lagMillis);
+        held.process(),
+        HistoryIds.format(held.history()),
+        Placement.groupOf(held.history()),
+        held.length(),
+        lagMillis);
   }
 }

@@ -33,7 +33,7 @@ class HealthRoundTest {
 
   private static NodeHealth node(boolean behind, int missingCopies) {
     return new NodeHealth(
-        new NodeHealth.Quorum(true, false, true, ""),
+        new NodeHealth.Quorum(true, false, true, 3, ""),
         0,
         0,
         new NodeHealth.Store(0, missingCopies, null),

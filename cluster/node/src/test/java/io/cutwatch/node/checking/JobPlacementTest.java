@@ -398,7 +398,7 @@ class JobPlacementTest {
 
   private NodeHealth health(Address node) {
     return new NodeHealth(
-        new NodeHealth.Quorum(true, false, true, ""),
+        new NodeHealth.Quorum(true, false, true, 3, ""),
         0,
         0,
         new NodeHealth.Store(0, 0, null),

@@ -1,5 +1,7 @@
 package io.cutwatch.store.bytes;
 
+import io.cutwatch.wire.Extent;
+import io.cutwatch.wire.Message;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -7,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which confirmed bytes of each history can be had. Bytes may come in any order, and a history's
@@ -19,7 +22,7 @@ public final class Coverage {
   /**
    * The state of one history at one moment. Its sighting is the latest that holds for its length.
    */
-  public record Length(long history, long length, long aliveMicros) {}
+  public record Length(long history, long length, long aliveMicros, List<Extent> behindHoles) {}
 
   private static final int HISTORY = 0;
   private static final int LENGTH = 1;
@@ -49,7 +52,13 @@ public final class Coverage {
   }
 
   public Length at(int row) {
-    return new Length(rows[row + HISTORY], rows[row + LENGTH], rows[row + ALIVE_MICROS]);
+    return new Length(
+        rows[row + HISTORY], rows[row + LENGTH], rows[row + ALIVE_MICROS], behindHoles(row));
+  }
+
+  private List<Extent> behindHoles(int row) {
+    Ranges later = afterHoles.isEmpty() ? null : afterHoles.get(rows[row + HISTORY]);
+    return later == null ? List.of() : later.after(rows[row + LENGTH]);
   }
 
   public long aliveMicrosAt(int row) {
@@ -112,6 +121,32 @@ public final class Coverage {
     return missing;
   }
 
+  /** The first bytes that a store offers and that cannot be had here, if any. */
+  public synchronized @Nullable Extent firstLacking(Message.Holding offer) {
+    Extent lacking = firstLacking(offer.history(), offer.start(), offer.length());
+    for (int i = 0; lacking == null && i < offer.behindHoles().size(); i++) {
+      Extent offered = offer.behindHoles().get(i);
+      lacking = firstLacking(offer.history(), offered.from(), offered.to());
+    }
+    return lacking;
+  }
+
+  private @Nullable Extent firstLacking(long history, long from, long to) {
+    long missing = firstMissing(history, from);
+    return missing < to ? new Extent(missing, Math.min(to, nextStart(history, missing))) : null;
+  }
+
+  /** All that can be had of a history, in order. */
+  public synchronized List<Extent> extents(long history) {
+    int row = COLUMNS * slots.follow(history);
+    List<Extent> extents = new ArrayList<>();
+    if (row >= 0) {
+      extents.add(new Extent(0, rows[row + LENGTH]));
+      extents.addAll(behindHoles(row));
+    }
+    return extents;
+  }
+
   /** Where the hole with this offset ends, or {@link Long#MAX_VALUE}. */
   public synchronized long nextStart(long history, long missing) {
     Ranges later = afterHoles.get(history);
@@ -149,10 +184,7 @@ public final class Coverage {
   public synchronized List<Copy> copies() {
     List<Copy> copies = new ArrayList<>();
     for (int row = 0; row < end; row += COLUMNS) {
-      Ranges later = afterHoles.get(rows[row + HISTORY]);
-      long length = rows[row + LENGTH];
-      copies.add(
-          new Copy(rows[row + HISTORY], length, later == null ? List.of() : later.after(length)));
+      copies.add(new Copy(rows[row + HISTORY], rows[row + LENGTH], behindHoles(row)));
     }
     return copies;
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.store.bytes;
 
+import io.cutwatch.wire.Extent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,11 +57,11 @@ public final class Ranges {
     return size == 0 ? 0 : bounds[size - 1];
   }
 
-  List<Copy.Part> after(long offset) {
-    List<Copy.Part> parts = new ArrayList<>();
+  public List<Extent> after(long offset) {
+    List<Extent> parts = new ArrayList<>();
     for (int i = 0; i < size; i += 2) {
       if (bounds[i] > offset) {
-        parts.add(new Copy.Part(bounds[i], bounds[i + 1]));
+        parts.add(new Extent(bounds[i], bounds[i + 1]));
       }
     }
     return parts;

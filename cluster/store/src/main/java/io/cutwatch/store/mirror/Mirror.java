@@ -7,6 +7,7 @@ import io.cutwatch.store.bytes.GrowthListener;
 import io.cutwatch.store.bytes.Memtable;
 import io.cutwatch.store.bytes.Read;
 import io.cutwatch.store.bytes.RecentBytes;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageCursor;
 import java.util.ArrayList;
@@ -94,11 +95,14 @@ public final class Mirror {
   }
 
   /** Some store can serve so much of a history. */
-  public void raise(long id, long length, long aliveMicros) {
+  public void raise(long id, long length, long aliveMicros, List<Extent> behindHoles) {
     Coverage.Length after;
     synchronized (coverage) {
       int row = coverage.row(id);
-      if (length <= coverage.lengthAt(row) && aliveMicros <= coverage.aliveMicrosAt(row)) {
+      long told = coverage.lengthAt(row);
+      behindHoles.forEach(extent -> coverage.addAt(row, extent.from(), extent.to(), 0));
+      if (Math.max(length, coverage.lengthAt(row)) <= told
+          && aliveMicros <= coverage.aliveMicrosAt(row)) {
         return;
       }
       coverage.addAt(row, 0, length, aliveMicros);

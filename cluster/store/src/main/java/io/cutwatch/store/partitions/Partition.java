@@ -83,8 +83,15 @@ public final class Partition {
     if (mirror != null) {
       long before = toldMirrorVersion;
       toldMirrorVersion = coverage.version();
-      coverage.changedSince(before).forEach(each -> mirror.raise(each.history(), each.length(), 0));
+      coverage
+          .changedSince(before)
+          .forEach(each -> mirror.raise(each.history(), each.length(), 0, each.behindHoles()));
     }
+  }
+
+  /** Call on the store's thread when the mirror is new, or has forgotten what it was told. */
+  public void retellMirror() {
+    toldMirrorVersion = 0;
   }
 
   /** Works out its coverage afresh. Call after loading its segments, or losing some. */
@@ -120,9 +127,13 @@ public final class Partition {
   }
 
   public Message.Holding holding(Coverage.Length of, boolean verifiedToo) {
-    long start = run.start(of.history());
-    long verified = !verifiedToo ? 0 : readBack.bytes().firstMissing(of.history(), start);
-    return new Message.Holding(of.history(), start, of.length(), verified, of.aliveMicros());
+    return new Message.Holding(
+        of.history(),
+        run.start(of.history()),
+        of.length(),
+        of.aliveMicros(),
+        of.behindHoles(),
+        verifiedToo ? readBack.bytes().extents(of.history()) : List.of());
   }
 
   public long diskBytes() {

@@ -16,11 +16,22 @@ public final class ReadBack {
   private final Set<Segment> read = new HashSet<>();
   private Coverage bytes = new Coverage();
   private long wantedUntilMillis = Long.MIN_VALUE;
+  private long urgentUntilMillis = Long.MIN_VALUE;
   private long starts;
 
   /** Has the store read the other segments too, for a while. */
   public synchronized void want(long nowMillis) {
     wantedUntilMillis = nowMillis + WANTED_MILLIS;
+  }
+
+  /** As {@link #want}, but at the disk's speed, since a user waits. */
+  public synchronized void wantUrgently(long nowMillis) {
+    want(nowMillis);
+    urgentUntilMillis = wantedUntilMillis;
+  }
+
+  public synchronized boolean isUrgent(long nowMillis) {
+    return nowMillis < urgentUntilMillis;
   }
 
   public synchronized void startOver() {
@@ -29,11 +40,14 @@ public final class ReadBack {
     bytes = new Coverage();
   }
 
-  /** The segment to read now, if any. */
+  /** The segment to read now, if any. The newest come first, since they have a stand-in's bytes. */
   public synchronized @Nullable Segment next(Segments segments, long nowMillis) {
     return nowMillis >= wantedUntilMillis
         ? null
-        : segments.all().stream().filter(each -> !read.contains(each)).findFirst().orElse(null);
+        : segments.all().stream()
+            .filter(each -> !read.contains(each))
+            .reduce((older, newer) -> newer)
+            .orElse(null);
   }
 
   synchronized long starts() {

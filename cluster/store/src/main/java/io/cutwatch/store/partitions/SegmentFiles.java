@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -269,10 +270,10 @@ public final class SegmentFiles {
     install(segments.all());
   }
 
-  /** Gives up every segment. */
-  public void drop() throws IOException {
-    List<Segment> old = segments.all();
-    install(List.of());
+  /** Gives up some segments. */
+  public void drop(List<Segment> old) throws IOException {
+    Set<Segment> dropped = Set.copyOf(old);
+    install(segments.all().stream().filter(each -> !dropped.contains(each)).toList());
     delete(old);
   }
 

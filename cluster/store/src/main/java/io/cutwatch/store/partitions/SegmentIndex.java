@@ -4,7 +4,7 @@ import io.cutwatch.store.bytes.Coverage;
 import io.cutwatch.store.bytes.Ranges;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -79,9 +79,13 @@ final class SegmentIndex {
     histories.forEachLong((id, history) -> history.ranges.forEach(id, coverage));
   }
 
-  /** Whether each history ends no later than this says. */
-  boolean endsBy(LongUnaryOperator limit) {
+  /** Whether a copy has all these bytes, given what it first misses of a history from an offset. */
+  boolean isWithin(LongBinaryOperator firstMissing) {
     return histories.entrySet().stream()
-        .allMatch(entry -> entry.getValue().ranges.end() <= limit.applyAsLong(entry.getKey()));
+        .allMatch(
+            entry ->
+                entry.getValue().ranges.after(-1).stream()
+                    .allMatch(
+                        own -> own.to() <= firstMissing.applyAsLong(entry.getKey(), own.from())));
   }
 }

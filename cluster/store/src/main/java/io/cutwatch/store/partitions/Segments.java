@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of one partition. Any thread may read, and one at a time may change them. */
@@ -68,8 +68,8 @@ public final class Segments {
     index.cover(coverage);
   }
 
-  public synchronized boolean endsBy(LongUnaryOperator limit) {
-    return index.endsBy(limit);
+  public synchronized boolean isWithin(LongBinaryOperator firstMissing) {
+    return index.isWithin(firstMissing);
   }
 
   private synchronized SegmentIndex.@Nullable Span spanFrom(long history, long offset) {

@@ -9,8 +9,11 @@ import io.cutwatch.store.Prefetches;
 import io.cutwatch.store.SteppedStore;
 import io.cutwatch.store.disk.StoreLimits;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageBuilder;
 import io.cutwatch.wire.Placement;
 import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
@@ -20,6 +23,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +93,22 @@ class MirrorTest {
         .isCompletedWithValueMatching(
             bytes -> Arrays.equals(bytes, SteppedStore.bytes(history, 500, 4_000)));
     node.assertServes(RUN, history, 200_000, 4_000);
+  }
+
+  @Test
+  void aReadWaitsForStoresThatDoNotYetKnowItsBytesToBeConfirmed() {
+    offer(100);
+    var read = Objects.requireNonNull(node.store.fetch(RUN, history, 0, 100));
+
+    for (Page answer : List.of(new PageBuilder().build(), page(history, 0, 100, 0))) {
+      node.work();
+      for (String owner : owners) {
+        List<Message.FetchBytes> asked = node.linkTo(owner).sent(Message.FetchBytes.class);
+        node.fromPeer(owner, new Message.Bytes(asked.get(asked.size() - 1).id(), answer));
+      }
+    }
+
+    assertThat(read.getNow(null)).isEqualTo(SteppedStore.bytes(history, 0, 100));
   }
 
   @Test
@@ -209,15 +229,46 @@ class MirrorTest {
   }
 
   @Test
-  void itFillsAHoleOfItsOwnOnlyIfTheOwnersNeedTheBytesAfterIt() {
+  void itOffersItsBytesBehindAHoleAndFetchesNothingThatBelongsElsewhere() {
     var afterAHole = new Stretch(stream, 2, 1, List.of(page(history, 50, 10, 0)));
     node.shipper(new SteppedStore.TestLink()).received(new Message.Pages(List.of(afterAHole)));
-    offer(60);
-    assertThat(fetchedRanges()).isEmpty();
-
     offer(55);
+    var holder = new SteppedStore.TestLink();
+    node.store
+        .accept(holder)
+        .received(new Message.Follow(owners.get(0), 0, List.of(), List.of(), List.of()));
 
-    assertThat(fetchedRanges()).containsExactly(new Message.Range(history, 0, 50));
+    assertThat(holder.sent(Message.Holdings.class))
+        .flatExtracting(Message.Holdings::holdings)
+        .containsExactly(
+            new Message.Holding(history, 0, 0, 0, List.of(new Extent(50, 60)), List.of()));
+    assertThat(fetchedRanges()).isEmpty();
+  }
+
+  @Test
+  void aReadIsJoinedFromAHolderAStandInAndThisStore() {
+    var own = new Stretch(stream, 2, 1, List.of(page(history, 50, 10, 0)));
+    node.shipper(new SteppedStore.TestLink()).received(new Message.Pages(List.of(own)));
+    String standIn =
+        node.peers.keySet().stream().filter(peer -> !owners.contains(peer)).findAny().orElseThrow();
+    var middle = new Message.Holding(history, 0, 0, 0, List.of(new Extent(20, 50)), List.of());
+    node.fromPeer(standIn, new Message.Holdings(RUN, stream.group(), List.of(middle)));
+    offer(30);
+    node.ticks(5);
+    assertThat(node.lengths(RUN)).containsEntry(history, 60L);
+
+    var read = Objects.requireNonNull(node.store.fetch(RUN, history, 10, 50));
+    node.work();
+    for (String peer : List.of(owners.get(0), standIn)) {
+      int offset = peer.equals(standIn) ? 30 : 10;
+      node.linkTo(peer).sent(Message.FetchBytes.class).stream()
+          .filter(fetch -> fetch.ranges().equals(List.of(new Message.Range(history, offset, 20))))
+          .forEach(
+              fetch ->
+                  node.fromPeer(peer, new Message.Bytes(fetch.id(), page(history, offset, 20, 0))));
+    }
+
+    assertThat(read.getNow(null)).isEqualTo(SteppedStore.bytes(history, 10, 50));
   }
 
   private List<Message.Range> fetchedRanges() {
@@ -232,7 +283,7 @@ class MirrorTest {
   }
 
   private void offer(long start, long length) {
-    var holding = new Message.Holding(history, start, length, length, 0);
+    var holding = new Message.Holding(history, start, length, 0);
     owners.forEach(
         owner -> node.fromPeer(owner, new Message.Holdings(RUN, stream.group(), List.of(holding))));
     node.ticks(3);

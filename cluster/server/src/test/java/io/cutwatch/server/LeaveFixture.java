@@ -1,0 +1,164 @@
+package io.cutwatch.server;
+
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.Resources;
+import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.os.Directories;
+import io.cutwatch.probe.Probe;
+import io.cutwatch.server.NodeConfig.Start;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the tests of leaves share. They are several classes, so that they run side by side. */
+@Timeout(240)
+abstract class LeaveFixture {
+  static final String RUN = "run";
+
+  @TempDir Path root;
+
+  final Resources resources = new Resources();
+
+  @AfterEach
+  void stop() {
+    resources.close();
+  }
+
+  /** What may have become of a store while its node was down. */
+  enum Disk {
+    KEPT,
+    REPLACED,
+    SET_BACK,
+    FLIPPED_ENDS,
+    FLIPPED_TRAILER,
+    FLIPPED_LOG,
+    FLIPPED_SEGMENT
+  }
+
+  /** Only nodes 0 and 1 get a history. Then 0 stays down, and 1 returns with such a disk. */
+  List<StoredHistory> stopTheTwoWithCopies(TestCluster cluster, Disk disk, boolean finished)
+      throws Exception {
+    awaitClean(cluster.client, 3);
+    cluster.startShipper();
+    cluster.client.startRun(RUN, RunStart.watching(List.of(new WatchSpec("w", "f@a", null))));
+    Path store = cluster.directory(1).resolve("store");
+    cluster.stop(1);
+    HostFixture.copy(store, root.resolve("backup"));
+    restart(cluster, 1);
+    cluster.stop(2);
+    List<StoredHistory> confirmed = confirmAHistory(cluster, finished);
+    cluster.stopShipper();
+    if (disk == Disk.FLIPPED_SEGMENT || disk == Disk.FLIPPED_TRAILER) {
+      emptyTheLog(cluster, 1);
+    }
+    cluster.stop(0);
+    cluster.stop(1);
+    if (disk == Disk.FLIPPED_ENDS) {
+      flipABit(files(store, "(pages|segment)-.*"), length -> length - 1);
+    } else if (disk == Disk.FLIPPED_TRAILER) {
+      flipABit(files(store, "segment-[-0-9]*"), length -> length - 1);
+    } else if (disk == Disk.FLIPPED_LOG) {
+      flipABit(files(store, "pages-.*"), length -> 0);
+    } else if (disk == Disk.FLIPPED_SEGMENT) {
+      flipABit(files(store, "segment-[-0-9]*"), length -> 0);
+    } else if (disk != Disk.KEPT) {
+      Directories.deleteTree(store);
+    }
+    if (disk == Disk.SET_BACK) {
+      HostFixture.copy(root.resolve("backup"), store);
+    }
+    cluster.start(1, Start.RESTART);
+    restart(cluster, 2);
+    cluster.startShipper();
+    return confirmed;
+  }
+
+  static List<StoredHistory> confirmAHistory(TestCluster cluster, boolean finished)
+      throws Exception {
+    try (Probe probe = cluster.probe(RUN, "a")) {
+      probe.flag("f").set(true);
+      eventually("it is confirmed", () -> cluster.client.detections(RUN, null, 0, 1).size() == 1);
+      if (finished) {
+        probe.close();
+        cluster.client.finishRun(RUN, RunFinish.of(List.of("a")));
+        cluster.finalReport(RUN);
+      }
+    }
+    cluster.awaitFreedSpools();
+    return cluster.client.histories(RUN);
+  }
+
+  /** A start files the pages that are confirmed again within its first second. */
+  private static void emptyTheLog(TestCluster cluster, int node) {
+    eventually(
+        "it has a segment",
+        () -> {
+          Threads.sleep(Duration.ofSeconds(2));
+          cluster.stop(node);
+          boolean filed =
+              !files(cluster.directory(node).resolve("store"), "segment-[-0-9]*").isEmpty();
+          restart(cluster, node);
+          return filed;
+        });
+  }
+
+  private static List<Path> files(Path store, String pattern) {
+    try (var files = Files.walk(store)) {
+      return files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void flipABit(List<Path> files, IntUnaryOperator offset) throws IOException {
+    assertThat(files).isNotEmpty();
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      if (bytes.length > 0) {
+        bytes[offset.applyAsInt(bytes.length)] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+  }
+
+  static void restart(TestCluster cluster, int node) {
+    cluster.start(node, Start.RESTART);
+    eventually("it is back", () -> cluster.ledger(node).status().leader() != null);
+    cluster.client.runs();
+  }
+
+  /** A history that goes on may have had more on its way. */
+  static void assertHasAtLeast(TestCluster cluster, List<StoredHistory> confirmed) {
+    assertThat(cluster.client.histories(RUN))
+        .singleElement()
+        .satisfies(
+            now -> assertThat(now.length()).isGreaterThanOrEqualTo(confirmed.get(0).length()));
+  }
+
+  static void awaitClean(Debugger client, int nodes) {
+    Predicate<Status.Node> clean = node -> node.problems().isEmpty() && node.missingCopies() == 0;
+    client.runs();
+    eventually(
+        "the status is clean",
+        () -> {
+          List<Status.Node> all = client.status().nodes();
+          return all.size() == nodes && all.stream().allMatch(clean);
+        });
+  }
+}
