@@ -122,11 +122,15 @@ public final class HistoryDecoder {
    * @return the index after the last receive written
    */
   public int nextReceives(int peerCount, int[] peers, long[] times, int from, int to) {
-    return nextReceives(peerCount, peers, times, from, to, Long.MAX_VALUE);
+    return nextReceives(0, peerCount, peers, times, from, to, Long.MAX_VALUE);
   }
 
-  /** The same, but it stops once the {@link #time} is at least {@code until}. */
-  public int nextReceives(int peerCount, int[] peers, long[] times, int from, int to, long until) {
+  /**
+   * The same, but it adds an offset to the numbers of the peers, and stops once the {@link #time}
+   * is at least {@code until}.
+   */
+  public int nextReceives(
+      int peerOffset, int peerCount, int[] peers, long[] times, int from, int to, long until) {
     // No receive here adds more than a delta of three bytes, so one check of the time will do.
     if (time > MAX_TIME - ((long) (to - from) << (3 * 7))) {
       return from;
@@ -159,7 +163,7 @@ public final class HistoryDecoder {
       long latest = now + Math.max(0, delta);
       times[2 * written] = latest + 1;
       times[2 * written + 1] = sent;
-      peers[written++] = head >>> 1;
+      peers[written++] = peerOffset + (head >>> 1);
       next = after;
       now = latest + tick;
     }

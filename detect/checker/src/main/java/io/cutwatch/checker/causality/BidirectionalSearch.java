@@ -1,12 +1,11 @@
 package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.ForwardEdges;
 import io.cutwatch.checker.index.Frontier;
+import io.cutwatch.checker.index.Hearers;
 import io.cutwatch.checker.index.PackedPoint;
-import io.cutwatch.checker.index.ReceiveWindow;
+import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.checker.index.Window;
 import java.util.Arrays;
 
 /**
@@ -38,6 +37,8 @@ final class BidirectionalSearch {
   private final RunIndex run;
   private final Frontier frontier;
   private final Effort effort;
+  private final Receives receives;
+  private final Hearers hearers;
 
   // The points from which each side has yet to search, by room. A mark says that a turn stopped
   // there.
@@ -50,8 +51,8 @@ final class BidirectionalSearch {
    */
   private long[] marks = {};
 
-  /** For each timeline and side, the entry of its window at which to go on. */
-  private long[] nextEntries = {};
+  /** For each timeline on the forward side, the row at which to go on. */
+  private long[] nextRows = {};
 
   /** For each timeline on the backward side, the time at which to go on. */
   private long[] nextTimes = {};
@@ -69,6 +70,8 @@ final class BidirectionalSearch {
     this.run = run;
     this.effort = effort;
     frontier = run.frontier();
+    receives = new Receives(run);
+    hearers = new Hearers(run);
   }
 
   /**
@@ -107,7 +110,7 @@ final class BidirectionalSearch {
     int timelines = run.all().size();
     if (timelines > nextTimes.length) {
       nextTimes = new long[timelines + timelines / 4];
-      nextEntries = new long[2 * nextTimes.length];
+      nextRows = new long[nextTimes.length];
       marks = new long[2 * nextTimes.length];
       maxTurns = 24 + (int) Math.sqrt(timelines);
     }
@@ -151,15 +154,10 @@ final class BidirectionalSearch {
     if (time <= earliest) {
       return 0;
     }
-    ReceiveWindow receives = frontier.receives(timeline);
-    long next = receives.lastBy(time, goesOn ? nextEntries[2 * timeline + BACK] : Window.NO_GUESS);
-    if (next <= receives.first()) {
-      receives = run.numbered(timeline).receivesBy(time);
-      next = receives.lastBy(time);
-    }
-    backward.reserve(records + 1);
+    receives.read(timeline, earliest, time, records);
+    backward.reserve(receives.size() + 1);
     int newProcesses = 0;
-    for (long stop = Math.max(receives.first(), next - records); next > stop; next--) {
+    for (int next = 0; next < receives.size(); next++) {
       long heard = receives.heard(next);
       int sender = PackedPoint.timeline(heard);
       long room = PackedPoint.time(heard) - earliest;
@@ -168,10 +166,9 @@ final class BidirectionalSearch {
       }
       newProcesses += reach(backward, BACK, sender, room);
     }
-    nextTimes[timeline] = receives.time(next);
-    nextEntries[2 * timeline + BACK] = next;
-    if (receives.time(next) > earliest) {
-      long room = receives.time(next) - earliest;
+    nextTimes[timeline] = receives.rest();
+    if (receives.rest() > earliest) {
+      long room = receives.rest() - earliest;
       backward.addMarkedLater(rankToGoOn(rank, room, newProcesses, records), timeline);
     }
     return 0;
@@ -181,26 +178,28 @@ final class BidirectionalSearch {
     int timeline = forward.topTimeline();
     long rank = forward.topRank();
     long time = latest - (marks[2 * timeline + FORTH] - base);
-    ForwardEdges forwardEdges = frontier.forwardEdges(timeline);
-    long next =
-        forward.isTopMarked() ? nextEntries[2 * timeline + FORTH] : forwardEdges.firstFrom(time);
+    if (forward.isTopMarked()) {
+      hearers.resume(timeline, nextRows[timeline]);
+    } else {
+      forwardIsWhole &= hearers.moveTo(timeline, time);
+    }
     forward.removeTop();
-    forward.reserve(records + 1);
+    int count = hearers.read(records);
+    forward.reserve(count + 1);
     int newProcesses = 0;
-    for (long stop = Math.min(forwardEdges.end(), next + records); next < stop; next++) {
-      long sentAt = forwardEdges.sentAt(next);
-      int receiver = forwardEdges.receiver(next);
+    for (int next = 0; next < count; next++) {
+      long sentAt = hearers.sentAt(next);
+      int receiver = hearers.receiver(next);
       // A message that was sent too early leaves no room.
-      long room = (latest - forwardEdges.receivedAt(next)) | ((sentAt - time) >> SIGN);
+      long room = (latest - hearers.receivedAt(next)) | ((sentAt - time) >> SIGN);
       if (meets(room, marks[2 * receiver + BACK])) {
         return timeline == target ? sentAt : earliest;
       }
       newProcesses += reach(forward, FORTH, receiver, room);
     }
-    forwardIsWhole &= forwardEdges.isWholeFrom(time);
-    if (next < forwardEdges.end()) {
-      nextEntries[2 * timeline + FORTH] = next;
-      long room = Math.max(0, latest - forwardEdges.latestAt(next));
+    nextRows[timeline] = hearers.nextRow();
+    if (hearers.hasRow()) {
+      long room = Math.max(0, latest - hearers.latestSoFar());
       forward.addMarkedLater(rankToGoOn(rank, room, newProcesses, records), timeline);
     }
     return 0;

@@ -1,8 +1,8 @@
 package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
-import io.cutwatch.checker.index.ForwardEdges;
 import io.cutwatch.checker.index.Frontier;
+import io.cutwatch.checker.index.Hearers;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -25,11 +25,14 @@ public final class ClockEntries {
 
   private static final int EVENT_EFFORT = 10;
   private static final int TURN_EFFORT = 50;
+  private static final int ROW_EFFORT = 6;
+  private static final int HEARERS_AT_ONCE = 128;
   private static final long MAX_SPAN = 1L << 40;
 
   private final RunIndex run;
   private final Frontier frontier;
   private final Effort effort;
+  private final Hearers hearers;
   private final PointHeap unexpanded = new PointHeap();
   private final LongConsumer meeting = this::meet;
 
@@ -51,6 +54,7 @@ public final class ClockEntries {
     this.run = run;
     this.effort = effort;
     frontier = run.frontier();
+    hearers = new Hearers(run);
   }
 
   /**
@@ -95,14 +99,7 @@ public final class ClockEntries {
    * point's time. Where messages wait in queues, that is far below its position at that time.
    */
   private long likelyBound(Timeline target) {
-    ForwardEdges forwardEdges = frontier.forwardEdges(target.number());
-    long newest = forwardEdges.firstFrom(point) - 1;
-    long next = newest;
-    while (next > forwardEdges.first() && forwardEdges.receivedAt(next) > point) {
-      next--;
-    }
-    effort.spend((newest - next) / 2);
-    return target.positionAt(Math.min(point, forwardEdges.latestAt(next)));
+    return target.positionAt(hearers.lastHeardBy(target.number(), point, effort));
   }
 
   /** Whether the target's event of this position is in the past. LATE if the cone must say. */
@@ -124,9 +121,7 @@ public final class ClockEntries {
 
   /** As {@link Cone#reaches}, for the cone of one point at this time. */
   boolean reaches(Cone past, long time, Timeline target, long least) {
-    if (!target.isDirect()
-        || time - least > MAX_SPAN
-        || !frontier.forwardEdges(target.number()).isWholeFrom(least)) {
+    if (!target.isDirect() || time - least > MAX_SPAN || !hearers.moveTo(target.number(), least)) {
       return past.reaches(target, least);
     }
     begin(time);
@@ -175,24 +170,26 @@ public final class ClockEntries {
   }
 
   private boolean expandIfCheaper(Cone past, long time) {
-    ForwardEdges forwardEdges = frontier.forwardEdges(unexpanded.topTimeline());
-    if (forwardEffort > backwardEffort) {
+    if (forwardEffort > backwardEffort || !hearers.moveTo(unexpanded.topTimeline(), time)) {
       return false;
     }
-    // A late message is read long after those sent with it, so no entry can be left out.
-    long from = forwardEdges.firstFrom(time);
-    long cost = TURN_EFFORT + (forwardEdges.end() - from) / 2;
-    if (forwardEffort + cost > 2 * backwardEffort || !forwardEdges.isWholeFrom(time, from)) {
+    // A late message is read long after those sent with it, so no row can be left out.
+    if (forwardEffort + TURN_EFFORT + ROW_EFFORT * hearers.rowsLeft() > 2 * backwardEffort) {
       return false;
     }
     unexpanded.removeTop();
-    forwardEffort += cost;
-    effort.spend(cost);
-    for (long next = from; next < forwardEdges.end(); next++) {
-      if (forwardEdges.receivedAt(next) <= point && forwardEdges.sentAt(next) >= time) {
-        reach(past, forwardEdges.receiver(next), forwardEdges.receivedAt(next));
+    long cost = TURN_EFFORT;
+    while (hearers.hasRow()) {
+      int count = hearers.read(HEARERS_AT_ONCE);
+      cost += count / 2;
+      for (int next = 0; next < count; next++) {
+        if (hearers.receivedAt(next) <= point && hearers.sentAt(next) >= time) {
+          reach(past, hearers.receiver(next), hearers.receivedAt(next));
+        }
       }
     }
+    forwardEffort += cost;
+    effort.spend(cost);
     return true;
   }
 

@@ -55,7 +55,7 @@ public final class ClockSweep {
 
     Track(Timeline timeline) {
       this.timeline = timeline;
-      cursor = new BackwardCursor(timeline);
+      cursor = new BackwardCursor(run, timeline.number());
     }
   }
 

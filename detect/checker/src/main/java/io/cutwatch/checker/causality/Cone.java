@@ -3,7 +3,7 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.PackedPoint;
-import io.cutwatch.checker.index.ReceiveWindow;
+import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Summaries;
 import io.cutwatch.checker.index.Timeline;
@@ -40,6 +40,7 @@ public final class Cone {
   private final RunIndex run;
   private final Frontier frontier;
   private final Effort effort;
+  private final Receives receives;
   private final long[] witnesses = new long[MAX_WITNESSES];
   private final LongConsumer following = this::follow;
   private final LongConsumer noting = this::note;
@@ -66,7 +67,9 @@ public final class Cone {
   private @Nullable Timeline awaited;
   private @Nullable LongConsumer explorer;
 
-  Cone(RunIndex run, Effort effort) {
+  /** The cones of one thread may share their {@code receives}. */
+  Cone(RunIndex run, Effort effort, Receives receives) {
+    this.receives = receives;
     this.effort = effort;
     this.run = run;
     frontier = run.frontier();
@@ -342,15 +345,14 @@ public final class Cone {
     if (timeline.peerCount() <= most && timeline.heardNothingBeyond(newest, reached)) {
       return;
     }
-    ReceiveWindow receives = timeline.receivesBy(newest);
+    receives.read(timeline.number(), Math.max(after, floor), newest, most);
     long previous = 0;
-    long next = receives.lastBy(newest);
-    long last = next;
+    int next = 0;
     long deep = newest - (newestPoint - newest);
-    for (long first = receives.first(); next > first; next--) {
+    for (; next < receives.size(); next++) {
       long at = receives.time(next);
       // The entries of one vector clock share a time, and a turn cannot end among them.
-      boolean enough = last - next >= (at < deep ? FIRST_TURN_RECORDS : most) || at <= floor;
+      boolean enough = next >= (at < deep ? FIRST_TURN_RECORDS : most) || at <= floor;
       if (at <= after || (enough && at != previous)) {
         break;
       }
@@ -361,7 +363,7 @@ public final class Cone {
         note(receives.heard(next));
       }
     }
-    effort.spend((last - next) / 2);
+    effort.spend(next / 2);
     long rest = receives.time(next);
     if (rest > Math.max(after, floor)) {
       long summarised = timeline.summaries().read(rest, newest, direct ? following : noting);

@@ -2,6 +2,7 @@ package io.cutwatch.checker.causality;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 
@@ -14,6 +15,7 @@ public final class Cones {
 
   private final RunIndex run;
   private final Effort effort;
+  private final Receives receives;
 
   /** The last used first. */
   private final Cone[] cones = new Cone[KEPT];
@@ -23,11 +25,12 @@ public final class Cones {
   Cones(RunIndex run, Effort effort) {
     this.effort = effort;
     this.run = run;
+    receives = new Receives(run);
   }
 
   /** An empty cone, for the caller alone. */
   public Cone create() {
-    return new Cone(run, effort);
+    return new Cone(run, effort, receives);
   }
 
   /** Good until a few other points have been asked for. Add nothing to it. */

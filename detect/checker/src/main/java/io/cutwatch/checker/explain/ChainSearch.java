@@ -1,6 +1,6 @@
 package io.cutwatch.checker.explain;
 
-import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.explain.Hops.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
@@ -27,7 +27,7 @@ final class ChainSearch {
 
   private final RunIndex run;
   private final Effort effort;
-  private final Receives receives;
+  private final Hops hopFinder;
   private final Timeline source;
   private final long enough;
   private final Deque<Link> level = new ArrayDeque<>();
@@ -57,7 +57,7 @@ final class ChainSearch {
     this.least = least;
     this.enough = enough;
     this.effortAllowed = effortAllowed;
-    receives = new Receives(run, effort);
+    hopFinder = new Hops(run, effort);
     this.effort = effort;
     level.add(new Link(hearer, time, null));
     reached.put(hearer.number(), Long.MAX_VALUE);
@@ -93,7 +93,7 @@ final class ChainSearch {
     }
     sawAll &= link.time() <= timeline.known() && timeline.breaks().lastMissing(link.time()) < least;
     if (timeline.isOpened()) {
-      receives.forEach(timeline, after, link.time(), heard -> take(heard, link));
+      hopFinder.forEach(timeline, after, link.time(), heard -> take(heard, link));
       scanned.put(timeline.number(), link.time());
     }
   }
@@ -120,7 +120,7 @@ final class ChainSearch {
     }
     long from =
         chain.isEmpty() ? Math.min(enough, link.time()) : chain.get(chain.size() - 1).receivedAt();
-    chain.add(receives.first(link.timeline(), from, hearer.timeline(), hearer.time()));
+    chain.add(hopFinder.first(link.timeline(), from, hearer.timeline(), hearer.time()));
     followed = hearer;
     return true;
   }

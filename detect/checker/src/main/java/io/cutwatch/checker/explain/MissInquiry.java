@@ -1,6 +1,6 @@
 package io.cutwatch.checker.explain;
 
-import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.explain.Hops.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.match.WatchChecker;

@@ -1,6 +1,6 @@
 package io.cutwatch.checker.explain;
 
-import io.cutwatch.checker.explain.Receives.Hop;
+import io.cutwatch.checker.explain.Hops.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -47,7 +47,7 @@ final class Sketch {
   }
 
   private final Events events;
-  private final Receives receives;
+  private final Hops hopFinder;
   private final Map<Timeline, Lane> lanes = new LinkedHashMap<>();
   private final Set<Hop> hops = new LinkedHashSet<>();
   private final List<Excerpt.News> heard = new ArrayList<>();
@@ -55,7 +55,7 @@ final class Sketch {
 
   Sketch(RunIndex run, Effort effort) {
     events = new Events(run.flagNames());
-    receives = new Receives(run, effort);
+    hopFinder = new Hops(run, effort);
   }
 
   /** The cut, if one is drawn, crosses the interval at {@code cut} or later. */
@@ -125,7 +125,7 @@ final class Sketch {
   void addCause(KeptInterval holding) {
     Timeline timeline = holding.timeline();
     if (timeline.isDirect() && holding.start() > 0) {
-      for (Hop hop : receives.near(timeline, holding.start(), false, 1, any -> true)) {
+      for (Hop hop : hopFinder.near(timeline, holding.start(), false, 1, any -> true)) {
         if (detailedLanes < MAX_LANES_FOR_CONTEXT) {
           detail(hop.from());
           hops.add(hop);
@@ -145,7 +145,8 @@ final class Sketch {
           .between(timeline, position - EVENTS_AROUND_AN_END, position + EVENTS_AROUND_AN_END)
           .forEach(lane::show);
       for (boolean later : new boolean[] {false, true}) {
-        hops.addAll(receives.near(timeline, time, later, RECEIVES_AROUND_AN_END, this::isDetailed));
+        hops.addAll(
+            hopFinder.near(timeline, time, later, RECEIVES_AROUND_AN_END, this::isDetailed));
       }
     }
   }

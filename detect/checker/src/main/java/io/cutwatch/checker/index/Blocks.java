@@ -11,8 +11,8 @@ import io.cutwatch.history.HistoryDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Random access to the records of one history that have left its windows. Only the place and state
- * at which each {@link Block} starts is kept, in the index's scratch, which is locked for each use.
+ * Random access to the records of one history that have left the slabs. Only the place and state at
+ * which each {@link Block} starts is kept, in the index's scratch, which is locked for each use.
  *
  * <p>A block has all the events and receives after its start's time, up to the next block's. The
  * blocks before the base's cut are those of its prelude, whatever was read at first.
@@ -65,6 +65,11 @@ final class Blocks {
       return last;
     }
     return find(TIME, Math.max(0, time - 1));
+  }
+
+  /** The last time of the block {@link #at} this one. It decodes nothing. */
+  long endOfBlockAt(long time) {
+    return extentOf(TIME, time - 1).endTime();
   }
 
   /** The last block that starts at or before this position, which skips those with no event. */

@@ -1,7 +1,9 @@
 package io.cutwatch.checker.index;
 
+import static io.cutwatch.checker.index.PiecesByTimeline.END;
 import static io.cutwatch.history.HistoryFormat.LOWER;
 import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
+import static io.cutwatch.history.HistoryFormat.PEER;
 import static io.cutwatch.history.HistoryFormat.RAISE;
 import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.history.HistoryFormat.SKIP;
@@ -10,49 +12,35 @@ import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one pass's new bytes of some histories into their windows. No two decode tasks have the
- * same history, so they can run at once. What concerns the senders waits for the {@link
- * ForwardEdgeTask}s.
+ * Decodes one pass's new bytes of some histories into a slab. No two decode tasks have the same
+ * history, so they can run at once.
  */
 final class DecodeTask implements Runnable {
-  /** Between two looks at the time and the block's size. */
-  private static final int RECEIVES_AT_ONCE = 64;
-
-  private static final int TOUCHED_TOGETHER = 16;
-
-  /** So many timelines, with the ends of their windows, fit a core's own cache. */
-  private static final int BAND_TIMELINES = 64;
-
   private static final int PREFETCHES = 16;
-
-  /** Pieces with the number of each one's timeline. */
-  record Page(Pieces pieces, int[] numbers, long bytes) {}
 
   /**
    * What all decode tasks are to do in one pass.
    *
    * @param slightlyBehind histories to read to their ends from the store
-   * @param backlog histories to read from the store, from {@code fromTime} to {@code untilTime}
+   * @param backlog histories to read from the store, up to {@code untilTime}
    * @param backlogBytes how much of the backlog one decode task may read
    * @param readAheadRoom how many bytes of new {@link ReadAhead}s one decode task may make
    */
   record Work(
-      List<Page> pages,
+      PiecesByTimeline pieces,
       List<Timeline> slightlyBehind,
       List<Timeline> backlog,
-      long fromTime,
       long untilTime,
       long backlogBytes,
       int readAheadBytes,
       long readAheadRoom,
       int decodeTasks) {
-    static final Work NONE = new Work(List.of(), List.of(), List.of(), 0, 1, 0, 0, 0, 1);
+    static final Work NONE = new Work(new PiecesByTimeline(), List.of(), List.of(), 1, 0, 0, 0, 1);
   }
 
   private final RunIndex run;
@@ -62,29 +50,24 @@ final class DecodeTask implements Runnable {
   private Work work = Work.NONE;
   private long readAheadRoom;
 
-  /** For each band of its timelines, their pieces: the page's index, then the piece's. */
-  private final List<LongArrayList> bands = new ArrayList<>();
+  private final SlabWriter writer;
 
-  // The latest receives, which are unresolved: they have their history's own numbers for senders.
-  private int[] peers = new int[2 * RECEIVES_AT_ONCE];
-  private long[] pairs = new long[2 * peers.length];
-  private int count;
+  // These describe the history that is being read. Its timeline is needed only for rare records.
+  private final ByteCounts counts;
+  private final RecordState state;
 
-  /** The receives of this pass, once they are resolved. */
-  final ReceivesBySender receives = new ReceivesBySender();
+  /** The latest events of the history that is being read. */
+  private final EventRowDraft events = new EventRowDraft();
+
+  private final ReceiveBatch receives = new ReceiveBatch();
 
   /**
-   * For each history that has grown, a {@link PackedPoint} word with the time that it has reached.
+   * For each change since the batch began: its {@link Declarations#counterOf counter}, then its
+   * time.
    */
-  private final LongArrayList reached = new LongArrayList();
+  private final LongArrayList uncounted = new LongArrayList();
 
   private final List<Timeline> opened = new ArrayList<>();
-
-  /** The histories that the unresolved receives are of, and where those of each end. */
-  private final Timeline[] unresolvedOf = new Timeline[TOUCHED_TOGETHER];
-
-  private final int[] unresolvedEnds = new int[TOUCHED_TOGETHER];
-  private int unresolvedRuns;
 
   final NewChanges changes;
 
@@ -98,7 +81,10 @@ final class DecodeTask implements Runnable {
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
   private long touched;
 
-  DecodeTask(RunIndex run, int number) {
+  DecodeTask(RunIndex run, SlabWriter writer, int number) {
+    this.writer = writer;
+    counts = new ByteCounts(run.tables());
+    state = new RecordState(run.tables(), 0);
     this.run = run;
     this.number = number;
     changes = new NewChanges(run.changes());
@@ -114,85 +100,75 @@ final class DecodeTask implements Runnable {
 
   @Override
   public void run() {
-    receives.clear();
     readPages();
-    receives.expectTimes(work.fromTime(), work.untilTime());
     for (Timeline timeline : work.slightlyBehind()) {
       if (isOwn(timeline.number()) && timeline.readProgress().unreadBytes() > 0) {
-        readShort(timeline);
+        enter(timeline.number());
+        readShort();
+        leave();
       }
     }
     readBacklog();
-    resolve();
+    flush();
     work = Work.NONE;
   }
 
   private boolean isOwn(int timeline) {
-    return work.decodeTasks() == 1 || timeline / TOUCHED_TOGETHER % work.decodeTasks() == number;
+    return Band.ownerOf(timeline, work.decodeTasks()) == number;
   }
 
   private boolean isDue(Timeline timeline) {
     return timeline.known() < work.untilTime() && timeline.readProgress().unreadBytes() > 0;
   }
 
-  /**
-   * Goes through the pages once for each band of timelines. Most of a piece's cost is the cache
-   * misses on its timeline, which later pieces are then spared.
-   */
   private void readPages() {
-    List<Page> pages = work.pages();
-    for (int page = 0; page < pages.size(); page++) {
-      int[] numbers = pages.get(page).numbers();
-      for (int piece = 0; piece < numbers.length; piece++) {
-        if (isOwn(numbers[piece])) {
-          band(numbers[piece]).addLong((long) page << Integer.SIZE | piece);
-        }
+    PiecesByTimeline pieces = work.pieces();
+    for (int next = pieces.nextTimeline(0); next != END; ) {
+      int nextBand = next - Band.slotOf(next) + Band.TIMELINES;
+      if (isOwn(next)) {
+        readBand(pieces, next, nextBand);
       }
-    }
-    for (LongArrayList band : bands) {
-      for (int next = 0; next < band.size(); ) {
-        int index = (int) (band.getLong(next) >>> Integer.SIZE);
-        Page page = pages.get(index);
-        receives.expectPage(index, pages.size());
-        for (; next < band.size() && band.getLong(next) >>> Integer.SIZE == index; next++) {
-          int piece = (int) band.getLong(next);
-          readPiece(run.numbered(page.numbers()[piece]), page.pieces(), piece);
-        }
-        resolve();
-      }
-      band.clear();
+      next = pieces.nextTimeline(nextBand);
     }
   }
 
-  private LongArrayList band(int timeline) {
-    int band = timeline / (BAND_TIMELINES * work.decodeTasks());
-    while (bands.size() <= band) {
-      bands.add(new LongArrayList());
+  private void readBand(PiecesByTimeline pieces, int first, int end) {
+    // In a loop of their own, the cache misses overlap.
+    for (int next = first; next != END && next < end; next = pieces.nextTimeline(next + 1)) {
+      touched += writer.touch(next);
     }
-    return bands.get(band);
+    for (int next = first; next != END && next < end; next = pieces.nextTimeline(next + 1)) {
+      enter(next);
+      for (int piece = pieces.first(next); piece != END; piece = pieces.next(piece)) {
+        readPiece(pieces.page(piece), pieces.indexInPage(piece));
+      }
+      leave();
+    }
   }
 
-  private void readPiece(Timeline timeline, Pieces pieces, int index) {
-    ReadProgress readProgress = timeline.readProgress();
-    long place = readProgress.place(pieces.offsets()[index]);
+  private void readPiece(Pieces pieces, int index) {
+    long place = counts.place(pieces.offsets()[index]);
     int length = pieces.lengths()[index];
-    if (place + length <= readProgress.triedBytes() || readProgress.unreadBytes() == 0) {
+    if (place + length <= counts.triedBytes() || counts.unreadBytes() == 0) {
       return;
     }
-    if (readProgress.canTakeFrom(place)) {
+    if (counts.canTakeFrom(place)) {
       int start = pieces.starts()[index];
-      int from = start + (int) (readProgress.readBytes() - place);
-      read(timeline, pieces.bytes(), from, start + length, Long.MAX_VALUE);
-    } else if (readProgress.unreadBytes() <= Intake.SHORT_READ_BYTES) {
-      readShort(timeline);
+      read(
+          pieces.bytes(),
+          start + (int) (counts.readBytes() - place),
+          start + length,
+          Long.MAX_VALUE);
+    } else if (counts.unreadBytes() <= Intake.SHORT_READ_BYTES) {
+      readShort();
     } else {
-      missed.add(timeline);
+      missed.add(timeline());
     }
   }
 
-  private void readShort(Timeline timeline) {
-    shortRead.fetch(run.source(), timeline);
-    read(timeline, shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
+  private void readShort() {
+    shortRead.fetch(run.source(), timeline());
+    read(shortRead.bytes, 0, shortRead.length(), Long.MAX_VALUE);
   }
 
   /** Fetches are put off until they can overlap, since each may wait for another node. */
@@ -223,9 +199,10 @@ final class DecodeTask implements Runnable {
         spent.add(timeline);
         return;
       }
+      enter(timeline.number());
       backlogBytesRead +=
-          read(
-              timeline, ahead.bytes, ahead.firstUnread(timeline), ahead.length(), work.untilTime());
+          read(ahead.bytes, ahead.firstUnread(timeline), ahead.length(), work.untilTime());
+      leave();
     }
   }
 
@@ -243,128 +220,136 @@ final class DecodeTask implements Runnable {
    * Reads the history's next records from some bytes, until they or the time run out. Returns how
    * many bytes that was.
    */
-  private int read(Timeline timeline, byte[] bytes, int from, int to, long untilTime) {
-    ReadProgress readProgress = timeline.readProgress();
-    long offsetOfIndex0 = readProgress.readBytes() - from;
-    boolean wasOpened = timeline.isOpened();
-    timeline.resume(record);
+  private int read(byte[] bytes, int from, int to, long untilTime) {
+    long offsetOfIndex0 = counts.readBytes() - from;
+    if (!state.isOpened()) {
+      opened.add(timeline());
+    }
+    state.resume(record);
     record.feed(bytes, from, to);
     int accepted = from;
     int tried = to;
     try {
       while (true) {
-        makeRoom();
-        int peerCount = timeline.declared.peerCount;
-        int most = count + RECEIVES_AT_ONCE;
-        count = record.nextReceives(peerCount, peers, pairs, count, most, untilTime);
-        timeline.reached(record);
+        if (!receives.hasRoom()) {
+          flush();
+        }
+        receives.readSome(record, state.declared, untilTime);
+        state.reached(record);
         accepted = record.offset();
-        if (timeline.isBlockDue(offsetOfIndex0 + accepted)) {
-          endRun(timeline);
-          resolve();
-          timeline.startBlockIfWhole(offsetOfIndex0 + accepted, record);
+        if (state.isBlockDue(offsetOfIndex0 + accepted)) {
+          flush();
+          timeline().startBlockIfWhole(offsetOfIndex0 + accepted, record);
         }
         if (record.time() >= untilTime) {
           tried = accepted;
           break;
         }
-        if (accepted == to || !readOne(timeline, offsetOfIndex0)) {
+        if (accepted == to || !readOne(offsetOfIndex0)) {
           break;
         }
       }
     } catch (CorruptHistoryException e) {
-      readProgress.corrupt(String.valueOf(e.getMessage()));
+      timeline().readProgress().corrupt(String.valueOf(e.getMessage()));
     }
-    endRun(timeline);
-    readProgress.advance(accepted - from, tried - from);
-    reached.addLong(PackedPoint.of(timeline.number(), timeline.known()));
-    if (!wasOpened) {
-      opened.add(timeline);
-    }
+    counts.advance(accepted - from, tried - from);
     return accepted - from;
   }
 
   /** Returns false if the bytes end within the record. */
-  private boolean readOne(Timeline timeline, long offsetOfIndex0) {
+  private boolean readOne(long offsetOfIndex0) {
     int type = record.next();
     if (type == HistoryDecoder.HEARD) {
-      peers[count] = timeline.declared.peer(record.argument());
-      pairs[2 * count] = record.heardAt();
-      pairs[2 * count++ + 1] = record.sentAt();
+      receives.add(record, state.declared);
+    } else if (type == PEER) {
+      addPeer();
     } else if (type >= RAISE && type <= LOWER_KEY) {
-      int flag = timeline.declared.flag(type, record.argument());
-      Key key = Key.ofChange(flag, record);
-      timeline.change(type, flag, key, record);
-      log(timeline, type == RAISE || type == RAISE_KEY ? RAISE : LOWER, flag, key);
+      change(type == RAISE || type == RAISE_KEY, state.declared.flag(type, record.argument()));
     } else if (type != HistoryDecoder.INCOMPLETE) {
-      timeline.take(type, record, offsetOfIndex0 + record.offset());
-      if (record.position() > timeline.position() && type != SKIP) {
-        log(timeline, type, FlagNames.NONE, Key.NONE);
+      timeline().take(type, record, offsetOfIndex0 + record.offset(), events);
+      if (record.position() > state.position() && type != SKIP) {
+        log(type, FlagNames.NONE, Key.NONE);
       }
+    }
+    if (events.isFull()) {
+      writer.addEvents(state.number(), events);
     }
     return type != HistoryDecoder.INCOMPLETE;
   }
 
-  private void makeRoom() {
-    if (count + RECEIVES_AT_ONCE >= peers.length) {
-      peers = Arrays.copyOf(peers, 2 * peers.length);
-      pairs = Arrays.copyOf(pairs, 2 * peers.length);
+  private void addPeer() {
+    // Making room moves the peers, whose indexes the batch has.
+    if (!state.declared.hasRoomForPeer()) {
+      flush();
     }
+    state.declared.addPeer(run.numbers().of(record.id()));
   }
 
-  private void log(Timeline timeline, int type, int flag, Key key) {
-    changes.add(timeline.number(), type, flag, key, record);
+  private void change(boolean raised, int flag) {
+    Key key = Key.ofChange(flag, record);
+    state.addChange(raised, flag, key, record, events);
+    uncounted.addLong(state.declared.counterOf(flag, raised));
+    uncounted.addLong(record.time());
+    log(raised ? RAISE : LOWER, flag, key);
+  }
+
+  private void log(int type, int flag, Key key) {
+    changes.add(state.number(), type, flag, key, record);
     eventsRead++;
   }
 
-  /** The receives since the last call are this history's. */
-  private void endRun(Timeline timeline) {
-    unresolvedOf[unresolvedRuns] = timeline;
-    unresolvedEnds[unresolvedRuns++] = count;
-    if (unresolvedRuns == TOUCHED_TOGETHER) {
-      resolve();
+  private void enter(int timeline) {
+    if ((timeline ^ state.number()) >= Band.TIMELINES) {
+      flush();
+    }
+    counts.moveTo(timeline);
+    state.moveTo(timeline);
+  }
+
+  private Timeline timeline() {
+    return run.numbered(state.number());
+  }
+
+  /** Call after reading from a history, before reading from another. */
+  private void leave() {
+    if (events.hasEntry()) {
+      writer.addEvents(state.number(), events);
+    }
+    writer.reach(state.number(), state.known());
+    endRun();
+  }
+
+  private void endRun() {
+    long lastReceive = receives.endRun();
+    if (lastReceive > 0) {
+      state.receivedAt(lastReceive);
     }
   }
 
-  /** Finds the senders of the latest receives: of several histories, so that the misses overlap. */
-  private void resolve() {
-    for (int i = 0, from = 0; i < unresolvedRuns; from = unresolvedEnds[i++]) {
-      touched += unresolvedOf[i].declared.touch(peers, from, unresolvedEnds[i]);
-    }
-    for (int i = 0, from = 0; i < unresolvedRuns; from = unresolvedEnds[i++]) {
-      if (from < unresolvedEnds[i]) {
-        resolve(unresolvedOf[i], from, unresolvedEnds[i]);
+  /** Does what has been put off for the band that is being read. */
+  private void flush() {
+    endRun();
+    Band band = run.tables().bandOf(state.number());
+    int first = state.number() - Band.slotOf(state.number());
+    touched += receives.touch(band);
+    for (int i = 0; i < uncounted.size(); i += 2) {
+      int counter = (int) uncounted.getLong(i);
+      if (band.changes[counter]++ == 0 && Declarations.countsRaises(counter)) {
+        Timeline timeline = run.numbered(first + Band.slotOf(counter));
+        run.raisedFirst(
+            new RunIndex.FirstRaise(
+                timeline, Declarations.flagOf(counter), uncounted.getLong(i + 1)));
       }
     }
-    receivesRead += count;
-    count = 0;
-    unresolvedRuns = 0;
+    uncounted.clear();
+    receivesRead += receives.size;
+    receives.nameSenders(band, first);
+    writer.addReceives(receives);
   }
 
-  private void resolve(Timeline timeline, int from, int to) {
-    Declarations declared = timeline.declared;
-    ReceiveWindow window = timeline.recentReceives();
-    window.reserve(to - from);
-    long receiver = PackedPoint.of(timeline.number(), 0);
-    for (int i = from; i < to; i++) {
-      long heard = declared.hear(peers[i], pairs[2 * i + 1]);
-      window.add(pairs[2 * i], heard);
-      receives.add(receiver | pairs[2 * i], heard);
-    }
-    if (timeline.isDirect()) {
-      run.landmarks().heard(timeline.number(), window, to - from);
-    }
-  }
-
-  /** Call for every decode task, on one thread, before any {@link ForwardEdgeTask} runs. */
+  /** Call for every decode task, on one thread. */
   void publishProgress() {
-    Frontier frontier = run.frontier();
-    for (int i = 0; i < reached.size(); i++) {
-      frontier.readThrough(
-          PackedPoint.timeline(reached.getLong(i)), PackedPoint.time(reached.getLong(i)));
-    }
-    reached.clear();
-    opened.forEach(frontier::noteStamps);
+    opened.forEach(run.frontier()::noteStamps);
     opened.clear();
   }
 }

@@ -4,29 +4,23 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
-import java.util.Objects;
 
 /** Walks forward over the events of an opened timeline. The getters describe the next event. */
 public final class EventCursor {
+  private static final EventRow NO_ROW = new EventRow(new long[0], 0, 0);
+
   private final Timeline timeline;
 
   /** The position of the last event that has been passed. */
   private long passed;
 
-  /**
-   * The timeline's latest events, or an excerpt of older ones. It is never a block's own window,
-   * which thousands of resting cursors would keep alive after the cache had dropped it.
-   */
-  private EventWindow window;
-
-  /** The next event's entry. If the window no longer has it, it must be found again. */
-  private long next = -1;
+  /** A copy of the next few events, since the slabs move on while a cursor rests. */
+  private EventRow row = NO_ROW;
 
   /** Starts after so many events. If the next ones were lost, it starts with the first known. */
   public EventCursor(Timeline timeline, long position) {
     this.timeline = timeline;
     passed = position;
-    window = timeline.recentEvents();
   }
 
   /** Starts with the first event after this time. */
@@ -41,52 +35,33 @@ public final class EventCursor {
 
   /** False if no further event has been read yet. */
   public boolean hasNext() {
-    if (passed >= timeline.position()) {
-      dropExcerpt();
-      return false;
-    }
-    boolean found =
-        next > window.first() && next < window.end() && window.type(next) != HistoryFormat.SKIP;
-    return found || findNext();
+    return (row.hasEntry() && row.type() != HistoryFormat.SKIP) || findNext();
   }
 
   private boolean findNext() {
     while (passed < timeline.position()) {
-      window = timeline.eventsAfterPosition(passed);
-      next = window.firstBeyond(passed);
-      if (window.type(next) != HistoryFormat.SKIP) {
-        if (window != timeline.recentEvents()) {
-          window = window.excerpt(next);
-          next = window.first() + 1;
-        }
+      row = timeline.copyEventsBeyond(passed);
+      if (row.type() != HistoryFormat.SKIP) {
         return true;
       }
-      passed = window.position(next);
+      passed = row.position();
     }
-    dropExcerpt();
+    if (row != NO_ROW) {
+      row = NO_ROW;
+    }
     return false;
   }
 
-  private void dropExcerpt() {
-    if (window != timeline.recentEvents()) {
-      window = timeline.recentEvents();
-      next = -1;
-    }
-  }
-
-  /** The next event's entry in {@link #window}, which this may replace. */
-  private long entry() {
-    if (next <= window.first() || next >= window.end()) {
-      findNext();
-    }
-    return next;
+  private EventRow entry() {
+    hasNext();
+    return row;
   }
 
   /** Passes all events up to this position, which must have been read. It never goes back. */
   public void skipThrough(long position) {
     if (position > passed) {
       passed = position;
-      next = -1;
+      row = NO_ROW;
     }
   }
 
@@ -96,57 +71,44 @@ public final class EventCursor {
   }
 
   public void skip() {
-    long entry = entry();
-    passed = window.position(entry);
-    next = entry + 1;
+    passed = entry().position();
+    row.next();
   }
 
   /** Every event up to this time has been passed. */
   public long through() {
-    return hasNext() ? window.time(next) - 1 : timeline.known();
+    return hasNext() ? row.time() - 1 : timeline.known();
   }
 
   public long time() {
-    long entry = entry();
-    return window.time(entry);
+    return entry().time();
   }
 
   public long position() {
-    long entry = entry();
-    return window.position(entry);
+    return entry().position();
   }
 
   public long wall() {
-    long entry = entry();
-    return window.wall(entry);
+    return entry().wall();
   }
 
   /** {@link FlagNames#NONE} unless the event changes a flag. */
   public int flag() {
-    long entry = entry();
-    return window.flag(entry);
+    return entry().flag();
   }
 
   /** {@link Key#NONE} unless the event changes a keyed flag. */
   public Key key() {
-    long entry = entry();
-    Key key = window.key(entry);
-    if (key != null) {
-      return key;
-    }
-    EventWindow old = timeline.blocks().after(passed).events;
-    return Objects.requireNonNull(old.key(old.firstBeyond(passed)));
+    return entry().key();
   }
 
   /** As {@link Key#route}, for a keyed flag, but without making the key. */
   public int keyRoute() {
-    long entry = entry();
-    return window.route(entry);
+    return entry().route();
   }
 
   private int type() {
-    long entry = entry();
-    return window.type(entry);
+    return entry().type();
   }
 
   public boolean raises() {
@@ -172,6 +134,6 @@ public final class EventCursor {
 
   public void load(Loader in) {
     passed = in.nextLong();
-    next = -1;
+    row = NO_ROW;
   }
 }

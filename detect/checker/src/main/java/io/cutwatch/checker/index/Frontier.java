@@ -9,11 +9,11 @@ import org.agrona.collections.IntArrayList;
 public final class Frontier {
   private static final long NOT_BEHIND = 0;
 
-  private final WindowBudget budget;
   private long[] known = {};
   private boolean[] direct = {};
-  private ForwardEdges[] forwardEdges = {};
-  private ReceiveWindow[] receives = {};
+  private long[] lastHeard = {};
+  private long[] lastHearer = {};
+  private long[] lastOmitted = {};
 
   /** No record before this time refers to the history's unread part. */
   private long[] firstDangling = {};
@@ -21,33 +21,16 @@ public final class Frontier {
   /** The timelines that others have heard more from than has been read. */
   private final IntArrayList behind = new IntArrayList();
 
-  Frontier(WindowBudget budget) {
-    this.budget = budget;
-  }
-
-  void add(int timeline, ReceiveWindow window) {
+  void add(int timeline) {
     if (timeline == known.length) {
       int length = 2 * timeline + 2;
       known = Arrays.copyOf(known, length);
       direct = Arrays.copyOf(direct, length);
-      forwardEdges = Arrays.copyOf(forwardEdges, length);
-      receives = Arrays.copyOf(receives, length);
+      lastHeard = Arrays.copyOf(lastHeard, length);
+      lastHearer = Arrays.copyOf(lastHearer, length);
+      lastOmitted = Arrays.copyOf(lastOmitted, length);
       firstDangling = Arrays.copyOf(firstDangling, length);
     }
-    forwardEdges[timeline] = new ForwardEdges(budget);
-    setReceives(timeline, window);
-  }
-
-  void setReceives(int timeline, ReceiveWindow window) {
-    receives[timeline] = window;
-  }
-
-  /**
-   * The timeline's latest receives, with no cache miss on the timeline. They may not reach far
-   * back.
-   */
-  public ReceiveWindow receives(int timeline) {
-    return receives[timeline];
   }
 
   void readThrough(int timeline, long time) {
@@ -72,7 +55,10 @@ public final class Frontier {
     for (int i = 0; i < words; i += 2) {
       int sender = PackedPoint.timeline(pairs[i + 1]);
       long sentAt = PackedPoint.time(pairs[i + 1]);
-      forwardEdges[sender].add(sentAt, pairs[i]);
+      // With a mask for a branch, since the comparison goes both ways at random.
+      long isLatest = (lastHeard[sender] - sentAt) >> (Long.SIZE - 1);
+      lastHeard[sender] ^= (lastHeard[sender] ^ sentAt) & isLatest;
+      lastHearer[sender] ^= (lastHearer[sender] ^ pairs[i]) & isLatest;
       if (sentAt > known[sender]
           && (firstDangling[sender] == NOT_BEHIND
               || PackedPoint.time(pairs[i]) < firstDangling[sender])) {
@@ -114,18 +100,23 @@ public final class Frontier {
     return known;
   }
 
-  public ForwardEdges forwardEdges(int timeline) {
-    return forwardEdges[timeline];
+  /** The sender's rows leave out a receive of this time. */
+  void omit(int sender, long sentAt) {
+    lastOmitted[sender] = Math.max(lastOmitted[sender], sentAt);
+  }
+
+  long lastOmitted(int sender) {
+    return lastOmitted[sender];
   }
 
   /** The latest time of this history that any record read so far refers to. */
   public long lastHeard(int timeline) {
-    return forwardEdges[timeline].lastHeard();
+    return lastHeard[timeline];
   }
 
   /** A {@link PackedPoint point} that has the {@link #lastHeard} time in its past. */
   public long lastHearer(int timeline) {
-    return forwardEdges[timeline].lastHearer();
+    return lastHearer[timeline];
   }
 
   public boolean isBehind(int timeline) {
@@ -158,7 +149,8 @@ public final class Frontier {
   }
 
   void load(Loader in, int timeline) {
-    forwardEdges[timeline].restore(in.nextLong(), in.nextLong());
+    lastHeard[timeline] = in.nextLong();
+    lastHearer[timeline] = in.nextLong();
     long dangling = in.nextLong();
     if (dangling != NOT_BEHIND) {
       dangle(timeline, dangling);

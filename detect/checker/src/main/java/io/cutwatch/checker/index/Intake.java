@@ -52,8 +52,8 @@ final class Intake {
   private long memoryBytes;
   private final Watermark watermark;
   private final List<DecodeTask> decodeTasks = new ArrayList<>();
-  private final List<ForwardEdgeTask> edgeTasks = new ArrayList<>();
-  private final Queue<DecodeTask.Page> pages = new ArrayDeque<>();
+  private final PiecesByTimeline piecesOfPass = new PiecesByTimeline();
+  private final Queue<PiecesByTimeline.Page> pages = new ArrayDeque<>();
   private final List<Timeline> backlog = new ArrayList<>();
   private final List<Timeline> newlyBehind = new ArrayList<>();
   private final BitSet fromStore = new BitSet();
@@ -94,25 +94,23 @@ final class Intake {
     boolean kept =
         2 * backlog.size() <= run.liveCount()
             && (pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(pieces)));
-    int[] numbers = new int[pieces.count()];
-    for (int i = 0; i < numbers.length; i++) {
-      numbers[i] = run.numberOf(pieces.histories()[i]);
-    }
+    int[] numbers = run.numbers().ofEach(pieces.histories(), pieces.count());
+    run.addNamedTimelines();
+    var counts = new ByteCounts(run.tables());
     long bytes = 0;
     for (int i = 0; i < numbers.length; i++) {
-      Timeline timeline = run.numbered(numbers[i]);
-      ReadProgress readProgress = timeline.readProgress();
+      counts.moveTo(numbers[i]);
       long end = pieces.offsets()[i] + pieces.lengths()[i];
       bytes += pieces.lengths()[i];
-      readProgress.grew(end, pieces.aliveMicros()[i]);
+      counts.grew(end, pieces.aliveMicros()[i]);
       if (kept && pieces.lengths()[i] > 0) {
-        readProgress.offered(end);
-      } else if (readProgress.needsStore()) {
-        fetchLater(timeline);
+        counts.offered(end);
+      } else if (counts.needsStore()) {
+        fetchLater(run.numbered(numbers[i]));
       }
     }
-    if (kept) {
-      pages.add(new DecodeTask.Page(pieces, numbers, bytes));
+    if (kept && numbers.length > 0) {
+      pages.add(new PiecesByTimeline.Page(pieces, numbers, bytes));
       queuedBytes += bytes;
       queuedMemory += memoryOf(pieces);
     }
@@ -158,10 +156,10 @@ final class Intake {
   }
 
   private void readPass(TaskRunner tasks, long passBytes) {
-    List<DecodeTask.Page> taken = new ArrayList<>();
+    List<PiecesByTimeline.Page> taken = new ArrayList<>();
     long bytes = 0;
     while (!pages.isEmpty() && bytes < passBytes) {
-      DecodeTask.Page page = pages.remove();
+      PiecesByTimeline.Page page = pages.remove();
       taken.add(page);
       bytes += page.bytes();
       queuedMemory -= memoryOf(page.pieces());
@@ -182,24 +180,27 @@ final class Intake {
             Math.max(
                 1, Math.min(Math.min(MAX_TASKS, tasks.parallelism()), planned / BYTES_PER_TASK));
     long oldest = backlog.stream().mapToLong(Timeline::known).min().orElse(0);
+    piecesOfPass.sort(taken, run.all().size());
     var work =
         new DecodeTask.Work(
-            taken,
+            piecesOfPass,
             slightlyBehind,
             backlog,
-            oldest,
             oldest + span,
             4 * passBytes / count,
             ahead(),
             freeReadAheads(oldest) / count,
             count);
-    List<DecodeTask> chosen = decodeTasks(count);
+    List<SlabWriter> writers = run.slabs().begin(count);
+    List<DecodeTask> chosen = decodeTasks(writers);
     chosen.forEach(decodeTask -> decodeTask.assign(work));
     tasks.runAll(chosen);
+    run.addNamedTimelines();
+    piecesOfPass.clear();
 
     slightlyBehind.forEach(timeline -> fromStore.clear(timeline.number()));
     backlog.removeIf(this::leaveIfLevel);
-    publish(chosen, tasks);
+    publish(chosen, writers, tasks);
     adjustSpan(
         chosen.stream().mapToLong(decodeTask -> decodeTask.backlogBytesRead).sum(), passBytes);
   }
@@ -230,9 +231,10 @@ final class Intake {
     return room;
   }
 
-  private List<DecodeTask> decodeTasks(int count) {
+  private List<DecodeTask> decodeTasks(List<SlabWriter> writers) {
+    int count = writers.size();
     while (decodeTasks.size() < count) {
-      decodeTasks.add(new DecodeTask(run, decodeTasks.size()));
+      decodeTasks.add(new DecodeTask(run, writers.get(decodeTasks.size()), decodeTasks.size()));
     }
     return decodeTasks.subList(0, count);
   }
@@ -246,31 +248,19 @@ final class Intake {
     return level;
   }
 
-  private void publish(List<DecodeTask> chosen, TaskRunner tasks) {
+  private void publish(List<DecodeTask> chosen, List<SlabWriter> writers, TaskRunner tasks) {
     long recordsBefore = records;
-    long words = 0;
     for (DecodeTask decodeTask : chosen) {
       decodeTask.publishProgress();
       records += decodeTask.receivesRead + decodeTask.eventsRead;
-      words += (ReceiveWindow.WIDTH + ForwardEdges.WIDTH) * decodeTask.receivesRead;
-      words += EventWindow.WIDTH * decodeTask.eventsRead;
       decodeTask.missed.stream()
           .filter(t -> t.readProgress().unreadBytes() > 0)
           .forEach(this::fetchLater);
     }
 
-    int parts = chosen.size();
-    while (edgeTasks.size() < parts) {
-      edgeTasks.add(new ForwardEdgeTask(run.frontier(), edgeTasks.size()));
-    }
-    edgeTasks.forEach(edgeTask -> edgeTask.assign(chosen, run.all().size()));
-    long read = records - recordsBefore;
-    long sample = chosen.get((int) (records % parts)).receives.sample(records);
-    List<Runnable> all = new ArrayList<>(edgeTasks.subList(0, parts));
-    all.add(1, () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs()));
-    all.add(1, () -> run.landmarks().update(read, sample, run.liveCount(), run.all().size()));
-    tasks.runAll(all);
-    run.decoded(words);
+    Runnable logChanges = () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs());
+    run.slabs().finish(writers, records - recordsBefore, logChanges, tasks);
+    run.changed();
   }
 
   private void adjustSpan(long backlogBytesRead, long passBytes) {

@@ -13,7 +13,8 @@ final class Landmark {
 
   private static final int NEVER = Integer.MAX_VALUE;
 
-  private final Frontier frontier;
+  private final Slabs slabs;
+  private final Receives receives;
 
   private long ownTime;
 
@@ -31,8 +32,9 @@ final class Landmark {
 
   private int searched;
 
-  Landmark(Frontier frontier) {
-    this.frontier = frontier;
+  Landmark(RunIndex run, Slabs slabs) {
+    this.slabs = slabs;
+    receives = new Receives(run);
   }
 
   /** Forgets what it knew, and stands for this point of a run with so many timelines. */
@@ -78,23 +80,27 @@ final class Landmark {
   void extendPast(long timelines) {
     for (long left = timelines; left > 0 && searched < found.size(); left--) {
       int timeline = found.getInt(searched++);
-      if (frontier.isDirect(timeline)) {
-        searchPast(frontier.receives(timeline), past[timeline]);
+      if (slabs.frontier.isDirect(timeline)) {
+        searchPast(timeline);
       }
     }
   }
 
-  private void searchPast(ReceiveWindow receives, long time) {
-    long next = receives.lastBy(time);
-    for (int left = RECEIVES_IN_VAIN; left > 0 && next > receives.first(); left--) {
-      long heard = receives.heard(next--);
-      int sender = PackedPoint.timeline(heard);
-      if (sender < past.length && PackedPoint.time(heard) > 0) {
-        if (past[sender] == 0) {
-          found.addInt(sender);
-          left = RECEIVES_IN_VAIN + 1;
+  private void searchPast(int timeline) {
+    int left = RECEIVES_IN_VAIN;
+    for (long time = past[timeline];
+        left > 0 && time > 0 && receives.readFrom(slabs, timeline, 0, time, left);
+        time = receives.rest()) {
+      for (int i = 0; i < receives.size(); i++, left--) {
+        int sender = PackedPoint.timeline(receives.heard(i));
+        long sentAt = PackedPoint.time(receives.heard(i));
+        if (sender < past.length && sentAt > 0) {
+          if (past[sender] == 0) {
+            found.addInt(sender);
+            left = RECEIVES_IN_VAIN + 1;
+          }
+          past[sender] = Math.max(past[sender], sentAt);
         }
-        past[sender] = Math.max(past[sender], PackedPoint.time(heard));
       }
     }
   }
@@ -103,16 +109,15 @@ final class Landmark {
    * Looks whether a timeline's latest receives put it in the future. Decode tasks call this at
    * once.
    */
-  void extendFuture(int timeline, ReceiveWindow receives, int latest) {
+  void extendFuture(int timeline, long[] pairs, int from, int to) {
     if (timeline >= past.length || future[timeline] != NEVER) {
       return;
     }
-    long next = Math.max(receives.first() + 1, receives.end() - latest);
-    for (; next < receives.end(); next++) {
-      long heard = receives.heard(next);
+    for (int i = from; i < to; i++) {
+      long heard = pairs[2 * i + 1];
       int sender = PackedPoint.timeline(heard);
       if (sender < past.length && isInFuture(sender, PackedPoint.time(heard))) {
-        future[timeline] = (int) Math.min(NEVER, receives.time(next) - ownTime);
+        future[timeline] = (int) Math.min(NEVER, PackedPoint.time(pairs[2 * i]) - ownTime);
         return;
       }
     }

@@ -23,10 +23,10 @@ public final class Landmarks {
   private int followers;
   private int followersOfOlder;
 
-  Landmarks(Frontier frontier) {
-    this.frontier = frontier;
-    newest = new Landmark(frontier);
-    older = new Landmark(frontier);
+  Landmarks(RunIndex run, Slabs slabs) {
+    frontier = slabs.frontier;
+    newest = new Landmark(run, slabs);
+    older = new Landmark(run, slabs);
   }
 
   /** True only if the point follows the target's time, which must be above 0. */
@@ -35,11 +35,12 @@ public final class Landmarks {
         || older.isBetween(target, least, from, time);
   }
 
-  /**
-   * A decode task has added so many receives to a timeline with {@code direct} stamps. Thread-safe.
-   */
-  void heard(int timeline, ReceiveWindow receives, int added) {
-    newest.extendFuture(timeline, receives, added);
+  /** Takes one run of a {@link ReceiveBatch}. Thread-safe. */
+  void heard(long[] pairs, int from, int to) {
+    int timeline = PackedPoint.timeline(pairs[2 * from]);
+    if (frontier.isDirect(timeline)) {
+      newest.extendFuture(timeline, pairs, from, to);
+    }
   }
 
   /**

@@ -24,8 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,6 @@ public final class RunIndex {
   public record FirstRaise(Timeline timeline, int flag, long time) {}
 
   private static final int HISTORIES_PER_STRIDE = 640;
-  private static final int NO_NUMBER = -1;
 
   /** With less for its logs, or for pending changes, even one watch would mostly scan. */
   private static final long LEAST_ALLOWANCE_BYTES = 512 << 10;
@@ -49,12 +46,11 @@ public final class RunIndex {
 
   private final HistorySource store;
   private final BlockCache cache;
-  private final WindowBudget budget;
+  private final Slabs slabs;
   private final Intake intake;
   private final Scratch scratch;
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
-  private final Landmarks landmarks;
   private final HeapAllowance forLogs = new HeapAllowance();
   private final HeapAllowance forPending = new HeapAllowance();
   private final HeapAllowance forSearches = new HeapAllowance();
@@ -65,11 +61,8 @@ public final class RunIndex {
   /** The same as {@link #timelines}. Taking one from a list would load it, to check its class. */
   private Timeline[] byNumber = {};
 
-  private final Long2LongHashMap numbers = new Long2LongHashMap(NO_NUMBER);
-
-  /** Timelines that are not yet in {@link #numbers}, which decode tasks read with no lock. */
-  private final Long2ObjectHashMap<Timeline> fresh = new Long2ObjectHashMap<>();
-
+  private final HistoryNumbers numbers = new HistoryNumbers();
+  private final ReadTables tables = new ReadTables();
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
@@ -107,16 +100,16 @@ public final class RunIndex {
     trimming = new Trimming(this, base);
     store = source;
     this.scratch = scratch;
-    budget = new WindowBudget(memoryBytes * 3 / 4);
+    slabs = new Slabs(this);
+    slabs.resize(memoryBytes * 3 / 4);
     cache = new BlockCache(memoryBytes / 8);
     intake = new Intake(this, memoryBytes / 16);
-    frontier = new Frontier(budget);
-    landmarks = new Landmarks(frontier);
+    frontier = slabs.frontier;
     resizeAllowances(memoryBytes);
   }
 
   public void resize(long memoryBytes) {
-    budget.resize(memoryBytes * 3 / 4);
+    slabs.resize(memoryBytes * 3 / 4);
     cache.resize(memoryBytes / 8);
     intake.resize(memoryBytes / 16);
     resizeAllowances(memoryBytes);
@@ -174,22 +167,11 @@ public final class RunIndex {
     intake.read(tasks);
   }
 
-  /** Decode tasks have added so many words to the windows. */
-  void decoded(long words) {
-    budget.wrote(words);
-    changed();
-  }
-
   /** Call before each step of the watches. */
   public void review(long nowNanos) {
     ageNanos +=
         lastStepNanos == NOT_STEPPED ? 0 : Math.min(MAX_STEP_NANOS, nowNanos - lastStepNanos);
     lastStepNanos = nowNanos;
-    if (!fresh.isEmpty()) {
-      fresh.values().forEach(each -> numbers.put(each.history(), each.number()));
-      fresh.clear();
-      fresh.compact();
-    }
     if (reviewedVersion != version) {
       reviewedVersion = version;
       wholeThrough = Math.min(firstHole, frontier.review());
@@ -227,7 +209,7 @@ public final class RunIndex {
     return intake.records();
   }
 
-  /** How many bytes it has had to decode a second time, since they had left the windows. */
+  /** How many bytes it has had to decode a second time, since they had left the slabs. */
   public long bytesReadAgain() {
     return cache.decodedBytes();
   }
@@ -246,33 +228,38 @@ public final class RunIndex {
     return intake.unreadBytes();
   }
 
+  /** Tasks may ask only for one that exists. */
   public Timeline timeline(long history) {
-    int number = (int) numbers.get(history);
-    return number != NO_NUMBER ? byNumber[number] : freshTimeline(history);
-  }
-
-  int numberOf(long history) {
-    int number = (int) numbers.get(history);
-    return number != NO_NUMBER ? number : freshTimeline(history).number();
-  }
-
-  private synchronized Timeline freshTimeline(long history) {
-    Timeline timeline = fresh.get(history);
-    if (timeline == null) {
-      if (timelines.size() == PackedPoint.MAX_TIMELINES) {
-        throw new IllegalStateException(
-            "a run can have " + PackedPoint.MAX_TIMELINES + " histories");
-      }
-      timeline = new Timeline(this, history, timelines.size());
-      if (timeline.number() == byNumber.length) {
-        byNumber = Arrays.copyOf(byNumber, 2 * timeline.number() + 2);
-      }
-      byNumber[timeline.number()] = timeline;
-      timelines.add(timeline);
-      fresh.put(history, timeline);
-      frontier.add(timeline.number(), timeline.recentReceives());
+    int number = numbers.of(history);
+    if (number >= timelines.size()) {
+      addNamedTimelines();
     }
-    return timeline;
+    return byNumber[number];
+  }
+
+  public boolean hasTimeline(long history) {
+    return numbers.find(history) != HistoryNumbers.NONE;
+  }
+
+  HistoryNumbers numbers() {
+    return numbers;
+  }
+
+  /** Makes a timeline for each history that has got a number. Call it while no task runs. */
+  void addNamedTimelines() {
+    for (int number = timelines.size(), count = numbers.settle(); number < count; number++) {
+      tables.add(number);
+      frontier.add(number);
+      if (number == byNumber.length) {
+        byNumber = Arrays.copyOf(byNumber, 2 * number + 2);
+      }
+      byNumber[number] = new Timeline(this, numbers.history(number), number);
+      timelines.add(byNumber[number]);
+    }
+  }
+
+  ReadTables tables() {
+    return tables;
   }
 
   public Timeline numbered(int number) {
@@ -444,7 +431,7 @@ public final class RunIndex {
   }
 
   public Landmarks landmarks() {
-    return landmarks;
+    return slabs.landmarks;
   }
 
   public Frontier frontier() {
@@ -461,8 +448,8 @@ public final class RunIndex {
     return trimming.base();
   }
 
-  WindowBudget budget() {
-    return budget;
+  Slabs slabs() {
+    return slabs;
   }
 
   /** By a {@link ReadProgress}'s offsets. The base's prelude lies just before the base's cut. */

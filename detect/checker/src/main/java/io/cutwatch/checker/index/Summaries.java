@@ -65,12 +65,12 @@ public final class Summaries {
     long bytes = offset - newestOffset;
     boolean isHub = bytes * RUN_RECORDS_PER_HUB_BYTE > runRecords - newestRunRecords;
     long bytesPerEntry =
-        isHub && declared.peerCount >= MIN_HUB_PEERS
+        isHub && declared.peerCount() >= MIN_HUB_PEERS
             ? HUB_BYTES_PER_ENTRY
             : HISTORY_BYTES_PER_ENTRY;
     synchronized (scratch) {
       savePeers();
-      int count = declared.peerCount;
+      int count = declared.peerCount();
       if (bytes >= bytesPerEntry * count && time > vectorAfter) {
         Lists entries = lists(ENTRY_WORDS);
         words = list == NULL ? entries.create() : words;
@@ -79,7 +79,7 @@ public final class Summaries {
         scratch.set(entry + AFTER, vectorAfter);
         scratch.set(entry + FIRST_WORD, wordLists().size(words));
         scratch.set(entry + WORD_COUNT, count);
-        wordLists().appendAll(words, declared.peers, count);
+        wordLists().appendAll(words, declared.copyPeers(), count);
         newestTime = time;
         newestOffset = offset;
         newestRunRecords = runRecords;
@@ -93,9 +93,9 @@ public final class Summaries {
 
   private void savePeers() {
     Lists peers = lists(1);
-    for (; savedPeerCount < declared.peerCount; savedPeerCount++) {
+    for (; savedPeerCount < declared.peerCount(); savedPeerCount++) {
       savedPeers = savedPeers == NULL ? peers.create() : savedPeers;
-      peers.append(savedPeers, PackedPoint.timeline(declared.peers[savedPeerCount]));
+      peers.append(savedPeers, PackedPoint.timeline(declared.peerWord(savedPeerCount)));
     }
   }
 
@@ -154,11 +154,11 @@ public final class Summaries {
   void save(Saver out) {
     out.put(words).put(freedEntries).put(freedWords);
     out.put(list).put(newestTime).put(newestOffset).put(savedPeers).put(savedPeerCount);
-    out.put(declared.peerCount - savedPeerCount);
-    for (int i = savedPeerCount; i < declared.peerCount; i++) {
-      out.put(PackedPoint.timeline(declared.peers[i]));
+    out.put(declared.peerCount() - savedPeerCount);
+    for (int i = savedPeerCount; i < declared.peerCount(); i++) {
+      out.put(PackedPoint.timeline(declared.peerWord(i)));
     }
-    out.put(declared.flags, declared.flagCount);
+    declared.saveFlags(out);
   }
 
   /** No receive that has been read is later than {@code lastTime}. */
@@ -177,9 +177,7 @@ public final class Summaries {
     for (int left = in.nextInt(); left > 0; left--) {
       declared.addPeer(in.nextInt());
     }
-    for (int flag : in.nextInts()) {
-      declared.addFlag(flag);
-    }
+    declared.loadFlags(in);
     vectorAfter = lastTime;
   }
 }

@@ -10,10 +10,8 @@ import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static io.cutwatch.history.HistoryFormat.OPEN;
 import static io.cutwatch.history.HistoryFormat.OPEN_SCRIPTED;
 import static io.cutwatch.history.HistoryFormat.OPEN_UNBORN;
-import static io.cutwatch.history.HistoryFormat.PEER;
 import static io.cutwatch.history.HistoryFormat.RAISE;
 import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
-import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
 import static io.cutwatch.history.HistoryFormat.SKIP;
@@ -40,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * process name once its first record has been read. Times are Lamport times.
  */
 public final class Timeline extends IndexedRecords {
-  private final int number;
   private final Breaks breaks;
 
   private String process = "";
@@ -56,43 +53,38 @@ public final class Timeline extends IndexedRecords {
   /** While the history has ended: when its process was found dead. */
   private long deadBy;
 
-  /** For each flag, how often it was raised, then how often lowered. */
-  private long[] changes = {};
-
   /** For each plain flag, what the records of that name add up to. */
   private long[] raisedTwice = {};
 
   /** The changes that the prelude which it read left out: see {@link Base#omittedChanges}. */
   private long[] omitted;
 
-  /** The same by the run's numbers for flags, in the order of {@link #changes}. */
+  /** The same by the run's numbers for flags: how often each was raised, then how often lowered. */
   private long[] omittedByFlag = {};
 
   Timeline(RunIndex run, long history, int number) {
-    super(run, history);
-    this.number = number;
+    super(run, history, number);
     breaks = new Breaks(run.scratch());
     omitted = run.base().omittedChanges(history);
   }
 
-  /** Takes any record but a receive or the change of a flag. It ends at this offset. */
-  void take(int type, HistoryDecoder record, long endOffset) {
+  /** Takes any record but a receive, a PEER or the change of a flag. It ends at this offset. */
+  void take(int type, HistoryDecoder record, long endOffset, EventRowDraft events) {
     switch (type) {
       case OPEN -> open(record, endOffset);
-      case PEER -> declared.addPeer(run.numberOf(record.id()));
       case FLAG -> {
         declared.addFlag(run.flagNames().declare(record.text()));
-        fileOmitted(declared.flagCount - 1);
+        fileOmitted(declared.flagCount() - 1);
       }
       case NOTE -> expectNotedEvent();
       case DAMAGE -> {
-        addEvent(type, record);
+        addEvent(type, record, events);
         breaks.doubted(record.time(), record.wall());
       }
       case TAINT -> breaks.taint(record.time());
-      case GAP, RESUME, RESTART -> split(type, record);
+      case GAP, RESUME, RESTART -> split(type, record, events);
       case SKIP -> {
-        recentEvents().addSkip(record);
+        addSkip(record, events);
         // Dropped receives of direct stamps may lead to the damage of others.
         breaks.skippedTo(record.time(), isDirect() ? 0 : record.argument());
       }
@@ -125,17 +117,8 @@ public final class Timeline extends IndexedRecords {
     run.attendance().opened(this, record.wall());
   }
 
-  void change(int type, int flag, Key key, HistoryDecoder record) {
-    boolean raised = type == RAISE || type == RAISE_KEY;
-    addChange(type, flag, key, record);
-    if (raised && changeCount(flag, true) == 0) {
-      run.raisedFirst(new RunIndex.FirstRaise(this, flag, record.time()));
-    }
-    count(flag, raised);
-  }
-
-  private void split(int type, HistoryDecoder record) {
-    addEvent(type, record);
+  private void split(int type, HistoryDecoder record, EventRowDraft events) {
+    addEvent(type, record, events);
     if (type == RESTART) {
       endedAtNanos = ended ? endedAtNanos : run.ageNanos();
       noteDeath(record);
@@ -162,14 +145,6 @@ public final class Timeline extends IndexedRecords {
     }
   }
 
-  private void count(int flag, boolean raised) {
-    int index = indexOf(flag, raised);
-    if (index >= changes.length) {
-      changes = Arrays.copyOf(changes, index + index / 4 + 1);
-    }
-    changes[index]++;
-  }
-
   private void countRaisedTwice(int flag, long count) {
     raisedTwice = flag < raisedTwice.length ? raisedTwice : Arrays.copyOf(raisedTwice, flag + 1);
     raisedTwice[flag] += count;
@@ -181,8 +156,7 @@ public final class Timeline extends IndexedRecords {
   }
 
   public long changeCount(int flag, boolean raised) {
-    int index = indexOf(flag, raised);
-    return index < changes.length ? changes[index] : 0;
+    return declared.changeCount(flag, raised);
   }
 
   /** As {@link #changeCount}, with the changes in history that it never read, being trimmed. */
@@ -202,7 +176,7 @@ public final class Timeline extends IndexedRecords {
       boolean raised = kind % 2 == 0;
       int from = Base.indexOfChanges(number, keyed, raised);
       if (from < omitted.length && omitted[from] > 0) {
-        int flag = declared.flags[number] + (keyed ? 1 : 0);
+        int flag = declared.flag(number) + (keyed ? 1 : 0);
         int index = indexOf(flag, raised);
         if (index >= omittedByFlag.length) {
           omittedByFlag = Arrays.copyOf(omittedByFlag, index + index / 4 + 1);
@@ -221,12 +195,7 @@ public final class Timeline extends IndexedRecords {
   }
 
   public int declaredFlags() {
-    return declared.flagCount;
-  }
-
-  /** The history's place among the run's timelines, from 0. */
-  public int number() {
-    return number;
+    return declared.flagCount();
   }
 
   /** Whether the history was played from a trace or a log. */
@@ -272,7 +241,7 @@ public final class Timeline extends IndexedRecords {
 
   /** The history has ended, and is whole as its host last listed it. */
   public boolean isWholeAsListed() {
-    return ended && readProgress().isReadToListedEnd() && !run.frontier().isBehind(number);
+    return ended && readProgress().isReadToListedEnd() && !run.frontier().isBehind(number());
   }
 
   /**
@@ -302,7 +271,7 @@ public final class Timeline extends IndexedRecords {
   public boolean isSpent() {
     return lossCause() != null
         ? readProgress().unreadBytes() == 0 && !isAwaited()
-        : hasEndedAsListed() && (!run.frontier().isBehind(number) || run.hasLostAHost());
+        : hasEndedAsListed() && (!run.frontier().isBehind(number()) || run.hasLostAHost());
   }
 
   /** It is {@link #isSpent}, and a loss leaves it unknown for good how it went on. */
@@ -395,10 +364,9 @@ public final class Timeline extends IndexedRecords {
         .put(endedAtNanos)
         .put(unstamped)
         .put(deadBy);
-    out.put(changes, changes.length).put(omitted, omitted.length);
+    out.put(omitted, omitted.length);
     out.put(raisedTwice, raisedTwice.length);
     breaks.save(out);
-    run.frontier().save(out, number);
   }
 
   @Override
@@ -411,15 +379,11 @@ public final class Timeline extends IndexedRecords {
     endedAtNanos = in.nextLong();
     unstamped = in.nextLong();
     deadBy = in.nextLong();
-    changes = in.nextLongs();
     omitted = in.nextLongs();
     omittedByFlag = new long[0];
-    IntStream.range(0, declared.flagCount).forEach(this::fileOmitted);
+    IntStream.range(0, declared.flagCount()).forEach(this::fileOmitted);
     raisedTwice = in.nextLongs();
     breaks.load(in);
-    run.frontier().load(in, number);
-    run.frontier().readThrough(number, known());
     run.frontier().noteStamps(this);
-    run.frontier().setReceives(number, recentReceives());
   }
 }

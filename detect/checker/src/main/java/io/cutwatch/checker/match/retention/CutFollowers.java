@@ -6,11 +6,11 @@ import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.PackedPoint;
-import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +64,9 @@ final class CutFollowers {
     List<Cutoff> cutoffs = base.cutoffs();
     for (; cutoffsRead < cutoffs.size(); cutoffsRead++) {
       Cutoff cutoff = cutoffs.get(cutoffsRead);
+      if (!run.hasTimeline(cutoff.history())) {
+        return false;
+      }
       Timeline other = run.timeline(cutoff.history());
       if (other.known() < cutoff.time() || !other.isOpened()) {
         return false;
@@ -73,16 +76,12 @@ final class CutFollowers {
   }
 
   private @Nullable Point lastSender(Timeline process, long time) {
-    if (time == 0) {
+    OptionalLong last = process.lastReceive(base.cutoff(process.history()).time(), time);
+    if (last.isEmpty()) {
       return null;
     }
-    ReceiveWindow receives = process.receivesBy(time);
-    long last = receives.lastBy(time);
-    if (last <= receives.first()) {
-      return null;
-    }
-    Timeline sender = run.numbered(PackedPoint.timeline(receives.heard(last)));
-    long sentAt = PackedPoint.time(receives.heard(last));
+    Timeline sender = run.numbered(PackedPoint.timeline(last.getAsLong()));
+    long sentAt = PackedPoint.time(last.getAsLong());
     return sentAt <= sender.known() ? new Point(sender, sentAt) : null;
   }
 

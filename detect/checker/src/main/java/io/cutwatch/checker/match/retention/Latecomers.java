@@ -8,7 +8,6 @@ import io.cutwatch.checker.base.FirstHolds;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
-import io.cutwatch.checker.index.ReceiveWindow;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
@@ -230,13 +229,6 @@ public final class Latecomers {
   }
 
   private boolean hasHeardSinceCut(Timeline process, long by) {
-    for (long time = by; time > base.cutoff(process.history()).time(); ) {
-      ReceiveWindow receives = process.receivesBy(time);
-      if (receives.lastBy(time) > receives.first()) {
-        return true;
-      }
-      time = receives.startTime();
-    }
-    return false;
+    return process.lastReceive(base.cutoff(process.history()).time(), by).isPresent();
   }
 }

@@ -2,16 +2,17 @@ package io.cutwatch.checker.explain;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
-import io.cutwatch.checker.index.ReceiveWindow;
+import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Finds the records of what a process heard, without ever going behind a summary. */
-final class Receives {
+final class Hops {
   private static final int NEARBY_RECORDS = 256;
   private static final int SCAN_EFFORT = 300;
 
@@ -21,7 +22,7 @@ final class Receives {
   private final RunIndex run;
   private final Effort effort;
 
-  Receives(RunIndex run, Effort effort) {
+  Hops(RunIndex run, Effort effort) {
     this.effort = effort;
     this.run = run;
   }
@@ -63,21 +64,37 @@ final class Receives {
 
   /** Up to so many receives from wanted senders, the nearest first: by this time, or after it. */
   List<Hop> near(Timeline receiver, long time, boolean later, int most, Predicate<Timeline> want) {
-    List<Hop> found = new ArrayList<>();
-    long at = later ? time + 1 : time;
-    for (int left = NEARBY_RECORDS; left > 0 && found.size() < most && at > 0; ) {
-      ReceiveWindow window = receiver.receivesBy(at);
-      long index = later ? window.lastBy(at - 1) + 1 : window.lastBy(at);
-      while (index > window.first() && index < window.end() && left-- > 0 && found.size() < most) {
-        long heard = window.heard(index);
-        Timeline sender = run.numbered(PackedPoint.timeline(heard));
-        if (sender != receiver && want.test(sender)) {
-          found.add(new Hop(sender, PackedPoint.time(heard), receiver, window.time(index)));
-        }
-        index += later ? 1 : -1;
+    List<Hop> nearby;
+    if (later) {
+      long through = time;
+      // The first block may end at once.
+      for (int blocks = 0; blocks < 2 && through < receiver.known(); blocks++) {
+        through = receiver.soonAfter(through);
       }
-      at = later ? receiver.nextWindowAfter(at) : window.startTime();
-      left -= NEARBY_RECORDS / 4;
+      nearby = between(receiver, time, through, Integer.MAX_VALUE);
+      Collections.reverse(nearby);
+    } else {
+      nearby = between(receiver, 0, time, NEARBY_RECORDS);
+    }
+    return nearby.stream()
+        .limit(NEARBY_RECORDS)
+        .filter(hop -> hop.from != receiver && want.test(hop.from))
+        .limit(most)
+        .toList();
+  }
+
+  /** Newest first. It stops after about so many, or sooner in a history that has few. */
+  private List<Hop> between(Timeline receiver, long after, long through, int most) {
+    List<Hop> found = new ArrayList<>();
+    var receives = new Receives(run);
+    long time = through;
+    for (int left = most; left > 0 && time > after; time = receives.rest()) {
+      receives.read(receiver.number(), after, time, NEARBY_RECORDS);
+      for (int i = 0; i < receives.size() && receives.time(i) > after; i++) {
+        Timeline sender = run.numbered(PackedPoint.timeline(receives.heard(i)));
+        found.add(new Hop(sender, PackedPoint.time(receives.heard(i)), receiver, receives.time(i)));
+      }
+      left -= Math.max(receives.size(), NEARBY_RECORDS / 4);
     }
     return found;
   }

@@ -1,0 +1,62 @@
+package io.cutwatch.checker.index;
+
+/**
+ * The {@link Declarations} of some neighbouring timelines, in arrays that they share. Only one task
+ * of a pass writes a band, so the arrays can grow with no lock.
+ */
+final class Band {
+  static final int SLOT_BITS = 6;
+  static final int TIMELINES = 1 << SLOT_BITS;
+
+  /** An index of {@link #peers} leaves room for a slot in an {@code int}. */
+  static final int PEER_BITS = Integer.SIZE - SLOT_BITS;
+
+  /** The first timeline's peers and some room, then the second's. */
+  long[] peers = {};
+
+  final int[] peerStarts = new int[TIMELINES + 1];
+  final int[] peerCounts = new int[TIMELINES];
+  final int[] flagCounts = new int[TIMELINES];
+
+  // Neighbours mostly use the same flags, so these have the first of each, then the second of each.
+  int[] flags = {};
+  long[] changes = {};
+
+  /** A timeline's place in its band. */
+  static int slotOf(int timeline) {
+    return timeline & (TIMELINES - 1);
+  }
+
+  /** Which of so many tasks may write the timeline's band, and its rows. */
+  static int ownerOf(int timeline, int tasks) {
+    return tasks == 1 ? 0 : timeline / TIMELINES % tasks;
+  }
+
+  boolean hasRoomForPeer(int slot) {
+    return peerStarts[slot] + peerCounts[slot] < peerStarts[slot + 1];
+  }
+
+  void addPeer(int slot, long word) {
+    if (!hasRoomForPeer(slot)) {
+      spreadPeers(slot);
+    }
+    peers[peerStarts[slot] + peerCounts[slot]++] = word;
+  }
+
+  /** Gives all more room, and the full one enough to pay for the copying. */
+  private void spreadPeers(int full) {
+    int[] before = peerStarts.clone();
+    for (int slot = 0; slot < TIMELINES; slot++) {
+      int more = peerCounts[slot] / 4 + 2 + (slot == full ? peers.length / TIMELINES : 0);
+      peerStarts[slot + 1] = peerStarts[slot] + peerCounts[slot] + more;
+    }
+    if (peerStarts[TIMELINES] > 1 << PEER_BITS) {
+      throw new IllegalStateException(TIMELINES + " histories have declared too many peers");
+    }
+    long[] spread = new long[peerStarts[TIMELINES]];
+    for (int slot = 0; slot < TIMELINES; slot++) {
+      System.arraycopy(peers, before[slot], spread, peerStarts[slot], peerCounts[slot]);
+    }
+    peers = spread;
+  }
+}

@@ -1,0 +1,151 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryFormat;
+
+/**
+ * The part of a {@link ReadProgress} that every piece changes: a view of words in the {@link
+ * ReadTables}.
+ */
+public sealed class ByteCounts permits ReadProgress {
+  static final int WORDS = 10;
+
+  private static final int CONFIRMED = 0;
+  private static final int READ = 1;
+  private static final int TRIED = 2;
+
+  /** The furthest end of a piece that has been handed over with its bytes. */
+  private static final int OFFERED = 3;
+
+  /** The length of the prelude that was read in place of the bytes before the first base. */
+  private static final int PRELUDE = 4;
+
+  /** What to add to an offset in the store, to get one that counts the prelude instead. */
+  private static final int SHIFT = 5;
+
+  private static final int SIGHTED_LENGTH = 6;
+  private static final int SIGHTED = 7;
+  private static final int ALIVE = 8;
+
+  /** 1 if the rest is unreadable. */
+  private static final int STOPPED = 9;
+
+  private final ReadTables tables;
+  private int at;
+
+  ByteCounts(ReadTables tables) {
+    this.tables = tables;
+  }
+
+  final void moveTo(int timeline) {
+    at = WORDS * timeline;
+  }
+
+  private long get(int word) {
+    return tables.byteCounts[at + word];
+  }
+
+  private void set(int word, long value) {
+    tables.byteCounts[at + word] = value;
+  }
+
+  final void start(long preludeBytes, long baseOffset) {
+    set(PRELUDE, preludeBytes);
+    set(SHIFT, preludeBytes - baseOffset);
+    set(SIGHTED, HistoryFormat.NO_WALL);
+    set(ALIVE, HistoryFormat.NO_WALL);
+  }
+
+  final long confirmedBytes() {
+    return get(CONFIRMED);
+  }
+
+  final void stopReading() {
+    set(STOPPED, 1);
+  }
+
+  /** Where an offset in the store lies among the bytes that are read. */
+  final long place(long storedOffset) {
+    return storedOffset + get(SHIFT);
+  }
+
+  /** How many bytes there are to read, when the store has so many. */
+  final long length(long storedLength) {
+    return Math.max(get(PRELUDE), place(storedLength));
+  }
+
+  final void offered(long storedLength) {
+    set(OFFERED, Math.max(get(OFFERED), place(storedLength)));
+  }
+
+  /** Whether the next bytes to read are among a piece's, which starts at this {@link #place}. */
+  final boolean canTakeFrom(long place) {
+    return get(READ) >= Math.max(place, get(PRELUDE));
+  }
+
+  /** Whether some confirmed bytes will not come in any piece that has been handed over. */
+  final boolean needsStore() {
+    return get(CONFIRMED) > get(OFFERED) && unreadBytes() > 0;
+  }
+
+  /** Bytes up to here have been tried. Any beyond {@link #readBytes} are part of one record. */
+  final long triedBytes() {
+    return get(TRIED);
+  }
+
+  /** Returns whether this is news. */
+  final boolean grew(long storedLength, long aliveMicros) {
+    long length = length(storedLength);
+    boolean news = length > get(CONFIRMED);
+    set(CONFIRMED, Math.max(get(CONFIRMED), length));
+    return sight(length, aliveMicros) || news;
+  }
+
+  final boolean sight(long length, long aliveMicros) {
+    if (aliveMicros == 0 || aliveMicros <= get(SIGHTED)) {
+      return false;
+    }
+    set(ALIVE, lastSighting());
+    set(SIGHTED_LENGTH, length);
+    set(SIGHTED, aliveMicros);
+    return true;
+  }
+
+  final void advance(long readBytes, long triedBytes) {
+    set(TRIED, Math.max(get(TRIED), get(READ) + triedBytes));
+    set(READ, get(READ) + readBytes);
+  }
+
+  /** A sighting counts only once the bytes that it goes with have been read. */
+  final long lastSighting() {
+    return get(READ) >= get(SIGHTED_LENGTH) ? get(SIGHTED) : get(ALIVE);
+  }
+
+  final long readBytes() {
+    return get(READ);
+  }
+
+  /** The offset in the store up to which it has been read, once any prelude has. */
+  public final long storedBytesRead() {
+    return get(READ) - get(SHIFT);
+  }
+
+  public final long unreadBytes() {
+    return get(STOPPED) == 0 && get(CONFIRMED) > get(TRIED) ? get(CONFIRMED) - get(READ) : 0;
+  }
+
+  void save(Saver out) {
+    out.put(get(PRELUDE)).put(get(SHIFT)).put(get(STOPPED));
+    out.put(readBytes()).put(lastSighting());
+  }
+
+  void load(Loader in) {
+    set(PRELUDE, in.nextLong());
+    set(SHIFT, in.nextLong());
+    set(STOPPED, in.nextLong());
+    set(READ, in.nextLong());
+    set(TRIED, readBytes());
+    set(SIGHTED, in.nextLong());
+  }
+}

@@ -1,0 +1,138 @@
+package io.cutwatch.checker.index;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The memory of some {@link Slabs}: chunks of words that are written once, and used again when they
+ * are the oldest. Whatever a pass writes lies after all that earlier passes wrote.
+ *
+ * <p>A <em>place</em> names some words for good. Its high bits are their address, which is never
+ * given out twice, and its low bits are their <em>shape</em>, which only the writer understands.
+ *
+ * <p>The ring starts small, and grows towards its limit when readers miss what it has let go.
+ */
+final class ChunkRing {
+  /** The place of something that was never kept. */
+  static final long GONE = 0;
+
+  private static final int CHUNK_BITS = 11;
+  private static final int CHUNK_WORDS = 1 << CHUNK_BITS;
+  private static final int CHUNK_BYTES = Long.BYTES * CHUNK_WORDS;
+  private static final int SHAPE_BITS = 12;
+  private static final long[] NO_WORDS = {};
+
+  private final Deque<long[]> spares = new ArrayDeque<>();
+
+  /** By the low bits of their numbers. One task may read it while another makes it grow. */
+  private volatile long[][] chunks = {NO_WORDS};
+
+  // These count chunks.
+  private long oldest = 1;
+  private long end = 1;
+  private long endOfLastPass = 1;
+  private long roomForPass;
+  private long demand;
+
+  private boolean missed;
+
+  boolean has(long place) {
+    return place >>> (SHAPE_BITS + CHUNK_BITS) >= oldest;
+  }
+
+  /** It has all places above this one. */
+  long lastGone() {
+    return (oldest << (SHAPE_BITS + CHUNK_BITS)) - 1;
+  }
+
+  /** For a place that it has. */
+  long[] chunk(long place) {
+    long[][] all = chunks;
+    return all[(int) (place >>> (SHAPE_BITS + CHUNK_BITS)) & (all.length - 1)];
+  }
+
+  /** Where the place's words start in their {@link #chunk}. */
+  static int start(long place) {
+    return (int) (place >>> SHAPE_BITS) & (CHUNK_WORDS - 1);
+  }
+
+  static int shape(long place) {
+    return (int) place & ((1 << SHAPE_BITS) - 1);
+  }
+
+  /** Loads so many words at a place into the processor's cache. The result means nothing. */
+  long touch(long place, int length) {
+    long[] chunk = chunk(place);
+    return chunk[start(place)]
+        + chunk[start(place) + length / 2]
+        + chunk[start(place) + length - 1];
+  }
+
+  /** A reader needed a place that is gone. Readers may race here, since all write the same. */
+  void noteMiss() {
+    if (!missed) {
+      missed = true;
+    }
+  }
+
+  /** Lets the oldest chunks go, to make room for the next pass. Call it while no task runs. */
+  void endPass(long leastBytes, long mostBytes) {
+    long written = end - endOfLastPass;
+    endOfLastPass = end;
+    roomForPass = Math.max(written, roomForPass * 63 / 64);
+    long held = end - oldest;
+    demand = Math.max(demand, Math.max(leastBytes / CHUNK_BYTES, 4 * written));
+    demand = Math.min(mostBytes / CHUNK_BYTES, missed ? Math.max(demand, held + held / 4) : demand);
+    missed = false;
+    long kept = Math.min(demand, Math.max(written + 1, demand - roomForPass));
+    for (long[][] all = chunks; end - oldest > kept; oldest++) {
+      spares.add(all[(int) oldest & (all.length - 1)]);
+      all[(int) oldest & (all.length - 1)] = NO_WORDS;
+    }
+    while (end - oldest + spares.size() > demand) {
+      spares.remove();
+    }
+  }
+
+  /** Returns the new chunk's number. */
+  private synchronized long addChunk() {
+    long[][] all = chunks;
+    if (end - oldest == all.length) {
+      long[][] doubled = new long[2 * all.length][];
+      for (long number = oldest; number < end; number++) {
+        doubled[(int) number & (doubled.length - 1)] = all[(int) number & (all.length - 1)];
+      }
+      all = doubled;
+    }
+    all[(int) end & (all.length - 1)] = spares.isEmpty() ? new long[CHUNK_WORDS] : spares.remove();
+    chunks = all;
+    return end++;
+  }
+
+  /** Writes for one task. */
+  final class Writer {
+    private long[] words = NO_WORDS;
+    private long number;
+    private int next;
+
+    /** Call before any task of the pass runs. Only the newest chunk may be filled up. */
+    void beginPass() {
+      if (number != end - 1 || number < oldest) {
+        words = NO_WORDS;
+      }
+    }
+
+    /** Copies some words into one chunk, and returns their place. */
+    long put(long[] from, int start, int length, int shape) {
+      if (next + length > words.length) {
+        number = addChunk();
+        words = chunk(number << (SHAPE_BITS + CHUNK_BITS));
+        next = 0;
+      }
+      long address = number << CHUNK_BITS | next;
+      System.arraycopy(from, start, words, next, length);
+      next += length;
+      return address << SHAPE_BITS | shape;
+    }
+  }
+}

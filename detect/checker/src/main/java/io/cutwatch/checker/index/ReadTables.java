@@ -1,0 +1,31 @@
+package io.cutwatch.checker.index;
+
+import java.util.Arrays;
+
+/**
+ * What reading needs to know of each timeline, side by side in the order of their numbers. A pass
+ * goes through them as a stream. In objects of their own, each piece would cost a dozen cache
+ * misses.
+ */
+final class ReadTables {
+  long[] byteCounts = {};
+  long[] recordStates = {};
+  private Band[] bands = {};
+
+  /** Call while no task runs. */
+  void add(int timeline) {
+    int band = timeline / Band.TIMELINES;
+    if (band == bands.length) {
+      bands = Arrays.copyOf(bands, band + band / 4 + 1);
+      byteCounts = Arrays.copyOf(byteCounts, bands.length * Band.TIMELINES * ByteCounts.WORDS);
+      recordStates = Arrays.copyOf(recordStates, bands.length * Band.TIMELINES * RecordState.WORDS);
+    }
+    if (Band.slotOf(timeline) == 0) {
+      bands[band] = new Band();
+    }
+  }
+
+  Band bandOf(int timeline) {
+    return bands[timeline >> Band.SLOT_BITS];
+  }
+}

@@ -1,0 +1,44 @@
+package io.cutwatch.checker.index;
+
+/**
+ * Reads rows of {@link PackedReceive}s. A history's rows lie far apart, so it first lists those
+ * that it will read and asks for their memory. The cache misses then overlap.
+ */
+abstract sealed class RowReader permits Receives, Hearers {
+  private static final int MAX_ROWS = 16;
+
+  final RunIndex run;
+  final Directory.Entry entry = new Directory.Entry();
+
+  // The rows that have been listed.
+  final long[] rowTimes = new long[MAX_ROWS];
+  final long[] places = new long[MAX_ROWS];
+  int rows;
+  int words;
+
+  @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
+  private long touched;
+
+  RowReader(RunIndex run) {
+    this.run = run;
+  }
+
+  final void clearRows() {
+    rows = 0;
+    words = 0;
+  }
+
+  final boolean wantsRow(int wantedWords) {
+    return words < wantedWords && rows < MAX_ROWS;
+  }
+
+  /** Lists the row of the {@link #entry}. */
+  final void listRow(ChunkRing ring) {
+    long place = entry.place;
+    int length = PackedReceive.rowLength(place);
+    touched += ring.touch(place, length);
+    rowTimes[rows] = entry.time;
+    places[rows++] = place;
+    words += length;
+  }
+}
