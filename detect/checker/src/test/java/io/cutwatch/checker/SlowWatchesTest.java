@@ -20,9 +20,6 @@ class SlowWatchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each rise of another flag goes through all of the other group's intervals",
-      withExceptions = AssertionError.class)
   void soDoesOneBesideAnotherFlag() {
     assertThat(effortOfTwoGroups("busy", 80)).isLessThan(8 * effortOfTwoGroups("busy", 20));
   }

@@ -50,7 +50,7 @@ final class TimeForms {
           if (wanted.matcher(name).find()) {
             System.out.printf(
                 "%s | %s | %s%n",
-                time(form, clause, way, 40, 4), time(form, clause, way, 300, 400), name);
+                time(form, clause, way, 40, 40), time(form, clause, way, 300, 400), name);
           }
         }
       }

@@ -28,6 +28,9 @@ class TimedHoldsTest {
       List.of(
           List.of(FIRST, SECOND),
           List.of(FIRST, WRITER),
+          List.of(FIRST, SECOND, tick("$a")),
+          List.of(FIRST, WRITER, tick("$a")),
+          List.of(FIRST, SECOND, tick("p1")),
           List.of(FIRST, SECOND, term(false, 0, "read", "$c")),
           List.of(term(false, 0, "read", "p0"), term(false, 0, "read", "p1")),
           List.of(term(false, 0, "read", "p0"), term(false, 0, "write", "p1")),
@@ -38,7 +41,7 @@ class TimedHoldsTest {
           List.of(term(false, 2, "read", "p*")),
           List.of(term(false, 3, "read", "p*")),
           List.of(term(false, 2, "read", "p*"), term(false, 0, "write", "p1")),
-          List.of(term(false, 3, "read", "p*"), new Watch.Term(false, false, "tick", null, "p0")));
+          List.of(term(false, 3, "read", "p*"), tick("p0")));
 
   @ParameterizedTest
   @EnumSource
@@ -118,5 +121,9 @@ class TimedHoldsTest {
 
   private static Watch.Term term(boolean all, int atLeast, String flag, String process) {
     return new Watch.Term(all, atLeast, false, flag, "$k", process);
+  }
+
+  private static Watch.Term tick(String process) {
+    return new Watch.Term(false, false, "tick", null, process);
   }
 }

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.elimination;
 
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 
+import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.causality.HiddenCauses;
 import io.cutwatch.checker.causality.RealTime;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The matches of one watch that were passed over because a missing stamp may rule them out.
@@ -35,6 +37,7 @@ import java.util.stream.Stream;
 public final class DoubtGaps {
   private static final int MAX_NAMED = 16;
   private static final int MAX_PASSED = 256;
+  private static final int TURNS_BACK = 8;
   private static final int MAX_INTERVALS_NAMED = 4;
   private static final int MAX_PART_CHARACTERS = 200;
 
@@ -52,6 +55,7 @@ public final class DoubtGaps {
   private final RealTime realTime;
   private final List<Named> named = new ArrayList<>();
   private final Map<Timeline, Followed> followed = new HashMap<>();
+  private @Nullable Timeline lastDoubter;
   private int passed;
   private boolean overflowed;
 
@@ -91,6 +95,7 @@ public final class DoubtGaps {
       if (start > doubt.time()
           && watch.handoffs().follows(part.timeline(), start, doubt.timeline(), doubt.time())) {
         followed.put(part.timeline(), new Followed(start, doubt));
+        lastDoubter = doubt.timeline();
       }
     }
   }
@@ -106,8 +111,32 @@ public final class DoubtGaps {
     TimedPoint end = TimedPoint.ofEvent(process, event);
     TimedPoint own = HiddenCauses.lastDoubt(starter, start);
     Followed other = followed.get(starter);
-    return (own != null && realTime.isBefore(end, own))
-        || (other != null && other.since <= start && realTime.isBefore(end, other.doubt));
+    if (isBefore(end, own)
+        || (other != null && other.since <= start && isBefore(end, other.doubt))) {
+      return true;
+    }
+    Timeline doubter = other == null ? lastDoubter : other.doubt.timeline();
+    return doubter != null
+        && (other == null || other.since != start)
+        && isBefore(end, HiddenCauses.lastDoubt(doubter, start))
+        && isBefore(end, lookBack(starter, start, doubter));
+  }
+
+  private boolean isBefore(TimedPoint end, @Nullable TimedPoint doubt) {
+    return doubt != null && realTime.isBefore(end, doubt);
+  }
+
+  /** A server that lacks stamps goes on doing so. A short search for it spares an elimination. */
+  private @Nullable TimedPoint lookBack(Timeline starter, long start, Timeline doubter) {
+    Cone past = watch.handoffs().cones().of(starter, start);
+    for (int turn = 0; turn < TURNS_BACK && past.reached(doubter) == 0; turn++) {
+      past.explore(found -> {});
+    }
+    TimedPoint doubt = HiddenCauses.lastDoubt(doubter, past.reached(doubter));
+    if (doubt != null) {
+      followed.put(starter, new Followed(start, doubt));
+    }
+    return doubt;
   }
 
   public boolean mayHideAny() {

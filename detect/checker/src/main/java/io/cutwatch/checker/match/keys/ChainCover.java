@@ -70,6 +70,11 @@ final class ChainCover {
     visited.clear();
     long tail = endedTails.size() > FEW_TAILS ? placeByLookingBack(added) : -1;
     tail = tail < 0 ? place(added) : tail;
+    if (tail < 0 && chains + 1 >= holders && log.expireLives()) {
+      chains = findTails() - 1;
+      questionsLeft = MAX_QUESTIONS;
+      tail = place(added);
+    }
     if (tail < 0) {
       chains++;
     } else if (log.link(tail) == LINKED + added - tail) {
@@ -82,9 +87,7 @@ final class ChainCover {
       chains -= endedTails.getLong(i) != tail && close(endedTails.getLong(i), added) ? 1 : 0;
     }
     retireAllBut(2L * chains + SPARE_LISTED);
-    if (chains >= holders) {
-      log.expireLives();
-    }
+
     return followsBound && chains < holders;
   }
 
@@ -169,11 +172,13 @@ final class ChainCover {
   private boolean precedes(long hold, long later) {
     long end = log.endOf(hold);
     long start = log.startOf(later);
-    return end != 0
-        && PackedPoint.time(end) <= PackedPoint.time(start)
-        && log.deadlineOf(hold) <= log.deadlineOf(later)
-        && questionsLeft-- > 0
-        && follows(start, end);
+    if (end == 0 || log.deadlineOf(hold) > log.deadlineOf(later)) {
+      return false;
+    }
+    return (later == log.count() - 1 && newcomer.isHidden(end))
+        || (PackedPoint.time(end) <= PackedPoint.time(start)
+            && questionsLeft-- > 0
+            && follows(start, end));
   }
 
   /** Closes a chain that the newcomer follows, if one bound can stand for it and the others. */

@@ -28,7 +28,7 @@ import java.util.function.LongConsumer;
  * <pre>
  * group:    key's number; flag, kind of record and link; {@link Turns}; then {@link Deadlines} if
  *           the watch has those, and the key's text if it has no number
- * holders:  five words for {@link Succession}, table, size; made with the first track
+ * holders:  five words for {@link Succession}, whether it is crowded, table, size; made with the first track
  * table:    (timeline + 1) * 2^40 + track, or 0
  * </pre>
  */
@@ -38,9 +38,10 @@ final class Groups {
   static final int TURNS = 2;
   static final int DEADLINES = TURNS + Turns.WORDS;
 
-  private static final int TABLE = 5;
-  private static final int SIZE = 6;
-  private static final int HOLDERS_WORDS = 7;
+  private static final int CROWDED = 5;
+  private static final int TABLE = 6;
+  private static final int SIZE = 7;
+  private static final int HOLDERS_WORDS = 8;
 
   private static final int ADDRESS_BITS = 40;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
@@ -55,12 +56,18 @@ final class Groups {
   private final Scratch scratch;
   private final Allocator space;
   private final HashIndex index;
+  private long lastRemoved = NULL;
 
   Groups(Scratch scratch, Allocator space, boolean withDeadlines) {
     text = DEADLINES + (withDeadlines ? Deadlines.WORDS : 0);
     this.space = space;
     this.scratch = scratch;
     index = new HashIndex(scratch);
+  }
+
+  /** With the address that {@link #lookUp} gave, which may be NULL or out of date. */
+  long find(int flag, Key key, long likely) {
+    return likely > lastRemoved && is(likely, flag, key) ? likely : find(flag, key);
   }
 
   long find(int flag, Key key) {
@@ -106,6 +113,7 @@ final class Groups {
   /** Of all groups, this one must have the lowest address. Returns the address after it. */
   long removeOldest(long group) {
     index.removeLowest(group);
+    lastRemoved = group;
     return group + text + textWords(group);
   }
 
@@ -191,6 +199,16 @@ final class Groups {
     scratch.set(holders + SIZE, size + 1);
     long entry = (timeline + 1L) << ADDRESS_BITS | track;
     scratch.set(slot(scratch.get(holders + TABLE), capacity, timeline), entry);
+  }
+
+  /** For a group with tracks, when a rise of its key was not shown to complete no match. */
+  void markCrowded(long group) {
+    scratch.set(succession(group) + CROWDED, 1);
+  }
+
+  boolean isCrowded(long group) {
+    long holders = succession(group);
+    return holders != NULL && scratch.get(holders + CROWDED) != 0;
   }
 
   long holders(long group) {

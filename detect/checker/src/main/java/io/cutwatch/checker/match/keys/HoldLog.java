@@ -259,14 +259,16 @@ final class HoldLog {
 
   /**
    * Nobody need ever follow a holder whose life is over. So each such hold that has no link expires
-   * if it can, and leaves a hold of no length at its predecessor.
+   * if it can, and leaves a hold of no length at its predecessor. Returns whether any did.
    */
-  void expireLives() {
+  boolean expireLives() {
+    boolean any = false;
     for (long index = deadlines.apply() ? firstListed() : count; index < count; index++) {
       long start = startOf(index);
       long predecessor = scratch.get(address(index) + PREDECESSOR);
       if (start != 0
           && start != predecessor
+          && start != PackedPoint.of(newcomer.timeline(), newcomer.start())
           && link(index) == 0
           && deadlines.expire(group, newcomer.deadlineOfLife(start))) {
         enterInTracks();
@@ -274,8 +276,10 @@ final class HoldLog {
         scratch.set(address(index), predecessor);
         scratch.set(address(index) + 1, IN_TRACK | PackedPoint.time(predecessor));
         setDeadline(index, deadlines.ofEnded(group));
+        any = true;
       }
     }
+    return any;
   }
 
   boolean hasOpen() {

@@ -169,6 +169,9 @@ public final class KeyCollector {
       }
     }
     parts.succession.moved(group, copy);
+    if (groups.isCrowded(group)) {
+      groups.markCrowded(copy);
+    }
     return copy;
   }
 

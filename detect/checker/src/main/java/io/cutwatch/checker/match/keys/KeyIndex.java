@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
 public final class KeyIndex {
@@ -42,18 +43,24 @@ public final class KeyIndex {
   private final ToLongFunction<Timeline> indexedThrough;
   private final KeyCollector collector;
   private final Numbering numbering;
+  private List<Change> prefetched = List.of();
+  private int nextPrefetched;
 
   /** The flags whose holders are looked up by key. */
   private final BitSet contested = new BitSet();
 
-  /** A flag here is in no match unless it overlaps one of these, on its key and another process. */
-  private final Int2ObjectHashMap<BitSet> rivals = new Int2ObjectHashMap<>();
+  /** By flag, for those whose intervals can stay out of tracks. */
+  private final Int2ObjectHashMap<Rivalry> rivalries = new Int2ObjectHashMap<>();
 
-  /** A flag here is in no match unless it overlaps each of these, in the same way. */
-  private final Int2ObjectHashMap<BitSet> otherTwins = new Int2ObjectHashMap<>();
+  /** Those flags, and all that they must overlap. */
+  private final BitSet inRivalries = new BitSet();
+
+  /** Whether joins go through a process's keys. A crowded key then has tracks alone. */
+  private final boolean needsShelves;
 
   /**
-   * {@code negated} are the flags under NOT. {@code gated}: a {@code Gate} needs to see every rise.
+   * {@code negated} are the flags under NOT. {@code gated}: a {@code Gate} needs to see every
+   * overlap of terms that share a variable.
    */
   public KeyIndex(
       WatchContext watch,
@@ -71,7 +78,8 @@ public final class KeyIndex {
     prefetch = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
 
-    tracks = new Tracks(shard, spaces, groups, plan.choosesKeys());
+    needsShelves = plan.choosesKeys();
+    tracks = new Tracks(shard, spaces, groups, this::shelvesLowered);
     lastMiss = new LastMiss(shard.run(), groups);
     newcomer = new Newcomer(watch, tracks, lastMiss);
     deadlines = new Deadlines(shard.scratch(), watch.limits(), newcomer);
@@ -83,18 +91,28 @@ public final class KeyIndex {
     var parts = new KeyCollector.Parts(spaces, groups, tracks, turns, log, succession, lastMiss);
     collector = new KeyCollector(parts, negated, origin::floor);
     contested.or(plan.contestedFlags());
-    boolean timesSuffice = !plan.choosesKeys() && !gated && !plan.isLong();
-    shared = new SharedHolds(shard, plan, timesSuffice ? contested : NO_FLAGS, tracking, log);
-    if (timesSuffice) {
-      contested.stream().forEach(flag -> rivals.put(flag, plan.rivalsOf(flag)));
-      contested.stream().forEach(flag -> otherTwins.put(flag, plan.otherTwinsOf(flag)));
-      rivals.values().removeIf(BitSet::isEmpty);
-      otherTwins.values().removeIf(BitSet::isEmpty);
+    BitSet outOfTracks = new BitSet();
+    for (int flag : plan.isLong() ? new int[0] : contested.stream().toArray()) {
+      Rivalry rivalry = gated && !plan.hasOnlyVariableKeys(flag) ? null : Rivalry.of(flag, plan);
+      if (rivalry != null) {
+        rivalries.put(flag, rivalry);
+        outOfTracks.set(flag);
+        rivalry.otherFlags().forEach(inRivalries::set);
+      }
     }
+    inRivalries.or(outOfTracks);
+    shared = new SharedHolds(shard, plan, outOfTracks, tracking, log);
+  }
+
+  private boolean shelvesLowered(long group) {
+    return needsShelves && (groups.isCrowded(group) || !rivalries.containsKey(groups.flag(group)));
   }
 
   /** Loads what these changes will need into the processor's cache, many misses at a time. */
   public void prefetch(List<Change> changes) {
+    prefetched = changes;
+    nextPrefetched = 0;
+    prefetch.clear();
     int keyWords = 0;
     for (int i = 0; i < changes.size(); i++) {
       Change change = changes.get(i);
@@ -122,46 +140,89 @@ public final class KeyIndex {
     notes.load(1);
     notes.clear();
     shared.prefetch(prefetch);
-    prefetch.clear();
+  }
+
+  private long groupOf(Change change) {
+    int count = Math.min(prefetched.size(), prefetch.size());
+    while (nextPrefetched < count && prefetched.get(nextPrefetched).time() != change.time()) {
+      nextPrefetched++;
+    }
+    long likely = nextPrefetched < count ? prefetch.address(nextPrefetched++) : NULL;
+    return groups.find(change.flag(), change.key(), likely);
   }
 
   /** Makes this rise the newcomer. Returns its track, or NULL if it can complete no match. */
   public long raise(Change rise) {
-    int process = rise.timeline();
     int flag = rise.flag();
-    long time = rise.time();
     newcomer.arrive(rise);
-    long group = groups.find(flag, rise.key());
+    long group = groupOf(rise);
     group = group == NULL ? groups.create(flag, rise.key()) : group;
-    if (selectLogWithRoom(group, flag)) {
-      return raiseInLog(rise, group);
+    Rivalry rivalry = rivalries.get(flag);
+    long track;
+    if (rivalry == null || shelvesLowered(group)) {
+      track = raiseInTrack(rise, group, rivalry);
+    } else if (selectLogWithRoom(group, flag)) {
+      track = raiseInLog(rise, group, rivalry);
+    } else {
+      track = raiseInTurn(rise, group, rivalry);
     }
-    BitSet against = rivals.get(flag);
-    if (against != null) {
-      boolean inTurn = turns.isNext(group, against.get(flag));
-      shared.countRise(flag, !inTurn);
-      if (inTurn && followsOtherRivals(rise, against)) {
-        turns.begin(group);
-        return NULL;
+    if (track != NULL && inRivalries.get(flag)) {
+      groups.markCrowded(group);
+      if (needsShelves) {
+        inRivalries.stream().forEach(each -> shelveRivals(groups.find(each, rise.key())));
       }
     }
-    if (turns.enterInTracks(group) && against != null && !against.get(flag)) {
+    return track;
+  }
+
+  private long raiseInTurn(Change rise, long group, Rivalry rivalry) {
+    boolean inTurn = turns.isNext(group, rivalry.withItself);
+    shared.countRise(rise.flag(), !inTurn);
+    if (inTurn && followsEach(rivalry.otherRivals, rise.key())) {
+      turns.begin(group);
+      return NULL;
+    }
+    if (turns.enterInTracks(group) && !rivalry.withItself) {
       succession.turnsInterrupted(group);
     }
-    long track = tracks.findOrCreate(group, process);
+    return raiseInTrack(rise, group, rivalry);
+  }
+
+  private long raiseInTrack(Change rise, long group, @Nullable Rivalry rivalry) {
+    long track = tracks.findOrCreate(group, rise.timeline());
     if (tracks.isUp(track)) {
       return NULL;
     }
-    tracks.raise(track, time);
-    if (contested.get(flag)) {
+    tracks.raise(track, rise.time());
+    if (contested.get(rise.flag())) {
       succession.admit(track);
     }
-    if (followsAnOtherTwin(rise)) {
+    if (rivalry != null && followsAny(rivalry.otherTwins, rise.key())) {
       // Such as a reader, among other readers, that follows the last writer.
       succession.advance(track);
       return NULL;
     }
     return track;
+  }
+
+  /** Of a match's intervals on one key, the last to rise overlaps the others, and comes here. */
+  private void shelveRivals(long group) {
+    if (group == NULL || !rivalries.containsKey(groups.flag(group))) {
+      return;
+    }
+    if (log.select(group)) {
+      log.discard();
+    }
+    turns.enterInTracks(group);
+    groups.markCrowded(group);
+    succession.forEachRival(
+        group,
+        any -> true,
+        track -> {
+          if (!tracks.isShelved(track) && newcomer.mayOverlap(track)) {
+            tracks.shelve(track);
+          }
+        });
   }
 
   /** False if the group has no {@link HoldLog}, and is to get none. */
@@ -179,8 +240,8 @@ public final class KeyIndex {
     return log.create(group);
   }
 
-  private long raiseInLog(Change rise, long group) {
-    boolean followsWriters = followsAnOtherTwin(rise);
+  private long raiseInLog(Change rise, long group, Rivalry rivalry) {
+    boolean followsWriters = followsAny(rivalry.otherTwins, rise.key());
     log.select(group);
     if (shared.add(group, rise.flag()) || followsWriters) {
       return NULL;
@@ -198,25 +259,24 @@ public final class KeyIndex {
   }
 
   /** Whether the newcomer, which is of another flag, follows the ends of all other holders. */
-  private boolean followsHolders(long group) {
-    return log.select(group) ? shared.areAllFollowed(group) : turns.followsOthers(group);
+  private boolean followsHolders(int flag, Key key) {
+    long group = groups.find(flag, key);
+    return group == NULL
+        || (log.select(group) ? shared.areAllFollowed(group) : turns.followsOthers(group));
   }
 
-  private boolean followsAnOtherTwin(Change rise) {
-    BitSet twins = otherTwins.getOrDefault(rise.flag(), NO_FLAGS);
-    for (int flag = twins.nextSetBit(0); flag >= 0; flag = twins.nextSetBit(flag + 1)) {
-      long group = groups.find(flag, rise.key());
-      if (group == NULL || followsHolders(group)) {
+  private boolean followsAny(int[] flags, Key key) {
+    for (int flag : flags) {
+      if (followsHolders(flag, key)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean followsOtherRivals(Change rise, BitSet against) {
-    for (int flag = against.nextSetBit(0); flag >= 0; flag = against.nextSetBit(flag + 1)) {
-      long group = flag == rise.flag() ? NULL : groups.find(flag, rise.key());
-      if (group != NULL && !followsHolders(group)) {
+  private boolean followsEach(int[] flags, Key key) {
+    for (int flag : flags) {
+      if (!followsHolders(flag, key)) {
         return false;
       }
     }
@@ -226,7 +286,7 @@ public final class KeyIndex {
   /** Tells {@code fell} of the track, if it was up. */
   public void lower(Change fall, LongConsumer fell) {
     int process = fall.timeline();
-    long group = groups.find(fall.flag(), fall.key());
+    long group = groupOf(fall);
     if (group == NULL) {
       return;
     }
@@ -250,25 +310,30 @@ public final class KeyIndex {
     }
   }
 
+  /** False only if the key has never had enough holders at once for a match. */
+  private boolean mayHaveEnoughHolders(long group, int flag) {
+    Rivalry rivalry = rivalries.get(flag);
+    return group != NULL
+        && (rivalry == null || !rivalry.isOnlyWithItself() || groups.isCrowded(group));
+  }
+
   /** NULL if the process has never raised it. */
   public long track(Timeline process, int flag, String key) {
-    return groups.track(upToDateGroup(flag, key), process.number());
+    long group = groups.find(flag, Key.of(key));
+    enterInTracks(group);
+    return groups.track(group, process.number());
   }
 
   /** {@code done} has timelines that hold the key, but need no visit. */
   public void forEachRival(int flag, String key, BitSet done, LongConsumer action) {
-    long group = upToDateGroup(flag, key);
-    if (group != NULL
-        && done.cardinality() < groups.holders(group)
-        && !shared.forEachRival(group, done, action)) {
+    long group = groups.find(flag, Key.of(key));
+    if (!mayHaveEnoughHolders(group, flag)) {
+      return;
+    }
+    enterInTracks(group);
+    if (done.cardinality() < groups.holders(group) && !shared.forEachRival(group, done, action)) {
       succession.forEachRival(group, timeline -> !done.get(timeline), action);
     }
-  }
-
-  private long upToDateGroup(int flag, String key) {
-    long group = groups.find(flag, Key.of(key));
-    enterInTracks(group);
-    return group;
   }
 
   /** It has every change of the process up to this time. */

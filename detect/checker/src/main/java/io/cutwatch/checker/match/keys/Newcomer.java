@@ -51,8 +51,11 @@ public final class Newcomer {
 
   /** A doubt counts as a message from all before it, once the watch may skip what doubts hide. */
   boolean follows(int timeline, long time) {
-    return (time < start && isHidden(timeline, time))
-        || handoffs.follows(process, start, timeline, time);
+    return isHidden(timeline, time) || handoffs.follows(process, start, timeline, time);
+  }
+
+  boolean isHidden(long point) {
+    return isHidden(PackedPoint.timeline(point), PackedPoint.time(point));
   }
 
   private boolean isHidden(int timeline, long time) {
@@ -67,14 +70,13 @@ public final class Newcomer {
   /** As {@link Handoffs#plainlyFollows}. */
   boolean plainlyFollows(long point) {
     Timeline other = run.numbered(PackedPoint.timeline(point));
-    return handoffs.plainlyFollows(process(), start, other, PackedPoint.time(point));
+    return isHidden(point)
+        || handoffs.plainlyFollows(process(), start, other, PackedPoint.time(point));
   }
 
   /** Whether no interval that ends with this event, or before, can be in a match with it. */
   public boolean excludes(Timeline timeline, long time) {
-    return limits.excludesEnd(timeline, time, wall)
-        || follows(timeline, time)
-        || (time >= start && isHidden(timeline.number(), time));
+    return limits.excludesEnd(timeline, time, wall) || follows(timeline, time);
   }
 
   /** False only if none of the track's intervals so far can be in a match with it. */

@@ -67,10 +67,8 @@ final class Readers {
     }
     if (all) {
       log.setCover(PackedPoint.of(newcomer.timeline(), newcomer.start()), count);
-    } else {
-      log.expireLives();
     }
-    return all;
+    return all || (log.expireLives() && areAllFollowed(group));
   }
 
   /**

@@ -43,7 +43,7 @@ final class SharedHolds {
 
   private boolean used;
 
-  /** {@code flags} are those whose intervals need no shelves. */
+  /** {@code flags} are those whose intervals can stay out of tracks. */
   SharedHolds(Shard shard, JoinPlan plan, BitSet flags, Tracking tracking, HoldLog log) {
     groups = tracking.groups();
     deadlines = tracking.deadlines();

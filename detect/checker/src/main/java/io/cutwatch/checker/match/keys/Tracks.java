@@ -46,13 +46,14 @@ public final class Tracks {
   private final Groups groups;
   private final Lists times;
   private final HashIndex shelves;
-  private final boolean shelveLowered;
+  private final LongPredicate shelvesLowered;
 
-  Tracks(Shard shard, Allocator space, Groups groups, boolean shelveLowered) {
+  /** {@code shelvesLowered} tests a group. */
+  Tracks(Shard shard, Allocator space, Groups groups, LongPredicate shelvesLowered) {
     run = shard.run();
     this.space = space;
     this.groups = groups;
-    this.shelveLowered = shelveLowered;
+    this.shelvesLowered = shelvesLowered;
     scratch = shard.scratch();
     times = new Lists(scratch, space, Arena.TRACKS, 1);
     shelves = new HashIndex(scratch);
@@ -69,7 +70,7 @@ public final class Tracks {
     return track;
   }
 
-  /** For patterns that need no lowered shelves. An end of 0 leaves it open. */
+  /** For a track that is on no shelf. An end of 0 leaves it open. */
   void addInterval(long track, long start, long end, long deadline) {
     if (end == 0) {
       raise(track, start);
@@ -90,7 +91,7 @@ public final class Tracks {
     times.append(track, time);
     scratch.set(track + LAST, time);
     unlink(track);
-    if (isUp(track) || shelveLowered) {
+    if (isUp(track) || shelvesLowered.test(group(track))) {
       long shelf = shelf(timeline(track), groups.flag(group(track)));
       link(shelf + (isUp(track) ? UP : DOWN), track);
     }
@@ -110,6 +111,19 @@ public final class Tracks {
       point(moved + NEXT, next(track));
       point(link, moved);
     }
+  }
+
+  boolean isShelved(long track) {
+    return scratch.get(track + LINK) != NULL;
+  }
+
+  /** Puts a track that is down, and on no shelf, in its place. */
+  void shelve(long track) {
+    long link = shelf(timeline(track), groups.flag(group(track))) + DOWN;
+    while (scratch.get(link) != NULL && lastTime(scratch.get(link)) > lastTime(track)) {
+      link = scratch.get(link) + NEXT;
+    }
+    link(link, track);
   }
 
   /** Takes it off its shelf. */

@@ -83,6 +83,11 @@ final class Turns {
     }
     int holder = latestHolder(group);
     long end = latestEnd(group);
+    if (end == 0 && newcomer.isPast(newcomer.deadlineOfLife(scratch.get(group + LATEST)))) {
+      // Nobody has heard from the dead holder, so the newcomer must follow the one before.
+      enterInTracks(group);
+      return succession.followsAll(group);
+    }
     boolean next =
         end != 0
             && deadlines.arePassed(group)
@@ -95,9 +100,8 @@ final class Turns {
 
   /** The same for a newcomer of another flag, whose own process does not count. */
   boolean followsOthers(long group) {
-    return count(group) > 0 && latestHolder(group) == newcomer.timeline()
-        ? deadlines.arePassed(group)
-        : isNext(group, true);
+    boolean isLatest = count(group) > 0 && latestHolder(group) == newcomer.timeline();
+    return isLatest ? deadlines.arePassed(group) : isNext(group, true);
   }
 
   /** For a newcomer that {@link #isNext}. */

@@ -150,6 +150,11 @@ public final class JoinPlan {
     return flags;
   }
 
+  public boolean hasOnlyVariableKeys(int flag) {
+    return triggers.stream()
+        .noneMatch(each -> each.flag() == flag && each.keyVariable() == NO_VARIABLE);
+  }
+
   public boolean isLong() {
     return triggers.size() > MAX_SHORT;
   }

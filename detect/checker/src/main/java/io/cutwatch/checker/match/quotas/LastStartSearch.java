@@ -133,6 +133,9 @@ final class LastStartSearch {
   /** The candidates do not fit in the heap, so gathering only counts the suppliers. */
   private boolean crowded;
 
+  /** A first pass only counts them too, since most searches end for lack of one. */
+  private boolean counted;
+
   private @Nullable Branches branches;
   private @Nullable LastStartSearch branch;
   private @Nullable Selection selection;
@@ -214,8 +217,11 @@ final class LastStartSearch {
     } else {
       sourcesDone = 0;
       suppliers = 0;
-      if (++demandsDone == candidateSources.demands().size()) {
+      if (++demandsDone == candidateSources.demands().size() && counted) {
         plan();
+      } else if (demandsDone == candidateSources.demands().size()) {
+        counted = true;
+        demandsDone = 0;
       }
     }
   }
@@ -231,15 +237,16 @@ final class LastStartSearch {
       cursor = new CandidateCursor(goal, scope, source);
       reading = cursor;
       supplies = false;
-      free += FREE_PER_SOURCE;
+      free += counted ? FREE_PER_SOURCE : 0;
     }
+    boolean onlyCounts = crowded || !counted;
     Selection.Candidate found =
-        cursor.next(crowded ? Span.UNNUMBERED : scope.forced().size() + spansMade++);
-    if (found != null) {
-      supplies = true;
+        cursor.next(onlyCounts ? Span.UNNUMBERED : scope.forced().size() + spansMade++);
+    supplies |= found != null;
+    if (found != null && counted) {
       keep(found);
     }
-    if (cursor.isDone() || (crowded && supplies)) {
+    if (cursor.isDone() || (onlyCounts && supplies)) {
       suppliers += supplies ? 1 : 0;
       sourcesDone++;
       reading = null;
