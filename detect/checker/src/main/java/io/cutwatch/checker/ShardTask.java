@@ -56,7 +56,7 @@ final class ShardTask implements Runnable {
     boolean late = run.recordsRead() > RECORDS_BEFORE_LATE;
 
     Turn(Scratch scratch, Function<Shard, WatchChecker> maker) {
-      share = maker.apply(new Shard(run, scratch, effort, handoffs, this::wake));
+      share = maker.apply(new Shard(run, scratch, effort, handoffs, this::wake, null));
     }
 
     void wake() {

@@ -158,6 +158,14 @@ final class ScriptedRun implements Findings {
     checker.step(nowNanos);
   }
 
+  /** Lets this time go by, and steps until nothing is left to do at once. */
+  void pass(long nanos) {
+    nowNanos += nanos;
+    for (int steps = 0; checker.step(nowNanos); steps++) {
+      assertThat(steps).as("steps without going idle").isLessThan(100_000);
+    }
+  }
+
   void restore(byte[] checkpoint, PageFile file) {
     checker =
         Checker.restore(

@@ -1,45 +1,57 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Says which events are <em>ready</em>: those whose causes have been read. Taking only ready
  * events, in Lamport order, lets a key's holders arrive one after the other with nothing unknown,
- * which is the cheap case. No answer depends on it.
+ * which is the cheap case. So it waits for as long as a cause may yet come. No answer depends on
+ * it.
  *
- * <p>An event is ready if no record up to its time refers to unread history. That alone would let a
- * group with a slow clock hold back one with a fast clock. So there are also rounds: what had been
- * read when a round began is ready once all that it referred to has been read too.
+ * <p>A history that keeps it waiting is <em>late</em>, until it has caught up. For what must be on
+ * time meanwhile, it also says which events are ready but for those.
  */
 public final class Watermark {
-  /** After this long, watches with little to do stop waiting for a round. */
+  /** After this long, watches without variables stop waiting for a round. */
   private static final long OVERDUE_NANOS = 30_000_000;
 
-  /** A history that is wanted but has not grown for this long holds nothing back. */
-  private static final long STALLED_NANOS = 500_000_000;
+  // A history is late after the least, and twice the time that rounds have lately taken.
+  private static final long LEAST_PATIENCE_NANOS = 100_000_000;
+  private static final long MOST_PATIENCE_NANOS = 400_000_000;
 
   private final RunIndex run;
+  private final Rounds whole;
+  private Rounds punctual;
 
-  // By timeline.
-  private long[] readyThrough = {};
-  private long[] readAtRoundStart = {};
-  private long[] lastKnown = {};
-  private long[] movedNanos = {};
-  private long[] lastUpdateBehind = {};
+  private final BitSet late = new BitSet();
 
-  /** The histories that were behind as the round began, each with the time that was wanted. */
-  private final LongArrayList wanted = new LongArrayList();
+  /** Their other histories are late as soon as they are overdue. */
+  private final Set<List<Long>> lateHosts = new HashSet<>();
 
-  private long updates = 1;
-  private long orderedThrough;
-  private long roundStartNanos;
+  /** By timeline, for the late: how far it had been heard of at the last review. */
+  private long[] heardAtReview = {};
+
+  private long usualRoundNanos;
+  private long patienceNanos;
+  private long reviewNanos;
+  private long lateProgress;
+  private long lateMovedNanos;
+
+  /** The last time at which most histories were in the backlog, which is then the checker's own. */
+  private long swampedNanos;
+
   private boolean overdue;
+  private boolean stalled;
 
   Watermark(RunIndex run) {
     this.run = run;
+    whole = new Rounds(run, this::mayCome);
+    punctual = whole;
   }
 
   /**
@@ -49,83 +61,111 @@ public final class Watermark {
    * @param moreAtHand whether any confirmed bytes are unread
    */
   void update(List<Timeline> backlog, boolean moreAtHand, long nowNanos) {
-    Frontier frontier = run.frontier();
-    grow(frontier.allKnown().length);
-    updates++;
-    orderedThrough = moreAtHand ? Long.MAX_VALUE - 1 : Long.MAX_VALUE;
-    backlog.forEach(timeline -> orderedThrough = Math.min(orderedThrough, timeline.known()));
-    boolean roundDone = true;
-    if (moreAtHand || !run.facts().finished()) {
-      IntArrayList behind = frontier.behind();
-      for (int i = 0; i < behind.size(); i++) {
-        noteProgress(behind.getInt(i), nowNanos);
-        if (isAwaited(behind.getInt(i), nowNanos)) {
-          orderedThrough = Math.min(orderedThrough, frontier.wholeThrough(behind.getInt(i)));
-        }
+    boolean swamped = 2 * backlog.size() > run.all().size();
+    swampedNanos = swamped ? nowNanos : swampedNanos;
+    long roundNanos = Math.max(0, Math.min(MOST_PATIENCE_NANOS, whole.ageNanos(nowNanos)));
+    whole.update(backlog, moreAtHand, nowNanos);
+    if (whole.ageNanos(nowNanos) == 0) {
+      usualRoundNanos += (roundNanos - usualRoundNanos) / 32;
+    }
+    patienceNanos = Math.min(MOST_PATIENCE_NANOS, LEAST_PATIENCE_NANOS + 2 * usualRoundNanos);
+    if (!late.isEmpty()) {
+      reviewLate(nowNanos);
+      punctual.update(backlog, moreAtHand, nowNanos);
+    }
+    boolean noneWasLate = late.isEmpty();
+    punctual = noneWasLate ? whole : punctual;
+    if (noneWasLate) {
+      lateHosts.clear();
+    }
+    if (punctual.ageNanos(nowNanos) >= (noneWasLate ? patienceNanos : OVERDUE_NANOS)) {
+      markLate(backlog, nowNanos);
+      if (noneWasLate && !late.isEmpty()) {
+        punctual = whole.waitingFor(timeline -> !late.get(timeline) && mayCome(timeline));
+        punctual.update(backlog, moreAtHand, nowNanos);
       }
-      for (int i = 0; i < wanted.size() && roundDone; i++) {
-        int timeline = PackedPoint.timeline(wanted.getLong(i));
-        roundDone =
-            frontier.known(timeline) >= PackedPoint.time(wanted.getLong(i))
-                || !isAwaited(timeline, nowNanos);
+    }
+    overdue = !swamped && punctual.ageNanos(nowNanos) >= OVERDUE_NANOS;
+    stalled = !late.isEmpty() && nowNanos - lateMovedNanos >= patienceNanos;
+  }
+
+  /** Whether more of the history may yet be read. */
+  public boolean mayCome(int timeline) {
+    Timeline history = run.numbered(timeline);
+    return history.readProgress().unreadBytes() > 0
+        || (run.hasEveryList() ? history.isAwaited() : !history.isSpent());
+  }
+
+  /** One whose bytes are here is late only if it is among a few that bring a backlog. */
+  private void markLate(List<Timeline> backlog, long nowNanos) {
+    var returning = new BitSet();
+    if (nowNanos - swampedNanos >= patienceNanos) {
+      backlog.forEach(timeline -> returning.set(timeline.number()));
+    }
+    if (heardAtReview.length < run.all().size()) {
+      heardAtReview = Arrays.copyOf(heardAtReview, run.all().size());
+    }
+    boolean waitedLong = punctual.ageNanos(nowNanos) >= patienceNanos;
+    punctual.forEachWanted(
+        timeline -> {
+          Timeline history = run.numbered(timeline);
+          if ((waitedLong || lateHosts.contains(history.host()))
+              && (returning.get(timeline) || history.readProgress().unreadBytes() == 0)) {
+            lateHosts.add(history.host());
+            late.set(timeline);
+            heardAtReview[timeline] = run.frontier().lastHeard(timeline);
+          }
+        });
+  }
+
+  private void reviewLate(long nowNanos) {
+    Frontier frontier = run.frontier();
+    boolean due = nowNanos - reviewNanos >= patienceNanos;
+    reviewNanos = due ? nowNanos : reviewNanos;
+    long progress = 0;
+    for (int timeline = late.nextSetBit(0);
+        timeline >= 0;
+        timeline = late.nextSetBit(timeline + 1)) {
+      if (frontier.known(timeline) >= heardAtReview[timeline] || !mayCome(timeline)) {
+        late.clear(timeline);
+      } else {
+        progress += frontier.known(timeline);
+        heardAtReview[timeline] = due ? frontier.lastHeard(timeline) : heardAtReview[timeline];
       }
     }
-    if (roundDone) {
-      beginRound(backlog, nowNanos);
-    }
-    // A backlog is the checker's own to clear, unless it is only that of a few returning hosts.
-    overdue = 2 * backlog.size() <= run.all().size() && nowNanos - roundStartNanos >= OVERDUE_NANOS;
-  }
-
-  private void grow(int length) {
-    if (length > readyThrough.length) {
-      readyThrough = Arrays.copyOf(readyThrough, length);
-      readAtRoundStart = Arrays.copyOf(readAtRoundStart, length);
-      lastKnown = Arrays.copyOf(lastKnown, length);
-      movedNanos = Arrays.copyOf(movedNanos, length);
-      lastUpdateBehind = Arrays.copyOf(lastUpdateBehind, length);
-    }
-  }
-
-  private void beginRound(List<Timeline> backlog, long nowNanos) {
-    Frontier frontier = run.frontier();
-    roundStartNanos = nowNanos;
-    long[] spare = readyThrough;
-    readyThrough = readAtRoundStart;
-    readAtRoundStart = spare;
-    System.arraycopy(frontier.allKnown(), 0, spare, 0, run.all().size());
-    // A backlog gets ready only in Lamport order, and holds back only those that refer to it.
-    backlog.forEach(timeline -> spare[timeline.number()] = readyThrough[timeline.number()]);
-    wanted.clear();
-    frontier.behind().forEachInt(t -> wanted.addLong(PackedPoint.of(t, frontier.lastHeard(t))));
-  }
-
-  private void noteProgress(int timeline, long nowNanos) {
-    long known = run.frontier().known(timeline);
-    if (lastUpdateBehind[timeline] != updates - 1 || known != lastKnown[timeline]) {
-      movedNanos[timeline] = nowNanos;
-      lastKnown[timeline] = known;
-    }
-    lastUpdateBehind[timeline] = updates;
-  }
-
-  private boolean isAwaited(int timeline, long nowNanos) {
-    return nowNanos - movedNanos[timeline] < STALLED_NANOS
-        || run.numbered(timeline).readProgress().unreadBytes() > 0;
+    lateMovedNanos = progress == lateProgress ? lateMovedNanos : nowNanos;
+    lateProgress = progress;
   }
 
   public boolean isReady(int timeline, long time) {
-    return time <= orderedThrough
-        || (timeline < readyThrough.length && time <= readyThrough[timeline]);
+    return whole.isReady(timeline, time);
   }
 
-  /** Whether all that has been confirmed has been read, and is ready. */
+  public boolean isReadyButForLate(int timeline, long time) {
+    return punctual.isReady(timeline, time);
+  }
+
+  /** Whether all that has been confirmed has been read, and is ready but for late histories. */
   public boolean isAllReady() {
-    return orderedThrough == Long.MAX_VALUE;
+    return punctual.isAllReady();
   }
 
   /** Whether events that are not ready have waited for longer than history usually takes. */
   public boolean isOverdue() {
     return overdue;
+  }
+
+  public boolean hasLate() {
+    return !late.isEmpty();
+  }
+
+  /** The numbers of the late histories. */
+  public IntStream late() {
+    return late.stream();
+  }
+
+  /** Whether some histories are late, and none of them has grown for a while. */
+  public boolean isStalled() {
+    return stalled;
   }
 }

@@ -79,6 +79,7 @@ public final class WatchChecker {
   private final Effort effort;
   private final Origin origin;
   private final WatchContext context;
+  private final Scouting scouting;
   private final KeyCounts keyCounts;
   private final List<Tally> tallies;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
@@ -132,6 +133,10 @@ public final class WatchChecker {
     Long given = assignment.spec().sinceMicros();
     Long since = members == null ? origin.since(given) : given;
     WallLimits limits = new WallLimits(run, condition, since, origin);
+    scouting = new Scouting(shard, own -> blankScout(own, findings));
+    if (members != null && shard.absentees() == null) {
+      members.scoutedBy(this::isSettledByScout, scouting::recall);
+    }
     context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming's first part does for all.
     boolean counts = assignment.arming().untilMicros() == null && assignment.part() == 0;
@@ -146,6 +151,17 @@ public final class WatchChecker {
 
   public Assignment assignment() {
     return assignment;
+  }
+
+  private WatchChecker blankScout(Shard own, Findings findings) {
+    var scout = new WatchChecker(own, assignment, condition, origin.base(), findings, members);
+    scout.context.scoutFor(context);
+    // The pool has a scout of its own.
+    if (fellows != null) {
+      scout.fellows = new Members();
+      scout.fellows.scoutedBy(() -> asMember().allMatch(Member::isSettled), () -> {});
+    }
+    return scout;
   }
 
   /** Makes it a member of a pool: before its first step, or else if it {@link #mayChangePools}. */
@@ -189,6 +205,7 @@ public final class WatchChecker {
   public void narrow(Assignment narrower) {
     assignment = narrower;
     context.narrow(narrower);
+    scouting.recall();
   }
 
   /** Of the history that the index has read, about how much it has yet to go through. */
@@ -215,8 +232,12 @@ public final class WatchChecker {
       }
     }
     effort.allow(allowedEffort);
+    if (context.shard().absentees() != null) {
+      return busy;
+    }
     counting = keyCounts.step();
-    if (context.hasEnded() && !busy) {
+    busy |= scouting.step(this, busy || !context.hasRoom(), nowNanos, allowedEffort);
+    if (context.hasEnded() && !busy && scouting.scout().isEmpty()) {
       freeIfDormant();
     }
     level = !busy && !counting;
@@ -230,7 +251,7 @@ public final class WatchChecker {
 
   /** As {@link Matcher#maySleep}. An arming that has ended counts the time until it is dormant. */
   public boolean maySleep() {
-    boolean may = !context.hasEnded() && hasMatchedLatecomers();
+    boolean may = !context.hasEnded() && scouting.scout().isEmpty() && hasMatchedLatecomers();
     for (Matcher matcher : matchers.values()) {
       may = may && matcher.maySleep();
     }
@@ -277,6 +298,7 @@ public final class WatchChecker {
       standIns.put(each.getKey(), dormant);
     }
     if (context.clearScratch()) {
+
       matchers.values().forEach(Matcher::close);
       matchers.putAll(standIns);
     }
@@ -284,6 +306,7 @@ public final class WatchChecker {
 
   /** Passes over the intervals that end in this base's cut from now on, and frees them. */
   public void rebase(Base base) {
+    scouting.rebase(base);
     if (base.number() > origin.base().number()) {
       origin.moveTo(base);
       takeUpBase();
@@ -318,6 +341,7 @@ public final class WatchChecker {
    */
   public void close() {
     closed = true;
+    scouting.recall();
     keyCounts.close();
     matchers.values().forEach(Matcher::close);
     matchers.clear();
@@ -378,7 +402,16 @@ public final class WatchChecker {
     return steppedVersion == run.version()
         && !counting
         && hasMatchedLatecomers()
-        && matchers.values().stream().allMatch(Matcher::isSettled);
+        && (matchers.values().stream().allMatch(Matcher::isSettled) || isSettledByScout());
+  }
+
+  /** Until every host has given its list, the verdict has a gap anyway. */
+  private boolean isSettledByScout() {
+    return !run.hasEveryList() && isHeld() && scouting.isSettled();
+  }
+
+  boolean isHeld() {
+    return matchers.values().stream().anyMatch(Matcher::isHeld);
   }
 
   /** Call when the watch is settled, and all that a finished run has was read. */
@@ -561,6 +594,7 @@ public final class WatchChecker {
           out.put(cast.stream().mapToInt(Timeline::number).toArray(), cast.size());
           matcher.save(out.put(matcher instanceof DormantMatcher));
         });
+    scouting.save(out, members == null);
   }
 
   public void load(Loader in) {
@@ -578,5 +612,6 @@ public final class WatchChecker {
     if (rebased) {
       takeUpBase();
     }
+    scouting.load(in);
   }
 }

@@ -5,8 +5,11 @@ import static io.cutwatch.checker.scratch.PageCache.SLAB_SHIFT;
 import static io.cutwatch.checker.scratch.PageCache.SLAB_WORDS;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Optional;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unbounded array of 64-bit words, of which a bounded part is in memory. Whatever grows with a
@@ -33,6 +36,7 @@ public final class Scratch implements Allocator {
   private static final int CHARS_PER_WORD = 4;
   private static final long NO_PLACE = -1L << Integer.SIZE;
   private static final int WRITABLE = 1;
+  private static final long NO_ORIGINAL = -1;
 
   private final Pager pager;
   private final long number;
@@ -50,6 +54,11 @@ public final class Scratch implements Allocator {
   /** Runs of pages that have been freed but not yet released: the first, and the one after. */
   private final IntArrayList freed = new IntArrayList();
 
+  /** For a {@link #fork}: the pages that it has yet to copy from its original. */
+  private final BitSet uncopied = new BitSet();
+
+  private @Nullable Scratch original;
+  private @Nullable Scratch fork;
   private PageTable table;
   private boolean closed;
   private int pageCount = 1;
@@ -129,6 +138,7 @@ public final class Scratch implements Allocator {
     } else {
       freed.popInt();
     }
+    keepForFork(page);
     int frame = frames.get(page);
     if (frame != NO_FRAME) {
       evicted(page);
@@ -159,6 +169,49 @@ public final class Scratch implements Allocator {
     return new String(chars);
   }
 
+  /**
+   * A scratch with the same words, which then changes on its own. A page is copied when the fork
+   * uses it, or this one changes it. Close it before this one is forked again, cleared or closed.
+   */
+  public Scratch fork() {
+    Scratch copy = pager.newScratch();
+    copy.pageCount = pageCount;
+    copy.arenaNext = arenaNext.clone();
+    copy.uncopied.set(0, pageCount);
+    copy.original = this;
+    fork = copy;
+    Arrays.fill(places, NO_PLACE);
+    return copy;
+  }
+
+  /** The {@link #fork} that it had when the snapshot was taken. */
+  public Optional<Scratch> restoredFork() {
+    return Optional.ofNullable(fork);
+  }
+
+  private boolean forkLacks(int page) {
+    return fork != null && fork.uncopied.get(page);
+  }
+
+  private void keepForFork(int page) {
+    if (fork != null) {
+      fork.copyIfDue(page);
+    }
+  }
+
+  private void copyIfDue(int page) {
+    if (original != null && uncopied.get(page)) {
+      uncopied.clear(page);
+      // By way of the heap, since bringing one of the two in may evict the other.
+      int from = original.use(page, false);
+      long[] words =
+          Arrays.copyOfRange(
+              cache.slabs[from >>> SLAB_SHIFT], inSlab(from, 0), inSlab(from, 0) + PAGE_WORDS);
+      int to = use(page, true);
+      System.arraycopy(words, 0, cache.slabs[to >>> SLAB_SHIFT], inSlab(to, 0), PAGE_WORDS);
+    }
+  }
+
   /** What {@link Pager#scratch} knows it by. */
   public long number() {
     return number;
@@ -170,6 +223,10 @@ public final class Scratch implements Allocator {
    */
   public void close() {
     closed = true;
+    if (original != null) {
+      original.fork = null;
+      original = null;
+    }
     Arrays.fill(places, NO_PLACE);
     pager.close(this);
   }
@@ -202,12 +259,20 @@ public final class Scratch implements Allocator {
   void freeze(Saver out) {
     Arrays.fill(places, NO_PLACE);
     out.put(pageCount).put(arenaNext, arenaNext.length).put(freed.toIntArray(), freed.size());
+    long[] words = uncopied.toLongArray();
+    out.put(words, words.length).put(original == null ? NO_ORIGINAL : original.number);
   }
 
   void load(Loader in) {
     pageCount = in.nextInt();
     arenaNext = in.nextLongs();
     Arrays.stream(in.nextInts()).forEach(freed::addInt);
+    uncopied.or(BitSet.valueOf(in.nextLongs()));
+    long forkedFrom = in.nextLong();
+    if (forkedFrom != NO_ORIGINAL) {
+      original = pager.scratch(forkedFrom);
+      original.fork = this;
+    }
     pager.hasFreed(this);
   }
 
@@ -230,6 +295,10 @@ public final class Scratch implements Allocator {
     if (closed) {
       throw new IllegalStateException("the scratch has been closed");
     }
+    copyIfDue(page);
+    if (writing) {
+      keepForFork(page);
+    }
     int frame = frames.get(page);
     if (frame == NO_FRAME) {
       frame = pager.bringIn(this, page);
@@ -239,7 +308,8 @@ public final class Scratch implements Allocator {
         Arrays.fill(places, NO_PLACE);
       }
     }
-    int place = frame << PAGE_SHIFT | (cache.use(frame, writing) ? WRITABLE : 0);
+    int place =
+        frame << PAGE_SHIFT | (cache.use(frame, writing) && !forkLacks(page) ? WRITABLE : 0);
     places[page & (places.length - 1)] = (long) page << Integer.SIZE | place;
     return place;
   }

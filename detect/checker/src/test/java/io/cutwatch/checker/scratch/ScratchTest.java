@@ -38,6 +38,35 @@ class ScratchTest {
   }
 
   @Test
+  void aForkAndItsOriginalChangeOnTheirOwn() {
+    int words = 40 * Scratch.PAGE_WORDS;
+    long first = scratch.allocate(Arena.INDEX, words);
+    long[] common = random.longs(words).toArray();
+    for (int i = 0; i < words; i++) {
+      scratch.set(first + i, common[i]);
+    }
+    List<Scratch> both = List.of(scratch, scratch.fork());
+    List<long[]> expected = List.of(common, common.clone());
+    for (int step = 0; step < 2_000; step++) {
+      if (step == 30) {
+        var restored = new ScratchFile(file);
+        Pager pager = restored.newPager(0, new SpareMemory(0));
+        var in = new Loader(scratchFile.snapshot(rest -> {}).finish());
+        in.nextInt();
+        restored.load(in);
+        both = List.of(pager.scratch(0), pager.scratch(0).restoredFork().orElseThrow());
+      }
+      int side = random.nextInt(2);
+      int word = random.nextInt(words / 128) * 128;
+      assertThat(both.get(side).get(first + word)).isEqualTo(expected.get(side)[word]);
+      if (random.nextBoolean()) {
+        expected.get(side)[word] = step;
+        both.get(side).set(first + word, step);
+      }
+    }
+  }
+
+  @Test
   void aTextIsReadBackAsItWasWritten() {
     List<String> texts =
         List.of("", "\0", "abc", "abc\0", "abcd", "abcde", "\uffff\ud83d\udd12", "é".repeat(2_500));

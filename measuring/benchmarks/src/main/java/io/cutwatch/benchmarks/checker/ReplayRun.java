@@ -32,9 +32,9 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Times one checker on a recorded run, and checks its answers. Arguments: the directory; {@code
- * live} (page by page), {@code scattered} (each page in parts, as from many hosts) or {@code
- * backlog} (all at once); threads; memory in MiB; and a pattern for the names of the watches to
- * check.
+ * live} (page by page), {@code scattered} (each page in parts, as from many hosts) , {@code
+ * backlog} (all at once) or {@code late-N} (one process in N ships nothing in the middle half of
+ * the run); threads; memory in MiB; and a pattern for the names of the watches to check.
  */
 public final class ReplayRun implements Findings {
   private static final int SCATTERED_HOSTS = 30;
@@ -77,7 +77,8 @@ public final class ReplayRun implements Findings {
     try (DiskPageFile file = new DiskPageFile(scratch)) {
       var resources = new Checker.Resources(replay::read, file, memoryBytes, replay.timed(runner));
       Checker checker = Checker.at(Base.START, resources, replay);
-      replay.play(checker, hosts);
+      replay.play(
+          checker, hosts, args[1].startsWith("late-") ? Integer.parseInt(args[1].substring(5)) : 0);
       replay.print(
           checker,
           cpuNanos() - before - replay.pagingNanos,
@@ -116,15 +117,24 @@ public final class ReplayRun implements Findings {
     bytesOf(history).get((int) offset, into, 0, length);
   }
 
-  private void play(Checker checker, int hosts) {
+  private void play(Checker checker, int hosts, int oneLateIn) {
     List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
     recording.watchesNamed(watches).forEach(checker::addWatch);
-    List<int[]> shipments = recording.lengths();
+    List<int[]> shipments = oneLateIn == 0 ? recording.lengths() : withLateHost(oneLateIn);
     for (int i = 0; i < shipments.size(); i++) {
+      int[] before = i == 0 ? new int[0] : shipments.get(i - 1);
+      if (oneLateIn > 0 && i == 3 * shipments.size() / 4) {
+        before = recording.lengths().get(i - 1);
+        System.out.printf(
+            "The late host returns after %d detections and %.1f s of checking%n",
+            found.size(), stepNanos / 1e9);
+        for (int place = 0; place < before.length; place += oneLateIn) {
+          checker.historyGrew(recording.histories().get(place).id(), before[place], 0);
+        }
+      }
       for (int host = 0; host < hosts; host++) {
-        Pieces page =
-            page(i == 0 ? new int[0] : shipments.get(i - 1), shipments.get(i), host, hosts);
+        Pieces page = page(before, shipments.get(i), host, hosts);
         work(checker, () -> checker.offer(page), i + (double) host / hosts);
       }
     }
@@ -137,6 +147,19 @@ public final class ReplayRun implements Findings {
             .toList();
     var finished = new RunFacts(2, roster, true, List.of(), listed, List.of());
     work(checker, () -> checker.factsChanged(finished), shipments.size() + 1);
+  }
+
+  private List<int[]> withLateHost(int oneLateIn) {
+    List<int[]> shipments = new ArrayList<>(recording.lengths());
+    int[] last = shipments.get(shipments.size() / 4);
+    for (int i = shipments.size() / 4; i < 3 * shipments.size() / 4; i++) {
+      int[] lengths = shipments.get(i).clone();
+      for (int place = 0; place < lengths.length; place += oneLateIn) {
+        lengths[place] = place < last.length ? last[place] : 0;
+      }
+      shipments.set(i, lengths);
+    }
+    return shipments;
   }
 
   private Pieces page(int[] before, int[] after, int host, int hosts) {

@@ -4,7 +4,6 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -22,7 +21,7 @@ public final class ChangeQueue {
   private final RunIndex run;
   private final Effort effort;
   private final MergedEvents events;
-  private final OverdueBudget overdueBudget = new OverdueBudget();
+
   private final List<Change> batch = new ArrayList<>();
   private int next;
   private long passed;
@@ -34,9 +33,8 @@ public final class ChangeQueue {
   }
 
   /** Notices what has been read since the last call. */
-  public void poll(long nowNanos) {
+  public void poll() {
     events.poll();
-    overdueBudget.earn(nowNanos);
   }
 
   public void close() {
@@ -48,18 +46,18 @@ public final class ChangeQueue {
   }
 
   /** Once the last batch is taken, draws the next. Returns false if no event was due. */
-  public boolean draw(Watermark watermark) {
+  public boolean draw() {
     batch.clear();
     next = 0;
-    int early = watermark.isOverdue() && !run.facts().finished() ? overdueBudget.eventsLeft() : 0;
+
     int drawn = 0;
-    for (; drawn < BATCH && (events.hasReady() || (drawn < early && events.hasEarly())); drawn++) {
+    for (; drawn < BATCH && events.hasReady(); drawn++) {
       Change change = events.take();
       if (change != null) {
         batch.add(change);
       }
     }
-    overdueBudget.spend(drawn);
+
     effort.spend((long) DRAW_EFFORT * drawn);
     passed += drawn - batch.size();
     return drawn > 0;
@@ -92,6 +90,11 @@ public final class ChangeQueue {
   public boolean hasPassed(Base base) {
     return batch.subList(next, batch.size()).stream().noneMatch(change -> change.isIn(base))
         && events.hasPassed(base);
+  }
+
+  /** Whether changes are left, and all of them wait for their causes. */
+  public boolean isHeld() {
+    return !hasDrawn() && !events.hasReady() && events.hasEarly();
   }
 
   public boolean isDrained() {

@@ -126,7 +126,7 @@ final class HistoryScans {
     loggedThrough[timeline] = cursor.hasNext() ? SCANNING : 0;
     if (cursor.hasNext()) {
       RankHeap heap = order.isReady(timeline, cursor.time()) ? ready : early;
-      heap.add(timeline, order.rank(cursor.time(), cursor.wall()));
+      heap.add(timeline, order.rank(cursor.time(), cursor.wall(), cursor.raises()));
     }
   }
 
@@ -157,12 +157,12 @@ final class HistoryScans {
 
   /** Of the event that {@link #take} would pass. */
   long firstRank() {
-    return (ready.isEmpty() ? early : ready).topRank();
+    return ready.topRank();
   }
 
-  /** Passes the oldest event, a ready one if there is any. Null if it is of no interest. */
+  /** Passes the oldest ready event. Null if it is of no interest. */
   @Nullable Change take() {
-    int timeline = (ready.isEmpty() ? early : ready).removeTop();
+    int timeline = ready.removeTop();
     EventCursor cursor = cursors[timeline];
     Change change =
         isOfInterest(timeline, cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;

@@ -36,7 +36,7 @@ public final class MergedEvents {
   public MergedEvents(Shard shard, Pattern pattern, Share share, boolean byWall) {
     this.share = share;
     run = shard.run();
-    var order = new EventOrder(run, byWall);
+    var order = new EventOrder(run, byWall, shard.absentees());
     pending = new PendingChanges(order, run.forPending().newLease());
     List<Interest> interests = pattern.interests();
     scans = new HistoryScans(shard, interests, share, order);
@@ -134,12 +134,9 @@ public final class MergedEvents {
     return pending.hasEarly() || scans.hasEarly();
   }
 
-  /** Passes the oldest event, a ready one if there is any. Null if it is of no interest. */
+  /** Passes the oldest ready event. Null if it is of no interest. */
   @Nullable Change take() {
-    boolean ready = hasReady();
-    boolean isPending = ready ? pending.hasReady() : pending.hasEarly();
-    boolean isScanned = ready ? scans.hasReady() : scans.hasEarly();
-    return isPending && (!isScanned || pending.firstRank() <= scans.firstRank())
+    return pending.hasReady() && (!scans.hasReady() || pending.firstRank() <= scans.firstRank())
         ? pending.take()
         : scans.take();
   }

@@ -106,7 +106,7 @@ final class PendingChanges {
   }
 
   long firstRank() {
-    return order.rank(changes[next].time(), changes[next].wall());
+    return order.rank(changes[next].time(), changes[next].wall(), changes[next].raises());
   }
 
   Change take() {

@@ -139,7 +139,7 @@ public final class Elimination {
   }
 
   private boolean isReady(Intervals head) {
-    return watch.run().watermark().isReady(head.timeline().number(), head.start());
+    return watch.run().watermark().isReadyButForLate(head.timeline().number(), head.start());
   }
 
   public Starts starts() {

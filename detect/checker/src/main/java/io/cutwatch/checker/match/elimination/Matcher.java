@@ -26,6 +26,11 @@ public interface Matcher {
     return false;
   }
 
+  /** Whether it can take no further change until more history has come. */
+  default boolean isHeld() {
+    return false;
+  }
+
   /** Says which history it still needs, or returns false if it cannot say just now. */
   boolean need(TrimBounds bounds);
 

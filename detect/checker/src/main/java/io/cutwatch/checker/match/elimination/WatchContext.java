@@ -53,6 +53,15 @@ public final class WatchContext {
   private final Outages outages;
   private final DoubtGaps doubtGaps;
   private HashIndex detected;
+
+  /**
+   * The instances that its scouts have reported. It still decides them, for the sake of their gaps.
+   */
+  private HashIndex scouted;
+
+  /** For a scout, its watch. */
+  private @Nullable WatchContext original;
+
   private boolean room;
   private boolean skipped;
   private boolean hadOversized;
@@ -68,10 +77,26 @@ public final class WatchContext {
     this.findings = findings;
     handoffs = shard.handoffs();
     detected = new HashIndex(shard.scratch());
+    scouted = new HashIndex(shard.scratch());
     wallGaps = new WallGaps(run);
     outages = new Outages(run, limits);
     doubtGaps = new DoubtGaps(this);
     skipped = origin().hadSkipped();
+  }
+
+  /** Between them, the two report each instance once. */
+  public void scoutFor(WatchContext watch) {
+    original = watch;
+  }
+
+  /** For a member of a pool: its stand-in with the pool's scout. */
+  public WatchContext copyFor(Shard scout) {
+    var copy = new WatchContext(scout, assignment, limits, findings);
+    var state = new Saver();
+    saveGaps(state);
+    copy.loadGaps(new Loader(state.finish()));
+    copy.scoutFor(this);
+    return copy;
   }
 
   public Shard shard() {
@@ -175,11 +200,17 @@ public final class WatchContext {
   public boolean clearScratch() {
     boolean cleared = shard.scratch().clear();
     detected = cleared ? new HashIndex(shard.scratch()) : detected;
+    scouted = cleared ? new HashIndex(shard.scratch()) : scouted;
     return cleared;
   }
 
   public boolean isDetected(Instance instance) {
-    return detected.find(instance.idHigh(), low -> low == instance.idLow()) != Scratch.NULL;
+    return has(detected, instance)
+        || (original != null && (original.isDetected(instance) || has(original.scouted, instance)));
+  }
+
+  private static boolean has(HashIndex instances, Instance instance) {
+    return instances.find(instance.idHigh(), low -> low == instance.idLow()) != Scratch.NULL;
   }
 
   public void markDetected(Instance instance) {
@@ -226,7 +257,8 @@ public final class WatchContext {
 
   /** If another checker has committed this match, notes it as detected: it then needs no proof. */
   public boolean yieldsToRival(Instance instance) {
-    boolean committed = findings.isCommitted(assignment.key(), instance.id());
+    boolean committed =
+        has(scouted, instance) || findings.isCommitted(assignment.key(), instance.id());
     if (committed) {
       markDetected(instance);
     }
@@ -264,12 +296,16 @@ public final class WatchContext {
 
   public void report(Instance instance, Detection found) {
     shard.effort().spend(DETECTION_EFFORT);
+    boolean isNews = original == null ? !has(scouted, instance) : !isDetected(instance);
     markDetected(instance);
     Detection stored = Notes.cutUntil(findings::fits, found);
     if (stored == null) {
       hadOversized = true;
-    } else {
+    } else if (isNews) {
       findings.detected(assignment.key(), stored);
+      if (original != null) {
+        original.scouted.add(instance.idHigh(), instance.idLow());
+      }
     }
     beginTurn();
   }
@@ -296,16 +332,28 @@ public final class WatchContext {
   }
 
   public void save(Saver out) {
-    detected.save(out.put(skipped).put(hadOversized).put(mergedNamesakes));
+    detected.save(out);
+    scouted.save(out);
+    saveGaps(out);
+  }
+
+  private void saveGaps(Saver out) {
+    out.put(skipped).put(hadOversized).put(mergedNamesakes);
     wallGaps.save(out);
     doubtGaps.save(out);
   }
 
   public void load(Loader in) {
+    detected.load(in);
+    scouted.load(in);
+    loadGaps(in);
+  }
+
+  private void loadGaps(Loader in) {
     skipped = in.nextBoolean();
     hadOversized = in.nextBoolean();
     mergedNamesakes = in.nextBoolean();
-    detected.load(in);
+
     wallGaps.load(in);
     doubtGaps.load(in);
   }

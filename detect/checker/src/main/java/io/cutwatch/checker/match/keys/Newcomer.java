@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.keys;
 
+import io.cutwatch.checker.causality.Absentees;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
@@ -8,6 +9,7 @@ import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.DoubtGaps;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import org.jspecify.annotations.Nullable;
 
 /** The rise of a flag that a matcher is looking at, and what it rules out. */
 public final class Newcomer {
@@ -17,6 +19,7 @@ public final class Newcomer {
   private final LastMiss lastMiss;
   private final Handoffs handoffs;
   private final DoubtGaps doubts;
+  private final @Nullable Absentees absentees;
   private int process;
   private long start;
   private long wall;
@@ -28,6 +31,7 @@ public final class Newcomer {
     limits = watch.limits();
     handoffs = watch.handoffs();
     doubts = watch.doubtGaps();
+    absentees = watch.shard().absentees();
   }
 
   public void arrive(Timeline timeline, long time) {
@@ -59,7 +63,20 @@ public final class Newcomer {
   }
 
   private boolean isHidden(int timeline, long time) {
-    return doubts.mayHideAny() && doubts.hides(process(), start, run.numbered(timeline), time);
+    return mayHaveHeardOf(timeline, time)
+        || (doubts.mayHideAny() && doubts.hides(process(), start, run.numbered(timeline), time));
+  }
+
+  /** For a scout, what its absentees may have carried counts as heard. */
+  private boolean mayHaveHeardOf(int timeline, long time) {
+    return absentees != null && absentees.mayCarry(timeline, time, process, start);
+  }
+
+  /** Whether a holder whose history is late may have let go, and said so. */
+  private boolean mayHaveHeardEndOf(Timeline holder) {
+    return absentees != null
+        && absentees.lacks(holder.number(), start)
+        && mayHaveHeardOf(holder.number(), absentees.firstLacking(holder.number()));
   }
 
   /** The point is a {@link PackedPoint} word, here and in the next. */
@@ -82,7 +99,9 @@ public final class Newcomer {
   /** False only if none of the track's intervals so far can be in a match with it. */
   public boolean mayOverlap(long track) {
     if (tracks.count(track) == 0 || tracks.isUp(track)) {
-      return tracks.isUp(track) && !isPast(deadlineOf(track));
+      return tracks.isUp(track)
+          && !isPast(deadlineOf(track))
+          && !mayHaveHeardEndOf(tracks.timeline(track));
     }
     Timeline holder = tracks.timeline(track);
     long end = tracks.lastTime(track);

@@ -19,6 +19,7 @@ import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.match.variables.Decisions;
 import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.checker.match.variables.Outset;
 import io.cutwatch.checker.match.variables.PendingInstances;
 import io.cutwatch.checker.match.variables.RetryQueues;
 import io.cutwatch.checker.scratch.Loader;
@@ -52,6 +53,7 @@ public final class QuotaDecider implements Decisions {
   private final PendingInstances pendingInstances;
   private final RetryQueues retries;
   private final Share share;
+  private final Outset outset;
   private final Demands demands;
   private final LastStartSearch.Tools tools;
   private final boolean counts;
@@ -72,6 +74,7 @@ public final class QuotaDecider implements Decisions {
     pendingInstances = new PendingInstances(watch.shard(), pattern);
     retries = new RetryQueues(watch.shard());
     share = new Share(watch, pattern);
+    outset = new Outset(watch);
     demands = new Demands(watch.run());
     tools = new LastStartSearch.Tools(context);
     counts =
@@ -98,11 +101,30 @@ public final class QuotaDecider implements Decisions {
           pendingInstance == NULL
               ? pendingInstances.create(instance, binding, WORDS)
               : pendingInstance;
-      suspend(pendingInstance, start, pending && hasMatch(pendingInstance));
+      suspend(
+          pendingInstance,
+          outset.isOfAScout() ? firstSinceOutset(instance, start) : start,
+          pending && hasMatch(pendingInstance));
     }
     retries.renew(pendingInstance);
     retries.makeReady(pendingInstance);
     return false;
+  }
+
+  private SweepPosition firstSinceOutset(Instance instance, SweepPosition start) {
+    SweepPosition first = start;
+    for (Demand demand : demands.of(instance)) {
+      for (Timeline process : demand.processes()) {
+        TrackedIntervals part = partOn(demand, process);
+        long since = outset.timeOf(part);
+        part.moveTo(since);
+        if (part.findHead()) {
+          SweepPosition own = SweepPosition.of(process, Math.max(since, part.start()));
+          first = own.isBefore(first) ? own : first;
+        }
+      }
+    }
+    return first;
   }
 
   /** Whether some demand has too few intervals that may overlap the newcomer. */
@@ -123,11 +145,15 @@ public final class QuotaDecider implements Decisions {
     return false;
   }
 
-  private boolean maySupply(Demand demand, Timeline process, Newcomer newcomer) {
+  private TrackedIntervals partOn(Demand demand, Timeline process) {
     List<Literal> literals = demand.partOn(process);
     effort.spend((long) Join.LOOKUP_EFFORT * literals.size());
     long through = context.indexedThrough().applyAsLong(process);
-    var part = new TrackedIntervals(literals, context.index(), through);
+    return new TrackedIntervals(literals, context.index(), through);
+  }
+
+  private boolean maySupply(Demand demand, Timeline process, Newcomer newcomer) {
+    TrackedIntervals part = partOn(demand, process);
     part.moveTo(part.lastExcluded(newcomer));
     part.paceBy(effort);
     return part.findHead() || part.isPaused() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;
@@ -172,7 +198,7 @@ public final class QuotaDecider implements Decisions {
       suspend(pendingInstance, Objects.requireNonNullElse(rest, placeOf(pendingInstance)), false);
       retries.makeReady(pendingInstance);
       unfinished = pendingInstance;
-    } else if (rest == null || watch.isDetected(instance)) {
+    } else if (rest == null || watch.isDetected(instance) || outset.leavesToWatch(own.awaited())) {
       pendingInstances.close(pendingInstance);
     } else {
       suspend(pendingInstance, rest, own.awaitsOthers());
@@ -342,11 +368,13 @@ public final class QuotaDecider implements Decisions {
   public void save(Saver out) {
     pendingInstances.save(out);
     retries.save(out);
+    outset.save(out);
   }
 
   @Override
   public void load(Loader in) {
     pendingInstances.load(in);
     retries.load(in);
+    outset.load(in, context.indexedThrough());
   }
 }

@@ -46,6 +46,7 @@ final class Decider implements Decisions {
   private final PendingInstances pendingInstances;
   private final RetryQueues retries;
   private final Elimination elimination;
+  private final Outset outset;
 
   /** {@code shard} is that of the index, whose tracks link to pending instances. */
   Decider(
@@ -63,6 +64,7 @@ final class Decider implements Decisions {
     share = new Share(watch, pattern);
     retries = new RetryQueues(shard);
     elimination = new Elimination(watch);
+    outset = new Outset(watch);
   }
 
   @Override
@@ -84,8 +86,9 @@ final class Decider implements Decisions {
     }
     long pendingInstance = pendingInstances.find(instance);
     List<TrackedIntervals> parts = partsOf(instance);
+    long[] scouted = outset.isOfAScout() ? outset.placesOf(parts) : null;
     for (int i = 0; i < parts.size(); i++) {
-      long from = parts.get(i).lastExcluded(index.newcomer());
+      long from = scouted != null ? scouted[i] : parts.get(i).lastExcluded(index.newcomer());
       boolean pending = pendingInstances.isPending(pendingInstance);
       parts
           .get(i)
@@ -185,6 +188,7 @@ final class Decider implements Decisions {
     }
     // Another cast of the watch can give the same instance.
     if (awaitsRise(outcome, instance, parts)
+        || (outcome == Outcome.UNDECIDED && outset.leavesToWatch(elimination.awaited()))
         || watch.isDetected(instance)
         || watch.endedBefore(parts)) {
       pendingInstances.close(known);
@@ -236,11 +240,13 @@ final class Decider implements Decisions {
   public void save(Saver out) {
     pendingInstances.save(out);
     retries.save(out);
+    outset.save(out);
   }
 
   @Override
   public void load(Loader in) {
     pendingInstances.load(in);
     retries.load(in);
+    outset.load(in, indexedThrough);
   }
 }

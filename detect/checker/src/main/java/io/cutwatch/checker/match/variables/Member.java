@@ -5,6 +5,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
+import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.Binding;
@@ -37,13 +38,32 @@ public final class Member implements Matcher {
   /** {@code mayDecide} is false while the watch has earlier matches to report. */
   public Member(
       long id, WatchContext watch, Pattern pattern, Members members, BooleanSupplier mayDecide) {
+    this(id, watch, pattern, mayDecide, members);
+    members.add(this);
+  }
+
+  private Member(
+      long id, WatchContext watch, Pattern pattern, BooleanSupplier mayDecide, Members members) {
     this.id = id;
     this.watch = watch;
     this.pattern = pattern;
     this.members = members;
     this.mayDecide = mayDecide;
     share = new Share(watch, pattern);
-    members.add(this);
+  }
+
+  /** Its stand-in with the pool's scout. */
+  Member copyFor(Shard scout) {
+    return new Member(id, watch.copyFor(scout), pattern, mayDecide, members);
+  }
+
+  /** For a stand-in, which has no turns of its own. */
+  void retry(Decider decider) {
+    borrowed = 0;
+    if (!decider.retries().isEmpty() && mayDecide.getAsBoolean()) {
+      watch.beginTurn();
+      decider.retry();
+    }
   }
 
   /** As {@link Decisions#propose}, in the pool's turn. */
@@ -93,9 +113,10 @@ public final class Member implements Matcher {
   public boolean isSettled() {
     VariableMatcher matcher = members.matcher();
     Decider decider = decider();
-    return matcher != null
-        && matcher.isSettled()
-        && (decider == null || matcher.hasTriedAll(decider));
+    return members.areSettledByScout()
+        || (matcher != null
+            && matcher.isSettled()
+            && (decider == null || matcher.hasTriedAll(decider)));
   }
 
   @Override

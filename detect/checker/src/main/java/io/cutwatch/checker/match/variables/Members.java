@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The watches for which one matcher proposes instances. */
@@ -15,6 +16,18 @@ public final class Members {
   private final Map<Timeline, BitSet> byProcess = new HashMap<>();
   private List<Member> numbered = List.of();
   private @Nullable VariableMatcher matcher;
+  private BooleanSupplier scoutIsSettled = () -> false;
+  private Runnable recallScout = () -> {};
+
+  /** The pool's scout must start again when a member comes or goes. */
+  public void scoutedBy(BooleanSupplier settled, Runnable recall) {
+    scoutIsSettled = settled;
+    recallScout = recall;
+  }
+
+  boolean areSettledByScout() {
+    return scoutIsSettled.getAsBoolean();
+  }
 
   void servedBy(VariableMatcher pooled) {
     matcher = pooled;
@@ -37,6 +50,7 @@ public final class Members {
 
   private void changed(Member member) {
     byProcess.clear();
+    recallScout.run();
     if (matcher != null) {
       matcher.forget(member);
     }

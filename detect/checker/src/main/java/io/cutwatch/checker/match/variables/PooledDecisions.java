@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.variables;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class PooledDecisions implements Decisions {
 
   private final Long2ObjectHashMap<Member> byQueues = new Long2ObjectHashMap<>();
 
+  /** Only a scout has any. */
+  private final Map<Member, Member> standIns = new LinkedHashMap<>();
+
   PooledDecisions(Join.Context context, Members members) {
     this.context = context;
     this.members = members;
@@ -41,7 +46,8 @@ final class PooledDecisions implements Decisions {
   @Override
   public boolean propose(Instance instance, Binding pooled) {
     boolean done = true;
-    for (Member member : members.candidatesFor(instance)) {
+    for (Member candidate : members.candidatesFor(instance)) {
+      Member member = actingFor(candidate);
       effort.spend(CANDIDATE_EFFORT);
       Binding own =
           member.watch.isDetected(instance) ? null : LeastBinding.giving(member.pattern, instance);
@@ -54,6 +60,13 @@ final class PooledDecisions implements Decisions {
       }
     }
     return done;
+  }
+
+  private Member actingFor(Member member) {
+    Shard shard = context.watch().shard();
+    return shard.absentees() == null
+        ? member
+        : standIns.computeIfAbsent(member, own -> own.copyFor(shard));
   }
 
   private Decider newDecider(Member member) {
@@ -94,7 +107,15 @@ final class PooledDecisions implements Decisions {
 
   @Override
   public boolean retry() {
+    if (!standIns.isEmpty()) {
+      deciders.forEach(Member::retry);
+    }
     return effort.exhausted();
+  }
+
+  /** The queues that the matcher itself serves. */
+  Stream<RetryQueues> ofStandIns() {
+    return standIns.isEmpty() ? Stream.of() : deciders.values().stream().map(Decider::retries);
   }
 
   @Override
@@ -132,7 +153,7 @@ final class PooledDecisions implements Decisions {
   public void load(Loader in) {
     int left = in.nextInt();
     for (retries.load(in); left > 0; left--) {
-      Member member = Objects.requireNonNull(members.get(in.nextLong()));
+      Member member = actingFor(Objects.requireNonNull(members.get(in.nextLong())));
       Decider decider = deciders.computeIfAbsent(member, this::newDecider);
       byQueues.remove(decider.retries().address());
       decider.load(in);

@@ -125,7 +125,7 @@ public final class VariableMatcher implements Matcher {
     }
     fell = decider::fell;
     proposer = new Proposer(context, plan, gated, this::propose);
-    if (members != null) {
+    if (members != null && shard.absentees() == null) {
       members.servedBy(this);
     }
   }
@@ -133,7 +133,7 @@ public final class VariableMatcher implements Matcher {
   @Override
   public boolean step(long nowNanos, Watermark watermark) {
     level = false;
-    changes.poll(nowNanos);
+    changes.poll();
     dormantVersion = mayRest() ? run.version() : -1;
     // A checker that was restored is told the roster again.
     if (isDormant() || (needsRoster && run.facts().roster() == null)) {
@@ -146,7 +146,7 @@ public final class VariableMatcher implements Matcher {
       return true;
     }
     collectSome();
-    if (!takeChanges(watermark) || !takeSplits() || !takeDeaths()) {
+    if (!takeChanges() || !takeSplits() || !takeDeaths()) {
       return watch.hasRoom();
     }
     level = !effort.exhausted();
@@ -166,13 +166,18 @@ public final class VariableMatcher implements Matcher {
     boolean allSeen = run.watermark().isAllReady() && changes.isDrained();
     if (!finished || allSeen) {
       pending.retries().startRounds(version(), finished);
+      if (pending instanceof PooledDecisions all) {
+        all.ofStandIns().forEach(queues -> queues.startRounds(version(), finished));
+      }
     }
     return pending.retry()
         || (finished && allSeen && owner.hasRoom() && !(isSettled() && hasTriedAll(pending)));
   }
 
   boolean hasTriedAll(Decisions pending) {
-    return pending.retries().isSettled(version());
+    return pending.retries().isSettled(version())
+        && (!(pending instanceof PooledDecisions all)
+            || all.ofStandIns().allMatch(queues -> queues.isSettled(version())));
   }
 
   @Nullable Decider deciderOf(Member member) {
@@ -306,14 +311,14 @@ public final class VariableMatcher implements Matcher {
     return time != Breaks.NEVER && time <= changes.through(process) ? time : 0;
   }
 
-  private boolean takeChanges(Watermark watermark) {
+  private boolean takeChanges() {
     while (!effort.exhausted() && watch.hasRoom()) {
       if (changes.hasDrawn()) {
         take(changes.take());
         if (!proposer.advance()) {
           return false;
         }
-      } else if (changes.draw(watermark)) {
+      } else if (changes.draw()) {
         index.prefetch(changes.batch());
       } else {
         break;
@@ -372,6 +377,11 @@ public final class VariableMatcher implements Matcher {
   @Override
   public boolean isSettled() {
     return isDormant() || (changes.isDrained() && hasProposedAll() && hasTriedAll(decider));
+  }
+
+  @Override
+  public boolean isHeld() {
+    return !isDormant() && proposer.isIdle() && changes.isHeld();
   }
 
   @Override

@@ -1,0 +1,121 @@
+package io.cutwatch.checker.causality;
+
+import io.cutwatch.checker.index.Frontier;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.LongConsumer;
+
+/**
+ * The late histories that a scout does without. Their unread records may have carried any earlier
+ * end to whoever heard of them, so such an end is in no match that could be proved without them.
+ */
+public final class Absentees {
+  /** A search for an unread point gives up after this long. */
+  private static final int MAX_TURNS = 32;
+
+  private final RunIndex run;
+  private final Frontier frontier;
+  private final BitSet absent = new BitSet();
+  private final Handoffs handoffs;
+  private final Cone past;
+  private final LongConsumer noting = this::note;
+
+  /** By timeline, how far it had been read when the scout set out. */
+  private long[] readAtOutset;
+
+  // By timeline: from this time on, it has heard of an unread point with at least that time.
+  private long[] exposedFrom = {};
+  private long[] exposure = {};
+
+  private long found;
+
+  /** It has none until {@link #review}. */
+  public Absentees(RunIndex run, Handoffs handoffs) {
+    this.handoffs = handoffs;
+    this.run = run;
+    frontier = run.frontier();
+    past = handoffs.cones().create();
+    readAtOutset = run.all().stream().mapToLong(Timeline::known).toArray();
+  }
+
+  /** Takes in the late histories that have not grown since the scout set out. */
+  public void review() {
+    run.watermark()
+        .late()
+        .filter(each -> !absent.get(each) && frontier.known(each) < firstLacking(each))
+        .forEach(absent::set);
+  }
+
+  public boolean includes(Timeline history) {
+    return absent.get(history.number());
+  }
+
+  /** Whether the point is one that the scout does without. */
+  public boolean lacks(int timeline, long time) {
+    return absent.get(timeline) && time >= firstLacking(timeline);
+  }
+
+  public long firstLacking(int timeline) {
+    return 1 + (timeline < readAtOutset.length ? readAtOutset[timeline] : 0);
+  }
+
+  /** Whether one has grown, or has been given up, since the scout set out. */
+  public boolean haveChanged() {
+    return absent.stream()
+        .anyMatch(each -> lacks(each, frontier.known(each)) || !run.watermark().mayCome(each));
+  }
+
+  /** True only if the start follows the holder's end, or a later point that it {@link #lacks}. */
+  public boolean mayCarry(int holder, long end, int timeline, long start) {
+    if (timeline >= exposure.length) {
+      exposedFrom = Arrays.copyOf(exposedFrom, run.all().size());
+      exposure = Arrays.copyOf(exposure, run.all().size());
+    }
+    // A vector stamp brings all that its sender had heard, so its sender's records hide nothing.
+    if (end >= start || !frontier.isDirect(timeline)) {
+      return false;
+    }
+    if (exposureOf(timeline, start) > end || handoffs.isKnown(timeline, start, holder, end)) {
+      return true;
+    }
+    found = 0;
+    past.clear();
+    past.add(run.numbered(timeline), start);
+    for (int turn = 0; turn < MAX_TURNS && found <= end && past.scannedAbove() > end; turn++) {
+      past.explore(noting, end);
+      if (past.reached(holder) >= end) {
+        return true;
+      }
+    }
+    if (found > exposure[timeline]) {
+      exposedFrom[timeline] = start;
+      exposure[timeline] = found;
+    }
+    return found > end;
+  }
+
+  private long exposureOf(int timeline, long time) {
+    return timeline < exposure.length && exposedFrom[timeline] <= time ? exposure[timeline] : 0;
+  }
+
+  private void note(long point) {
+    int timeline = PackedPoint.timeline(point);
+    long time = PackedPoint.time(point);
+    found = Math.max(found, lacks(timeline, time) ? time : exposureOf(timeline, time));
+  }
+
+  public void save(Saver out) {
+    long[] words = absent.toLongArray();
+    out.put(words, words.length).put(readAtOutset, readAtOutset.length);
+  }
+
+  public void load(Loader in) {
+    absent.or(BitSet.valueOf(in.nextLongs()));
+    readAtOutset = in.nextLongs();
+  }
+}

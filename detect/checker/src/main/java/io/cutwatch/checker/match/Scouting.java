@@ -1,0 +1,106 @@
+package io.cutwatch.checker.match;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.causality.Absentees;
+import io.cutwatch.checker.index.Watermark;
+import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a watch on time while late history holds it. The watch itself waits, and later takes every
+ * change once and in order. Meanwhile a <em>scout</em>, a copy of it, goes on without the late
+ * histories and reports the matches that they cannot affect. It is dropped once the watch is level.
+ */
+final class Scouting {
+  private record Scout(WatchChecker checker, Absentees absentees) {}
+
+  private final Shard shard;
+  private final Function<Shard, WatchChecker> blankCopy;
+  private @Nullable Scout scout;
+
+  Scouting(Shard shard, Function<Shard, WatchChecker> blankCopy) {
+    this.shard = shard;
+    this.blankCopy = blankCopy;
+  }
+
+  /** Call after the watch's own turn. Returns whether the scout has more to do at once. */
+  boolean step(WatchChecker watch, boolean working, long nowNanos, long allowedEffort) {
+    Watermark watermark = shard.run().watermark();
+    boolean held = watermark.hasLate() && shard.absentees() == null && watch.isHeld();
+    // What has come since it set out may prove a match that it passed over.
+    if (scout != null
+        && (held ? watermark.isStalled() && scout.absentees.haveChanged() : !working)) {
+      recall();
+    }
+    if (scout == null && held) {
+      var state = new Saver();
+      watch.save(state);
+      var absentees = new Absentees(shard.run(), shard.handoffs());
+      absentees.review();
+      send(shard.scratch().fork(), absentees, new Loader(state.finish()));
+    }
+    if (scout == null) {
+      return false;
+    }
+    scout.absentees.review();
+    return scout.checker.step(nowNanos, allowedEffort);
+  }
+
+  private void send(Scratch scratch, Absentees absentees, Loader state) {
+    var own =
+        new Shard(shard.run(), scratch, shard.effort(), shard.handoffs(), shard.wake(), absentees);
+    scout = new Scout(blankCopy.apply(own), absentees);
+    scout.checker.load(state);
+  }
+
+  Optional<WatchChecker> scout() {
+    return Optional.ofNullable(scout).map(Scout::checker);
+  }
+
+  /** Whether a scout has reported every match that the history read so far proves. */
+  boolean isSettled() {
+    return scout != null && scout.checker.isSettled() && !scout.absentees.haveChanged();
+  }
+
+  void recall() {
+    scout().ifPresent(WatchChecker::close);
+    scout = null;
+  }
+
+  private void recallIfTrimmed() {
+    if (scout != null && !scout.checker.hasPassed(shard.run().base())) {
+      recall();
+    }
+  }
+
+  void rebase(Base base) {
+    recallIfTrimmed();
+    scout().ifPresent(checker -> checker.rebase(base));
+  }
+
+  /** A scout that is left out starts again from its watch. */
+  void save(Saver out, boolean withScout) {
+    out.put(withScout && scout != null);
+    if (withScout && scout != null) {
+      scout.absentees.save(out);
+      scout.checker.save(out);
+    }
+  }
+
+  void load(Loader in) {
+
+    if (in.nextBoolean()) {
+      var absentees = new Absentees(shard.run(), shard.handoffs());
+      absentees.load(in);
+      send(shard.scratch().restoredFork().orElseThrow(), absentees, in);
+      recallIfTrimmed();
+    } else {
+      shard.scratch().restoredFork().ifPresent(Scratch::close);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.cutwatch.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Processes hand locks on by messages, while some of them ship nothing for a long time. */
+class LateHostTest {
+  private static final String PAIR = "lock[$k]@$a AND lock[$k]@$b";
+  private static final int PROCESSES = 30;
+  private static final int KEYS = 100;
+  private static final int TICKS = 400;
+  private static final int TICK_MICROS = 10_000;
+  private static final int MESSAGES_PER_TICK = 1_000;
+
+  /** A unit of effort is about 5 ns, and indexing a byte takes about 10. */
+  private static final int EFFORT_PER_BYTE = 2;
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, " + PAIR,
+    "30, " + PAIR,
+    "3, " + PAIR + " WITHIN 50ms",
+    "3, " + PAIR + " FOR 1ms",
+    "3, " + PAIR + " WHILE ALIVE",
+    "3, " + PAIR + " AND lock[$k]@$c",
+    "3, " + PAIR + " AND NOT moving[$k]@p1",
+    "3, AT LEAST 2 lock[$k]@p*",
+    "3, lock[7]@p1 AND lock[7]@p2",
+    "3, lock[7]@p1 AND lock[7]@p3",
+    "3, ALL lock[7]@p*"
+  })
+  void lateInputCostsAtMostTwiceWhatPunctualInputDoes(int oneLateIn, String condition) {
+    long punctual = workOf(condition, process -> false);
+    long late = workOf(condition, process -> process % oneLateIn == 0);
+
+    assertThat(late).isLessThanOrEqualTo(2 * punctual);
+  }
+
+  /** The watch's effort, and that of decoding. */
+  private static long workOf(String condition, IntPredicate isLate) {
+    var run = new ScriptedRun(64 << 20, condition);
+    var random = new SplittableRandom(1);
+    ScriptedProbe[] all =
+        IntStream.range(0, PROCESSES)
+            .mapToObj(i -> run.openLive("p" + i, "host" + i))
+            .toArray(ScriptedProbe[]::new);
+    run.goBy(Clocks.EXACT);
+    all[1].probe().keyedFlag("moving");
+    ScriptedProbe[] holders = new ScriptedProbe[KEYS];
+    Arrays.setAll(holders, key -> all[key % PROCESSES]);
+    for (int tick = 1; tick <= TICKS; tick++) {
+
+      for (int i = 0; i < MESSAGES_PER_TICK; i++) {
+        ScriptedProbe to = all[random.nextInt(PROCESSES)];
+        if (i % 20 > 0) {
+          ScriptedRun.send(all[random.nextInt(PROCESSES)], to);
+          continue;
+        }
+        for (ScriptedProbe each : all) {
+          each.setWall((long) tick * TICK_MICROS + (long) i * TICK_MICROS / MESSAGES_PER_TICK);
+        }
+        int key = random.nextInt(KEYS);
+        ScriptedProbe go = all[random.nextInt(PROCESSES)];
+        holders[key].probe().keyedFlag("lock").set(key, false);
+        ScriptedRun.send(holders[key], go);
+        ScriptedRun.send(go, to);
+        to.probe().keyedFlag("lock").set(key, true);
+        holders[key] = to;
+      }
+      boolean away = tick > TICKS / 4 && tick < TICKS * 3 / 4;
+      IntStream.range(0, PROCESSES)
+          .filter(i -> !away || !isLate.test(i))
+          .forEach(i -> run.ship(all[i]));
+      run.pass(TICK_MICROS * 1_000L);
+    }
+    assertThat(run.conclude(all).gaps()).isEmpty();
+    assertThat(run.detections).isEmpty();
+    long bytes = Arrays.stream(all).mapToLong(ScriptedProbe::length).sum();
+    return run.checker.effort() + EFFORT_PER_BYTE * (bytes + run.checker.bytesReadAgain());
+  }
+
+  @Test
+  void watchesThatShareAMatcherAreOnTimeToo() {
+    var run = new ScriptedRun(1 << 20, PAIR + " AND $a IN a*", PAIR + " AND $a IN b*", PAIR);
+    ScriptedProbe[] all = {run.open("a"), run.open("b"), run.open("late")};
+    all[2].probe().flag("busy").set(true);
+    for (ScriptedProbe holder : List.of(all[0], all[1])) {
+      ScriptedRun.send(all[2], holder);
+      holder.probe().keyedFlag("lock").set("k", true);
+      run.sight(0, holder);
+    }
+    assertThat(run.detections).hasSize(3);
+
+    run.sight(0, all);
+
+    assertThat(run.detections).hasSize(3);
+  }
+
+  @Nested
+  class WhileAHistoryIsLate {
+    private final ScriptedRun run = new ScriptedRun(1 << 20, PAIR);
+    private final ScriptedProbe a = run.open("a");
+    private final ScriptedProbe b = run.open("b");
+    private final ScriptedProbe late = run.open("late");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMatchThatItCannotAffectIsOnTimeAndIsReportedOnce(boolean restored) {
+      handOverByWayOf(late, "another key", true);
+      run.sight(0, a, b);
+      if (restored) {
+        run.restore(run.checker.snapshot().finishAndSync(), run.scratch);
+      }
+      overlap();
+      run.sight(0, a, b);
+      assertThat(intervals()).containsExactly(1L, 1L);
+
+      run.conclude(a, b, late);
+
+      assertThat(run.detections).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatMayNotBeTheEarliestWaits(boolean ordered) {
+      handOverByWayOf(late, "k", ordered);
+      ScriptedRun.send(b, a);
+      ScriptedRun.send(a, b);
+      overlap();
+      run.sight(0, a, b);
+      assertThat(run.detections).isEmpty();
+
+      run.sight(0, late);
+
+      assertThat(intervals()).containsExactly(ordered ? 2L : 1L, ordered ? 2L : 1L);
+    }
+
+    @Test
+    void oneThatWaitedOnlyForASecondLateHistoryComesWithThat() {
+      ScriptedProbe second = run.open("second");
+      handOverByWayOf(late, "another key", true);
+      ScriptedRun.send(b, a);
+      handOverByWayOf(second, "k", false);
+      run.sight(0, a, b);
+      assertThat(run.detections).isEmpty();
+
+      run.sight(0, second);
+
+      assertThat(intervals()).containsExactly(1L, 1L);
+    }
+
+    /** Either way, the go-between's stamp is later than the first holder's end. */
+    private void handOverByWayOf(ScriptedProbe between, String key, boolean ordered) {
+      hold(a, key);
+      if (ordered) {
+        ScriptedRun.send(a, between);
+      }
+      for (int i = 0; i < 1000 * between.id(); i++) {
+        between.probe().flag("busy").set(i % 2 == 0);
+      }
+      ScriptedRun.send(between, b);
+      hold(b, key);
+    }
+
+    private void hold(ScriptedProbe holder, String key) {
+      holder.probe().keyedFlag("lock").set(key, true);
+      holder.probe().keyedFlag("lock").set(key, false);
+    }
+
+    private void overlap() {
+      ScriptedRun.send(b, a);
+      List.of(a, b).forEach(each -> each.probe().keyedFlag("lock").set("k", true));
+    }
+
+    private List<Long> intervals() {
+      return run.detections.stream()
+          .flatMap(found -> found.cut().stream())
+          .map(CutEntry::interval)
+          .toList();
+    }
+  }
+}
