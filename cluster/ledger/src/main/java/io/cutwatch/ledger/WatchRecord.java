@@ -185,7 +185,8 @@ final class WatchRecord {
   }
 
   RunWatch toWatch() {
-    List<Arming> ended = earlier.stream().map(WatchRecord::toArming).toList();
+    List<Arming> ended =
+        earlier.isEmpty() ? List.of() : earlier.stream().map(WatchRecord::toArming).toList();
     return new RunWatch(id(), spec, detections, ended, conclusionOfAll());
   }
 

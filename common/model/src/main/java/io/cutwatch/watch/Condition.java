@@ -34,9 +34,12 @@ public record Condition(
 
   /** Whether some instance puts the term on a process of this name. */
   public boolean applies(Term term, String process) {
-    return term.appliesTo(process)
-        && restrictions.stream()
-            .allMatch(each -> !each.variable.equals(term.process()) || each.admits(process));
+    for (Restriction each : restrictions) {
+      if (each.variable.equals(term.process()) && !each.admits(process)) {
+        return false;
+      }
+    }
+    return term.appliesTo(process);
   }
 
   /** The globs that limit which processes can stand for the operand. */

@@ -401,10 +401,7 @@ public final class Checker {
    */
   public NeedsSurvey survey(long goneAfterMicros) {
     return new NeedsSurvey(
-        run,
-        bases().newest(),
-        watches.all().flatMap(watch -> watch.shares.stream()).toList(),
-        goneAfterMicros);
+        run, bases().newest(), watches.all().map(watch -> watch.shares).toList(), goneAfterMicros);
   }
 
   private RunGaps gaps() {

@@ -31,6 +31,8 @@ final class Pools {
   /** Comparing two pools takes a look at each process. */
   private static final int STEPS_PER_REVIEW = 16;
 
+  private static final int STEPS_PER_LOOK_AT_ALL = 4 * STEPS_PER_REVIEW;
+
   private final List<Pool> pools = new ArrayList<>();
   private final Set<SharedWatch> members = new LinkedHashSet<>();
 
@@ -95,24 +97,27 @@ final class Pools {
     pools.retainAll(used);
   }
 
-  /** Call between reading and the shards' turns. Returns whether a member has left for good. */
-  boolean beforeTurns(RunIndex run) {
+  /** Call between reading and the shards' turns. Returns the members that have left for good. */
+  List<SharedWatch> beforeTurns(RunIndex run) {
     if (preparedOutline != run.outlineVersion()) {
       preparedOutline = run.outlineVersion();
       members.forEach(watch -> watch.shares.forEach(WatchChecker::prepare));
       pools.forEach(pool -> pool.parts.forEach(WatchChecker::prepare));
     }
     if (++steps % STEPS_PER_REVIEW != 0) {
-      return false;
+      return List.of();
     }
     moveMembers();
+    if (steps % STEPS_PER_LOOK_AT_ALL != 0) {
+      return List.of();
+    }
     List<SharedWatch> leaving = members.stream().filter(SharedWatch::needsOwnMatchers).toList();
     for (SharedWatch watch : leaving) {
       watch.shares.forEach(WatchChecker::leavePool);
       watch.pool = null;
       remove(watch);
     }
-    return !leaving.isEmpty();
+    return leaving;
   }
 
   private void moveMembers() {

@@ -48,6 +48,7 @@ final class ShardTask implements Runnable {
   private final class Turn {
     final AtomicBoolean asleep = new AtomicBoolean();
     final WatchChecker share;
+    boolean naps;
     long levelAtRecords;
     long effortSinceLevel;
     long matchesSinceLevel;
@@ -150,12 +151,14 @@ final class ShardTask implements Runnable {
     long due = Math.min(NAP_NANOS, Math.abs(nowNanos - rousedNanos)) * turns.size() / NAP_NANOS;
     if (outlineVersion != run.outlineVersion() || (run.facts().finished() && !run.hasBacklog())) {
       outlineVersion = run.outlineVersion();
-      due = turns.size();
+      turns.forEach(Turn::wake);
     }
     for (; due > 0; due--) {
       rousedNanos = nowNanos;
       nextRoused = (nextRoused + 1) % turns.size();
-      turns.get(nextRoused).wake();
+      if (turns.get(nextRoused).naps) {
+        turns.get(nextRoused).wake();
+      }
     }
   }
 
@@ -167,6 +170,7 @@ final class ShardTask implements Runnable {
     turn.matchesSinceLevel += effort.matches() - matchesBefore;
     turn.effortSinceLevel += effort.total() - before;
     if (!more && turn.share.maySleep()) {
+      turn.naps = turn.share.needsTurnsWhileAsleep();
       turn.asleep.set(true);
     } else {
       (more ? behind : level).add(turn);

@@ -46,7 +46,8 @@ final class Watches {
   private static final long LEAST_DIVIDING_BYTES = 2 << 20;
 
   private static final int NARROW_PART = 8;
-  private static final int MAX_MEMBER_PARTS = 256;
+  private static final int SMALL_CLAN = 16;
+  private static final int LARGEST_DIVIDED_CLAN = 2_000;
 
   /** A watch that could share a matcher. */
   private record Kin(Assignment assignment, Range range, @Nullable SharedWatch started) {
@@ -88,7 +89,7 @@ final class Watches {
       Range range = Range.of(assignment.arming());
       remove(assignment.key());
       if (range == null) {
-        start(assignment, tasksFor(assignment));
+        startAlone(assignment);
       } else {
         arriving.put(assignment.key(), new Kin(assignment, range, null));
         regroupingIsDue = true;
@@ -119,6 +120,11 @@ final class Watches {
   private SharedWatch start(Assignment assignment, List<ShardTask> tasks) {
     SharedWatch watch = newWatch(nextId++, assignment, tasks, Pager::newScratch);
     watches.put(assignment.key(), watch);
+    return watch;
+  }
+
+  private SharedWatch startAlone(Assignment assignment) {
+    SharedWatch watch = start(assignment, tasksFor(assignment));
     count(watch, 1);
     return watch;
   }
@@ -152,10 +158,10 @@ final class Watches {
     List<ShardTask> shared = together ? tasksFor(clan) : null;
     Map<Object, List<SharedWatch>> groups = new LinkedHashMap<>();
     for (Kin kin : clan) {
-      SharedWatch watch =
-          kin.started != null
-              ? kin.started
-              : start(kin.assignment, shared != null ? shared : tasksFor(kin.assignment));
+      SharedWatch watch = kin.started;
+      if (watch == null) {
+        watch = shared == null ? startAlone(kin.assignment) : start(kin.assignment, shared);
+      }
       if (watch.pool != null || (together && kin.started == null)) {
         Object group = together ? List.of(watch.tasks, watch.base().number()) : watch;
         groups.computeIfAbsent(group, first -> new ArrayList<>()).add(watch);
@@ -164,22 +170,26 @@ final class Watches {
     return groups.values();
   }
 
-  /** Each member has a part beside each of the pool's, so a large clan stays whole. */
+  /** Each member has a small part beside each of the pool's, so a large clan has fewer. */
   private List<ShardTask> tasksFor(List<Kin> clan) {
     int divided = shards.size() / 2;
     Kin first = clan.get(0);
-    return clan.size() * parts() <= MAX_MEMBER_PARTS && first.assignment.dividesByKey()
-        ? shards.subList(divided, divided + parts())
-        : List.of(
-            shards.get(
-                divided
-                    + Math.floorMod(first.range.kinship().terms().toString().hashCode(), divided)));
+    if (!first.assignment.dividesByKey() || clan.size() > LARGEST_DIVIDED_CLAN) {
+      int hash = first.range.kinship().terms().toString().hashCode();
+      return List.of(shards.get(divided + Math.floorMod(hash, divided)));
+    }
+    return shards.subList(
+        divided,
+        divided + Math.min(parts(), clan.size() > SMALL_CLAN ? SMALL_RUN_PARTS : MAX_SHARDS));
   }
 
   /** Call between reading and the shards' turns. */
   void beforeTurns(long nowNanos) {
     regroup();
-    regroupingIsDue |= pools.beforeTurns(run);
+    for (SharedWatch left : pools.beforeTurns(run)) {
+      count(left, 1);
+      regroupingIsDue = true;
+    }
     understudies.expire(nowNanos);
   }
 
@@ -214,7 +224,7 @@ final class Watches {
   }
 
   private void count(SharedWatch watch, long sign) {
-    long further = sign * (watch.shares.size() - 1);
+    long further = watch.pool == null ? sign * (watch.shares.size() - 1) : 0;
     furtherParts += further;
     furtherCharacters += further * watch.assignment.spec().condition().length();
   }
@@ -369,11 +379,11 @@ final class Watches {
       List<ShardTask> tasks = Arrays.stream(in.nextInts()).mapToObj(shards::get).toList();
       var watch = newWatch(id, assignment, tasks, pager -> pager.scratch(in.nextLong()));
       watches.put(assignment.key(), watch);
-      count(watch, 1);
       byId.put(id, watch);
     }
     pools.load(
         in, byId, () -> watches.values().forEach(w -> w.shares.forEach(share -> share.load(in))));
+    watches.values().stream().filter(watch -> watch.pool == null).forEach(watch -> count(watch, 1));
     regroupingIsDue = true;
     restartIfCutWentBack(passed);
     restart(pools.rebase());

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One life of a checker: it is kept in step with the ledger, fed, and asked. For one thread. */
@@ -74,9 +75,25 @@ final class CheckSession {
     batch.giveHistoryTo(checker);
     batch.pages.forEach(stopwatch::given);
     searching = false;
-    if (batch.run != null) {
+    if (batch.run != null && asksForTheSameWatches(batch.run)) {
+      followFacts(batch.run);
+    } else if (batch.run != null) {
       follow(batch.run);
     }
+  }
+
+  /** Each detection changes the run, and must not cost a review of every watch. */
+  private boolean asksForTheSameWatches(Run state) {
+    if (run == null
+        || run.facts().version() != state.facts().version()
+        || state.facts().finished()
+        || !run.spread().equals(state.spread())
+        || run.watches().size() != state.watches().size()) {
+      return false;
+    }
+    List<RunWatch> before = run.watches();
+    return IntStream.range(0, before.size())
+        .allMatch(i -> before.get(i).id() == state.watches().get(i).id());
   }
 
   /** Does a slice of work, and returns whether there is more to do at once. */
@@ -132,13 +149,7 @@ final class CheckSession {
     if (run == null || !share.equals(job.shareIn(state))) {
       narrow(state);
     }
-    if (run == null || state.facts().version() != run.facts().version()) {
-      checker.factsChanged(state.facts());
-      checker.storesHold(context.ledger().view().lengthsOfLost(job.run()));
-    }
-    checker.rollIsNow(state.rollCall());
-    run = state;
-    followBases();
+    followFacts(state);
     for (RunWatch watch : state.watches()) {
       if (!Objects.equals(checked.get(watch.name()), watch.id())
           && JobPlacement.needsChecking(watch)
@@ -146,6 +157,16 @@ final class CheckSession {
         add(watch);
       }
     }
+  }
+
+  private void followFacts(Run state) {
+    if (run == null || state.facts().version() != run.facts().version()) {
+      checker.factsChanged(state.facts());
+      checker.storesHold(context.ledger().view().lengthsOfLost(job.run()));
+    }
+    checker.rollIsNow(state.rollCall());
+    run = state;
+    followBases();
   }
 
   /** The job's share has been split, or its snapshot may be of a wider one. */

@@ -11,11 +11,14 @@ import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +28,18 @@ import org.jspecify.annotations.Nullable;
  * variable, and some of the other watches whole. Immutable.
  */
 public final class Split {
+  /** By condition, for as long as the ledger has it. Parsing costs far more than the rest here. */
+  private static final Map<String, LongFunction<@Nullable Long>> BUCKETS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   private final Spread spread;
-  private final List<Long> watchIds;
+  private final long[] watchIds;
   private final List<Job> jobs;
   private final Map<String, List<Job>> jobsByWatch = new HashMap<>();
 
   public Split(Run run) {
     spread = run.spread();
-    watchIds = watchIds(run);
+    watchIds = run.watches().stream().mapToLong(RunWatch::id).toArray();
     jobs = spread.entries().stream().map(entry -> Job.of(run.name(), entry)).toList();
     for (RunWatch watch : run.watches()) {
       Long bucket = spread.size() == 1 ? null : bucketOf(watch);
@@ -47,25 +54,26 @@ public final class Split {
         .toList();
   }
 
-  private static List<Long> watchIds(Run run) {
-    return run.watches().stream().map(RunWatch::id).toList();
-  }
-
   /**
    * Null if each of its keys has a bucket instead. Watches with variables that read the same flags
    * can share their work, so they stay together. Others go by their ids, which are given in turn.
    */
   private static @Nullable Long bucketOf(RunWatch watch) {
-    List<Term> terms = ConditionParser.parse(watch.spec().condition()).terms();
+    return BUCKETS.computeIfAbsent(watch.spec().condition(), Split::bucketById).apply(watch.id());
+  }
+
+  private static LongFunction<@Nullable Long> bucketById(String condition) {
+    List<Term> terms = ConditionParser.parse(condition).terms();
     if (terms.stream().anyMatch(term -> term.key() instanceof Variable)) {
-      return null;
+      return id -> null;
     }
     if (terms.stream().noneMatch(term -> term.process() instanceof Variable)) {
-      return watch.id();
+      return id -> id;
     }
     Stream<String> flags =
         terms.stream().map(t -> t.flag() + " " + (t.key() instanceof Name key ? key.text() : ""));
-    return JobPlacement.hash(flags.distinct().sorted().collect(Collectors.joining(" ")));
+    long hash = JobPlacement.hash(flags.distinct().sorted().collect(Collectors.joining(" ")));
+    return id -> hash;
   }
 
   /** Whether the share has more than one bucket's worth of work. */
@@ -99,12 +107,30 @@ public final class Split {
 
   /** The run's spread and watches are still those that this was made from. */
   boolean isOf(Run run) {
-    return spread.equals(run.spread()) && watchIds.equals(watchIds(run));
+    boolean same = spread.equals(run.spread()) && watchIds.length == run.watches().size();
+    for (int i = 0; same && i < watchIds.length; i++) {
+      same = watchIds[i] == run.watches().get(i).id();
+    }
+    return same;
   }
 
   /** Some may have no watch just now. */
   public List<Job> jobs() {
     return jobs;
+  }
+
+  /** The first job that has a watch, if any has. */
+  public static Job leadOf(Run run) {
+    List<Spread.Entry> entries = run.spread().entries();
+    return Job.of(
+        run.name(),
+        entries.stream()
+            .filter(
+                entry ->
+                    run.watches().stream()
+                        .anyMatch(watch -> !sharesOf(entry.share(), watch).isEmpty()))
+            .findFirst()
+            .orElse(entries.get(0)));
   }
 
   /** Those that have a share of it; none if there is no such watch. */
@@ -115,9 +141,11 @@ public final class Split {
   /** Those with a watch that is not done with. */
   public Set<Job> unfinished(Run run) {
     Set<Job> unfinished = new HashSet<>();
-    run.watches().stream()
-        .filter(JobPlacement::needsChecking)
-        .forEach(watch -> unfinished.addAll(jobsOf(watch.name())));
+    for (int i = 0; i < run.watches().size() && unfinished.size() < jobs.size(); i++) {
+      if (JobPlacement.needsChecking(run.watches().get(i))) {
+        unfinished.addAll(jobsOf(run.watches().get(i).name()));
+      }
+    }
     return unfinished;
   }
 }

@@ -24,6 +24,9 @@ public final class WatchSizes {
   /** A watch that chooses its processes has a cursor in each, and so many take what a term does. */
   private static final int CURSORS_PER_TERM = 8;
 
+  /** A process that its globs leave out has only its places in some arrays. */
+  private static final int BYSTANDERS_PER_CURSOR = 6;
+
   /** Each further term that a condition spells out counts too. */
   private static final int FREE_TERMS = 16;
 
@@ -51,9 +54,11 @@ public final class WatchSizes {
   }
 
   private final GlobIndex roster;
+  private final boolean hasRoster;
   private final Map<Glob, Long> matches = new HashMap<>();
 
   public WatchSizes(@Nullable List<String> roster) {
+    hasRoster = roster != null;
     this.roster = new GlobIndex(roster == null ? List.of() : roster);
   }
 
@@ -73,8 +78,16 @@ public final class WatchSizes {
     boolean chooses =
         terms.stream()
             .anyMatch(t -> t.process() instanceof Variable || t.process() instanceof AtLeast);
-    long cursors = chooses ? processes / CURSORS_PER_TERM : 0;
+    long cursors = chooses ? cursorsOf(watch, processes) / CURSORS_PER_TERM : 0;
     return new Size(ofGlobs(terms), cursors + Math.max(0, terms.size() - FREE_TERMS));
+  }
+
+  private long cursorsOf(WatchSpec watch, int processes) {
+    long own =
+        hasRoster
+            ? ConditionParser.parse(watch.condition()).processesAmong(roster, processes)
+            : processes;
+    return own + (processes - own) / BYSTANDERS_PER_CURSOR;
   }
 
   private long ofGlobs(List<Term> terms) {

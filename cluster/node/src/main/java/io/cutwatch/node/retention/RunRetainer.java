@@ -69,12 +69,7 @@ final class RunRetainer {
     if (run.facts().finished()) {
       return;
     }
-    List<Job> jobs = new Split(run).jobs();
-    Job lead =
-        jobs.stream()
-            .filter(job -> !Split.armingIds(job, run).isEmpty())
-            .findFirst()
-            .orElse(jobs.get(0));
+    Job lead = Split.leadOf(run);
     long spacingMicros = spacingMicros(retention);
     long waitMicros = parts.plans().isFirst(lead) ? 0 : (long) (reluctance * spacingMicros);
     Retention dated = ages.bySteadyClock(retention);

@@ -57,6 +57,7 @@ public final class RunIndex {
   private final ChangeLogs changes = new ChangeLogs(forLogs, this::numbered);
   private final List<Timeline> timelines = new ArrayList<>();
   private final List<Timeline> opened = new ArrayList<>();
+  private final GlobMatches globMatches = new GlobMatches(opened);
 
   /** The same as {@link #timelines}. Taking one from a list would load it, to check its class. */
   private Timeline[] byNumber = {};
@@ -278,6 +279,10 @@ public final class RunIndex {
   synchronized void opened(Timeline timeline) {
     opened.add(timeline);
     byProcess.computeIfAbsent(timeline.process(), name -> new ArrayList<>(1)).add(timeline);
+  }
+
+  public GlobMatches globMatches() {
+    return globMatches;
   }
 
   public List<Timeline> named(String process) {

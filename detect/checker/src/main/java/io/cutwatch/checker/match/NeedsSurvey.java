@@ -38,12 +38,9 @@ public final class NeedsSurvey {
   private final RunIndex run;
   private final Base newest;
   private final long goneAfterMicros;
-  private final Queue<WatchChecker> unasked;
+  private final Queue<List<WatchChecker>> unasked;
   private final Map<Long, Long> through = new HashMap<>();
   private final Map<String, WatchCoverage> coverages = new LinkedHashMap<>();
-
-  /** The watches of which some share could not say. */
-  private final Set<String> unsure = new HashSet<>();
 
   private final List<Needs.Hold> holds = new ArrayList<>();
   private final Pivots pivots = new Pivots();
@@ -58,11 +55,12 @@ public final class NeedsSurvey {
    * Begins a survey.
    *
    * @param newest the checker's newest base
+   * @param watches the parts of each
    * @param goneAfterMicros a process that has been known to be dead for so long is not expected
    *     back
    */
   public NeedsSurvey(
-      RunIndex run, Base newest, Collection<WatchChecker> watches, long goneAfterMicros) {
+      RunIndex run, Base newest, Collection<List<WatchChecker>> watches, long goneAfterMicros) {
     this.newest = newest;
     this.run = run;
     this.goneAfterMicros = goneAfterMicros;
@@ -72,9 +70,8 @@ public final class NeedsSurvey {
 
   /** Null until all have been asked. A watch that could not say has no coverage in the answer. */
   public @Nullable Needs step() {
-    WatchChecker watch = unasked.peek();
-    if (watch == null) {
-      coverages.keySet().removeAll(unsure);
+    List<WatchChecker> parts = unasked.peek();
+    if (parts == null) {
       return new Needs(
           through,
           ended(),
@@ -82,9 +79,10 @@ public final class NeedsSurvey {
           List.copyOf(coverages.values()),
           holds.stream().distinct().toList());
     }
+    WatchChecker watch = parts.get(0);
     TrimBounds bounds = searching;
     if (bounds == null) {
-      searching = ask(watch);
+      searching = ask(watch, parts);
     } else if (!watch.search(bounds, SLICE_EFFORT)) {
       conclude(watch, bounds);
     }
@@ -92,21 +90,20 @@ public final class NeedsSurvey {
   }
 
   /** Null if the watch is to be asked again. */
-  private @Nullable TrimBounds ask(WatchChecker watch) {
+  private @Nullable TrimBounds ask(WatchChecker watch, List<WatchChecker> parts) {
     var bounds =
         new TrimBounds(
             run, watch.origin(), watch.assignment().spec().name(), goneAfterMicros, pivots);
     Base base = watch.origin().base();
     boolean ready = bases.contains(base) || hasRead(base);
     WatchCoverage coverage =
-        ready ? watch.need(bounds, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
+        ready ? watch.need(parts, bounds, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
     if (coverage != null) {
-      coverages.merge(watch.assignment().key(), coverage, WatchCoverage::and);
+      coverages.put(watch.assignment().key(), coverage);
       bases.add(base);
     } else if (++tries < TRIES_PER_WATCH) {
       return null;
     } else {
-      unsure.add(watch.assignment().key());
       bounds.keepAll("too much of it waits for history or for the ledger");
     }
     tries = 0;

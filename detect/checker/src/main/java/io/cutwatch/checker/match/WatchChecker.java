@@ -258,6 +258,11 @@ public final class WatchChecker {
     return may;
   }
 
+  /** A member's pool reads for it, and a latecomer's rise wakes no member. */
+  public boolean needsTurnsWhileAsleep() {
+    return fellows == null || matchers.size() > 1 || origin.latecomers().areMatched();
+  }
+
   private LatecomerMatcher latecomersOf(List<Timeline> cast) {
     return latecomerMatchers.computeIfAbsent(
         cast, first -> new LatecomerMatcher(context, patternOf(cast)));
@@ -447,23 +452,38 @@ public final class WatchChecker {
         assignment.shares());
   }
 
-  /** Says what it still needs, and returns where it stands; or null if it cannot say just now. */
-  @Nullable WatchCoverage need(TrimBounds bounds, long allowedEffort) {
+  /**
+   * Says what a watch still needs, and returns where it stands; or null if it cannot say just now.
+   *
+   * @param parts all of the watch's, this one included
+   */
+  @Nullable WatchCoverage need(List<WatchChecker> parts, TrimBounds bounds, long allowedEffort) {
     if (closed) {
       return null;
     }
+    String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
+    if (!parts.stream().allMatch(part -> part.keep(awaited, bounds, allowedEffort))) {
+      return null;
+    }
+    bounds.beginCommonPasts();
+    return origin.coverage(
+        bounds,
+        parts.stream().anyMatch(part -> part.context.hasSkipped()),
+        parts.stream().flatMap(part -> part.context.gaps().stream()).toList());
+  }
+
+  private boolean keep(String awaited, TrimBounds bounds, long allowedEffort) {
     effort.allow(allowedEffort);
     context.shard().wake().run();
-    String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
+    recast();
     if (!hasMatchedLatecomers()) {
-      return null;
+      return false;
     }
     if (!awaited.isEmpty()) {
       bounds.keepAll("it waits for " + awaited);
-    } else if (!matchers.values().stream().allMatch(matcher -> matcher.need(bounds))) {
-      return null;
     }
-    return origin.coverage(bounds, context.hasSkipped(), context.gaps());
+    return !awaited.isEmpty()
+        || matchers.values().stream().allMatch(matcher -> matcher.need(bounds));
   }
 
   /**

@@ -9,7 +9,6 @@ import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +18,6 @@ public final class Tally {
   private final KeyCounts keys;
   private final Condition condition;
   private final Term term;
-  private final List<Timeline> processes = new ArrayList<>();
-  private int processesSeen;
   private @Nullable String suggested;
   private long suggestedAmong = -1;
 
@@ -78,13 +75,11 @@ public final class Tally {
           .flatMap(name -> run.named(name).stream())
           .toList();
     }
-    for (; processesSeen < run.opened().size(); processesSeen++) {
-      Timeline process = run.opened().get(processesSeen);
-      if (condition.applies(term, process.process())) {
-        processes.add(process);
-      }
-    }
-    return processes;
+    List<Glob> globs = condition.globsOf(term.process());
+    List<Timeline> some = run.globMatches().of(globs.isEmpty() ? Glob.ANY : globs.get(0));
+    return globs.size() <= 1
+        ? some
+        : some.stream().filter(each -> condition.applies(term, each.process())).toList();
   }
 
   public void save(Saver out) {

@@ -30,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  * <p>This class notes at once how far the matcher has got, and searches in slices between later
  * steps.
  */
-public final class CommonPast implements TrimBounds.Search {
+public final class CommonPast {
   private static final int MAX_TURNS = 256;
   private static final int MAX_EVENTS_PASSED = 10_000;
+  private static final int UNKNOWN_PART = 4;
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -41,6 +42,10 @@ public final class CommonPast implements TrimBounds.Search {
   private final TrimBounds bounds;
   private final Cone past;
   private final List<Timeline> parties;
+  private final List<Timeline> sources;
+
+  /** Of a pivot that is no source: the parties that it has yet to be shown to have heard of. */
+  private final Queue<Timeline> unmetParties = new ArrayDeque<>();
 
   /** By party, the time up to which its starts could bring no further match. */
   private final Map<Timeline, Long> seenThrough = new HashMap<>();
@@ -53,12 +58,14 @@ public final class CommonPast implements TrimBounds.Search {
   private long startWall;
   private int turns;
 
+  /** Watches that give the same {@code pool} first try one pivot, whose searches they share. */
   public CommonPast(
       WatchContext watch,
       Pattern pattern,
       BitSet flags,
       ToLongFunction<Timeline> seen,
-      TrimBounds bounds) {
+      TrimBounds bounds,
+      @Nullable Object pool) {
     this.watch = watch;
     this.pattern = pattern;
     this.flags = flags;
@@ -71,23 +78,32 @@ public final class CommonPast implements TrimBounds.Search {
     parties.stream()
         .filter(this::mayStartInTime)
         .forEach(party -> bounds.keepFor(null, party, seen(party)));
-    List<Timeline> sources =
-        sources().stream()
+    sources =
+        possibleSources().stream()
             .filter(p -> !participants.isSolo() && (!bounds.isGone(p) || seen(p) < p.known()))
             .filter(this::mayStartInTime)
             .toList();
-    unaskedSources = new ArrayDeque<>(sources);
+    unaskedSources = new ArrayDeque<>();
     if (!sources.isEmpty()) {
-      pivot = bounds.pivots().among(sources, run.frontier());
-      slowest = pivot;
-      point = seen(pivot);
+      Timeline own = bounds.pivots().among(sources, run.frontier());
+      beginAt(pool == null ? own : bounds.pivots().ofPool(pool, own));
       startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
       unlimitedParties.addAll(parties);
     }
   }
 
-  @Override
-  public boolean advance() {
+  private void beginAt(Timeline chosen) {
+    pivot = chosen;
+    slowest = sources.contains(chosen) ? chosen : sources.get(0);
+    point = sources.contains(chosen) ? seen(chosen) : chosen.known();
+    turns = 0;
+    unaskedSources.addAll(sources);
+    unmetParties.clear();
+    unmetParties.addAll(sources.contains(chosen) ? List.of() : parties);
+  }
+
+  /** Does a little, and returns whether there is more to do. */
+  boolean advance() {
     if (pivot == null) {
       return false;
     }
@@ -96,6 +112,10 @@ public final class CommonPast implements TrimBounds.Search {
     } else if (turns < MAX_TURNS) {
       // Completing the cone would decode every history back to a summary, to gain a few records.
       turns = past.explore(found -> {}) ? turns + 1 : MAX_TURNS;
+    } else if (!unmetParties.isEmpty()) {
+      if (!isWellKnown(unmetParties.remove())) {
+        beginAt(bounds.pivots().among(sources, run.frontier()));
+      }
     } else if (!unlimitedParties.isEmpty()) {
       limit(unlimitedParties.remove());
     } else {
@@ -103,6 +123,13 @@ public final class CommonPast implements TrimBounds.Search {
       return false;
     }
     return true;
+  }
+
+  /** Whether the past has nearly all that an own pivot could show of the party. */
+  private boolean isWellKnown(Timeline party) {
+    long floor = watch.origin().floor(party);
+    long most = Math.min(seen(party), run.frontier().lastHeard(party.number()));
+    return most <= floor || past.reaches(party, most - (most - floor) / UNKNOWN_PART);
   }
 
   private void askNextSource(Timeline chosen) {
@@ -136,7 +163,7 @@ public final class CommonPast implements TrimBounds.Search {
   }
 
   /** If a process that is named has a flag yet to raise, every match waits for that one. */
-  private List<Timeline> sources() {
+  private List<Timeline> possibleSources() {
     for (Atom atom : pattern.triggers()) {
       Timeline named = atom.process();
       if (named != null

@@ -82,7 +82,10 @@ public final class DormantMatcher implements Matcher {
     if (!isWoken()) {
       var flags = new BitSet();
       pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
-      bounds.searchLater(new CommonPast(watch, pattern, flags, Timeline::known, bounds));
+      bounds.searchLater(
+          pattern.atoms(),
+          Timeline::known,
+          seen -> new CommonPast(watch, pattern, flags, seen, bounds, null));
     }
     return !woken;
   }

@@ -285,6 +285,7 @@ public final class Origin {
       return "";
     }
     return roster.stream()
+        .filter(name -> run.named(name).isEmpty() || run.named(name).get(0).known() == 0)
         .filter(participants::admits)
         .filter(name -> run.named(name).stream().allMatch(this::mayBeDeclaring))
         .filter(name -> run.facts().losses().stream().noneMatch(l -> l.process().equals(name)))

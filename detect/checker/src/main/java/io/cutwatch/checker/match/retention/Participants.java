@@ -8,12 +8,12 @@ import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2IntHashMap;
 
 /** Which processes can have a part in a watch, and what such a part starts with. */
 public final class Participants {
@@ -24,7 +24,8 @@ public final class Participants {
 
   // By timeline. The answer changes only when a process declares a flag.
   private final BitSet included = new BitSet();
-  private int[] declaredWhenAsked = {};
+  private final BitSet refused = new BitSet();
+  private final Int2IntHashMap declaredWhenAsked = new Int2IntHashMap(-1);
 
   Participants(RunIndex run, Condition condition) {
     this.run = run;
@@ -57,18 +58,26 @@ public final class Participants {
 
   /** Whether a process of this name could have a part, whatever flags it declares. */
   public boolean admits(String name) {
-    return condition.terms().stream().anyMatch(term -> condition.applies(term, name));
+    for (Term term : condition.terms()) {
+      if (condition.applies(term, name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the watch names it, or it has declared a flag by which a variable could bind it. */
   boolean includes(Timeline process) {
     int number = process.number();
-    if (number >= declaredWhenAsked.length) {
-      declaredWhenAsked = Arrays.copyOf(declaredWhenAsked, number + number / 2 + 1);
+    if (!process.isOpened() || refused.get(number)) {
+      return false;
     }
-    int declared = process.isOpened() ? 1 + process.declaredFlags() : 0;
-    if (declared == 0 || declaredWhenAsked[number] != declared) {
-      declaredWhenAsked[number] = declared;
+    if (!declaredWhenAsked.containsKey(number) && !admits(process.process())) {
+      refused.set(number);
+      return false;
+    }
+    int declared = process.declaredFlags();
+    if (declaredWhenAsked.put(number, declared) != declared) {
       included.set(number, !of(process).isEmpty());
     }
     return included.get(number);

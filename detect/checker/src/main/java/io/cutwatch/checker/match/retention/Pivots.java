@@ -19,6 +19,13 @@ public final class Pivots {
 
   private final Map<Timeline, Map<Timeline, Answer>> answers = new LinkedHashMap<>();
 
+  private final Map<Object, Timeline> byPool = new HashMap<>();
+
+  /** That of the first of the pool's members to ask. */
+  Timeline ofPool(Object pool, Timeline own) {
+    return byPool.computeIfAbsent(pool, first -> own);
+  }
+
   /** One of these processes: an earlier pivot, or else the one that was heard of last. */
   Timeline among(List<Timeline> sources, Frontier frontier) {
     return sources.stream()

@@ -8,14 +8,20 @@ import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Lifetimes;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Clocks.Distance;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +29,14 @@ import org.jspecify.annotations.Nullable;
  * been read.
  */
 public final class TrimBounds {
-  /** Work that makes the watch keep more, and that may be done between later steps. */
-  interface Search {
-    /** Does a little, and returns whether there is more to do. */
-    boolean advance();
-  }
+  /** How far each part of the watch has got with one cast. */
+  private record Progress(
+      List<ToLongFunction<Timeline>> parts,
+      Function<ToLongFunction<Timeline>, CommonPast> search) {}
 
-  private final Queue<Search> searches = new ArrayDeque<>();
+  private final Map<List<Atom>, Progress> byCast = new LinkedHashMap<>();
+
+  private final Queue<CommonPast> searches = new ArrayDeque<>();
   private final Pivots pivots;
   private final RunIndex run;
   private final Origin origin;
@@ -53,8 +60,25 @@ public final class TrimBounds {
     return pivots;
   }
 
-  public void searchLater(Search search) {
-    searches.add(search);
+  /** Has one search made for all parts that have these atoms, from the least that any has seen. */
+  public void searchLater(
+      List<Atom> atoms,
+      ToLongFunction<Timeline> seen,
+      Function<ToLongFunction<Timeline>, CommonPast> search) {
+    byCast.computeIfAbsent(atoms, first -> new Progress(new ArrayList<>(), search)).parts.add(seen);
+  }
+
+  /** Call once each part has been asked, and before the next step. */
+  public void beginCommonPasts() {
+    for (Progress each : byCast.values()) {
+      searches.add(
+          each.search.apply(
+              process ->
+                  each.parts.stream()
+                      .mapToLong(part -> part.applyAsLong(process))
+                      .min()
+                      .orElseThrow()));
+    }
   }
 
   /** Returns whether a search is left. Until none is, {@link #through} may be too late. */

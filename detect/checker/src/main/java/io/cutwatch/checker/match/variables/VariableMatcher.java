@@ -405,7 +405,10 @@ public final class VariableMatcher implements Matcher {
   private boolean need(TrimBounds bounds, WatchContext owner, Pattern own, Decisions pending) {
     ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? pending.need(bounds) : null;
     if (decidedThrough != null) {
-      bounds.searchLater(new CommonPast(owner, own, flags, decidedThrough, bounds));
+      bounds.searchLater(
+          own.atoms(),
+          decidedThrough,
+          seen -> new CommonPast(owner, own, flags, seen, bounds, pooled));
     }
     return decidedThrough != null;
   }
