@@ -1,6 +1,7 @@
 package io.cutwatch.api;
 
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Holdup;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placeme
    * @param spread 1 if each of its checkers has all of it; else its number of shares
    * @param offRoster processes that have a history, though the roster lacks them
    * @param retention null if the run is never trimmed
+   * @param behind null if its checking keeps up
    */
   public record Run(
       String name,
@@ -102,7 +104,11 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placeme
       List<Process> processes,
       List<String> offRoster,
       @Nullable Retention retention,
-      Clocks clocks) {}
+      Clocks clocks,
+      @Nullable Behind behind) {}
+
+  /** As in {@link Holdup}. */
+  public record Behind(Holdup.Cause cause, List<String> names, long millis, String advice) {}
 
   /**
    * Where a share of a run is checked.

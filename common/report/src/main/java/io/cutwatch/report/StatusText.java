@@ -26,6 +26,7 @@ public final class StatusText {
     text.append('\n').append(hosts(status.hosts()));
     for (Status.Run run : status.runs()) {
       text.append("\nRun " + SafeText.of(run.name()) + (run.finished() ? " (finished)\n" : "\n"))
+          .append(behind(run.behind()))
           .append(watches(run.watches()))
           .append(run.spread() > 1 ? shares(run, status.nodes()) : "")
           .append(retention(run.retention()))
@@ -135,6 +136,12 @@ public final class StatusText {
         + clock.node()
         + ", +/- "
         + Units.duration(clock.errorMicros());
+  }
+
+  private static String behind(Status.@Nullable Behind behind) {
+    return behind == null
+        ? ""
+        : "  BEHIND for " + behind.millis() / 1_000 + " s. " + SafeText.of(behind.advice()) + "\n";
   }
 
   private static String breaches(Clocks clocks) {

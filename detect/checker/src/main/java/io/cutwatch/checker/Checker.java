@@ -27,6 +27,7 @@ import io.cutwatch.checker.scratch.SpareMemory;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.Holdup;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
@@ -34,6 +35,7 @@ import io.cutwatch.model.WatchProgress;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -297,6 +299,31 @@ public final class Checker {
   public long lagBytes() {
     Stream<WatchChecker> all = watches.all().flatMap(watch -> watch.shares.stream());
     return run.lagBytes() + all.mapToLong(WatchChecker::lagBytes).max().orElse(0);
+  }
+
+  /** Whether some history that others have heard of is overdue. */
+  public boolean hasLateHistory() {
+    return run.watermark().hasLate();
+  }
+
+  /** Why it is behind, given that it has been for so long. */
+  public Holdup holdup(long millis) {
+    List<WatchChecker> all = watches.all().flatMap(watch -> watch.shares.stream()).toList();
+    if (hasLateHistory() || all.stream().anyMatch(WatchChecker::hasScout)) {
+      Stream<String> late = run.watermark().late().mapToObj(each -> run.numbered(each).describe());
+      return new Holdup(Holdup.Cause.HOST, late.limit(Holdup.MAX_NAMES).toList(), millis);
+    }
+    long unread = run.lagBytes();
+    List<String> slowest =
+        all.stream()
+            .map(share -> Map.entry(share.assignment().spec().name(), share.lagBytes()))
+            .filter(lag -> lag.getValue() > unread)
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .map(Map.Entry::getKey)
+            .distinct()
+            .limit(Holdup.MAX_NAMES)
+            .toList();
+    return new Holdup(slowest.isEmpty() ? Holdup.Cause.CPU : Holdup.Cause.WATCH, slowest, millis);
   }
 
   /** Whether the watch has handed over all that it can find, in a finished run its verdict too. */

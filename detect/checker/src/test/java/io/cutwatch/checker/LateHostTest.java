@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Holdup;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.Arrays;
 import java.util.List;
@@ -146,6 +148,26 @@ class LateHostTest {
       run.sight(0, late);
 
       assertThat(intervals()).containsExactly(ordered ? 2L : 1L, ordered ? 2L : 1L);
+    }
+
+    @Test
+    void theCheckerTellsALateHostFromUnreadHistoryAndFromASlowWatch() {
+      run.ship(late);
+      handOverByWayOf(late, "k", true);
+      run.sight(0, a, b);
+      assertThat(run.checker.holdup(1))
+          .isEqualTo(new Holdup(Holdup.Cause.HOST, List.of("late"), 1));
+
+      run.sight(0, late);
+      IntStream.range(0, 50_000).forEach(key -> hold(a, "k" + key));
+      run.ship(a);
+      assertThat(run.checker.holdup(1)).isEqualTo(new Holdup(Holdup.Cause.CPU, List.of(), 1));
+
+      run.settle();
+      run.checker.addWatch(new WatchSpec("new", "AT LEAST 2 lock[$k]@*", null));
+      run.stepWithoutTime();
+      assertThat(run.checker.holdup(1))
+          .isEqualTo(new Holdup(Holdup.Cause.WATCH, List.of("new"), 1));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.model.Holdup;
 import io.cutwatch.node.peers.NodeHealth;
 import java.time.Duration;
 import java.util.List;
@@ -12,11 +13,14 @@ import java.util.function.LongSupplier;
 final class PaceMeter {
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long HOLDUP_MILLIS = 2_000;
+
   private final LongSupplier nanoTime;
   private volatile NodeHealth.Pace latest = NodeHealth.Pace.UNKNOWN;
   private long periodStartNanos;
   private long matchingNanos;
   private boolean wasLevel;
+  private long upToDateNanos;
 
   PaceMeter(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -25,7 +29,8 @@ final class PaceMeter {
   /** Starts over, for a checker that is to use the runner that this returns. */
   TaskRunner watch(TaskRunner runner) {
     latest = NodeHealth.Pace.UNKNOWN;
-    beginPeriod(nanoTime.getAsLong());
+    upToDateNanos = nanoTime.getAsLong();
+    beginPeriod(upToDateNanos);
     return new TaskRunner() {
       @Override
       public int parallelism() {
@@ -48,11 +53,14 @@ final class PaceMeter {
 
   void stepped(Checker checker, BooleanSupplier isSaved, long nowNanos) {
     wasLevel |= checker.isLevel();
+    upToDateNanos = checker.isLevel() && !checker.hasLateHistory() ? nowNanos : upToDateNanos;
     long elapsedNanos = nowNanos - periodStartNanos;
     if (elapsedNanos >= PERIOD_NANOS) {
       int percent = (int) Math.min(100, 100 * matchingNanos / elapsedNanos);
       long lagBytes = wasLevel ? 0 : checker.lagBytes();
-      latest = new NodeHealth.Pace(lagBytes, percent, isSaved.getAsBoolean());
+      long behindMillis = Duration.ofNanos(nowNanos - upToDateNanos).toMillis();
+      Holdup holdup = behindMillis < HOLDUP_MILLIS ? null : checker.holdup(behindMillis);
+      latest = new NodeHealth.Pace(lagBytes, percent, isSaved.getAsBoolean(), holdup);
       beginPeriod(nowNanos);
     }
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.node.peers;
 
+import io.cutwatch.model.Holdup;
 import io.cutwatch.store.StoreStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,10 @@ public record NodeHealth(
    * @param lagBytes the history that it has yet to go through, as of about a second ago
    * @param matchingPercent how much of the time it lately spent on work that shares divide
    * @param saved it has a snapshot of its own, and so depends on no other node's
+   * @param holdup null unless it has been behind for some seconds
    */
-  public record Pace(long lagBytes, int matchingPercent, boolean saved) {
-    public static final Pace UNKNOWN = new Pace(Long.MAX_VALUE, 0, false);
+  public record Pace(long lagBytes, int matchingPercent, boolean saved, @Nullable Holdup holdup) {
+    public static final Pace UNKNOWN = new Pace(Long.MAX_VALUE, 0, false, null);
   }
 
   /** A snapshot that it keeps of a job that others do, and how long ago that was stored here. */

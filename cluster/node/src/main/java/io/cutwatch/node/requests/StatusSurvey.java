@@ -6,6 +6,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Holdup;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchProgress;
@@ -194,7 +195,30 @@ final class StatusSurvey {
         histories.stream().map(StatusSurvey::process).toList(),
         run.facts().offRoster(histories.stream().map(Peer.Held::process)),
         new Trimmings(ledger, run).status(() -> holds(run)),
-        run.facts().clocks());
+        run.facts().clocks(),
+        behind(split));
+  }
+
+  /** A share is as far as its best checker, and the run as far as its worst share. */
+  private Status.@Nullable Behind behind(Split split) {
+    return split.jobs().stream()
+        .flatMap(job -> holdupOf(job).stream())
+        .max(Comparator.comparingLong(Holdup::millis))
+        .map(
+            worst ->
+                new Status.Behind(worst.cause(), worst.names(), worst.millis(), worst.describe()))
+        .orElse(null);
+  }
+
+  private Optional<Holdup> holdupOf(Job job) {
+    return health.values().stream()
+        .map(node -> node.checking(job))
+        .filter(Objects::nonNull)
+        .map(NodeHealth.Checking::pace)
+        .min(
+            Comparator.comparingLong(NodeHealth.Pace::lagBytes)
+                .thenComparing(pace -> pace.holdup() != null))
+        .map(NodeHealth.Pace::holdup);
   }
 
   private Status.Share share(Run run, Plan plan, Spread.Entry entry) {

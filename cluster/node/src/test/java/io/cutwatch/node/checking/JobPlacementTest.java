@@ -413,7 +413,8 @@ class JobPlacementTest {
                         new NodeHealth.Pace(
                             behind.test(node, job) ? lag.applyAsLong(node, job) : 0,
                             matchingPercent,
-                            true)))
+                            true,
+                            null)))
             .toList(),
         List.of());
   }

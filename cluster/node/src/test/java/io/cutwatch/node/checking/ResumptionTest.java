@@ -318,7 +318,7 @@ class ResumptionTest {
     heir.job = new Job("r", 2, 1);
     heir.unreadable = donor.unreadable = offset -> offset == 0;
     time.pass(Duration.ofSeconds(2));
-    assertThat(heir.health().pace()).isEqualTo(new NodeHealth.Pace(0, 0, true));
+    assertThat(heir.health().pace()).isEqualTo(new NodeHealth.Pace(0, 0, true, null));
 
     submit(new Command.NarrowShare("r", Share.WHOLE));
     heir.checks = false;

@@ -4,6 +4,7 @@ import io.cutwatch.api.Status;
 import io.cutwatch.api.Timing;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Holdup;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
@@ -15,7 +16,9 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** The cluster's status for Prometheus. */
 public final class Metrics implements Routes {
@@ -126,6 +129,16 @@ public final class Metrics implements Routes {
         "Processes that its roster lacks",
         Labels.of("run", run.name()),
         run.offRoster().size());
+    Status.Behind behind = run.behind();
+    for (Holdup.Cause cause : Holdup.Cause.values()) {
+      gauges.add(
+          "run_behind_seconds",
+          "For how long its checking has been behind",
+          Labels.of("run", run.name(), "cause", cause.name().toLowerCase(Locale.ROOT)),
+          behind != null && behind.cause() == cause
+              ? TimeUnit.MILLISECONDS.toSeconds(behind.millis())
+              : 0);
+    }
     Status.Retention retention = run.retention();
     if (retention != null) {
       Labels labels = Labels.of("run", run.name());

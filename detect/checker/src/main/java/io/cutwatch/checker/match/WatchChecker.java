@@ -415,6 +415,10 @@ public final class WatchChecker {
     return !run.hasEveryList() && isHeld() && scouting.isSettled();
   }
 
+  public boolean hasScout() {
+    return scouting.scout().isPresent();
+  }
+
   boolean isHeld() {
     return matchers.values().stream().anyMatch(Matcher::isHeld);
   }

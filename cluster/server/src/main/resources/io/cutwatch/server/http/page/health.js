@@ -90,11 +90,11 @@ function ofCheckers({ nodes, runs }, report) {
   const isBehind = jobs.some(({ part }) => jobs.every((job) => job.part !== part || job.behind));
   const lag = Math.max(0, ...checked.watches.map((watch) => watch.lag_bytes));
   return [
-    isBehind &&
+    (isBehind || !!checked.behind) &&
       concern(
         "late",
         `Checking is behind${lag > 0 ? ` by ${bytes(lag)}` : ""}`,
-        "Detections come late, and none is dropped. If this lasts, give the nodes more cores.",
+        `Detections come late, and none is dropped. ${checked.behind?.advice ?? ""}`,
       ),
     unchecked.length > 0 &&
       concern(
