@@ -17,11 +17,11 @@ import io.cutwatch.node.peers.SnapshotSource;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's own answers. */
@@ -128,20 +128,24 @@ public final class LocalPeer implements Peer {
 
   @Override
   public List<Held> histories(String run) {
-    // These first, since a hole that is filled meanwhile moves their bytes to the others.
-    List<Held> rests =
-        histories.confirmedCopies(run).stream()
-            .filter(copy -> !copy.behindHoles().isEmpty())
-            .map(copy -> new Held(copy.history(), "", 0, 0, copy.behindHoles()))
-            .toList();
-    List<Held> unnamed = new ArrayList<>();
-    histories.listKept(
-        run, (ignored, id, length, alive) -> unnamed.add(new Held(id, "", length, alive)));
-    Stream<Held> starts =
-        unnamed.stream()
-            .filter(held -> held.length() > 0)
-            .map(h -> new Held(h.history(), names.of(run, h), h.length(), h.aliveMicros()));
-    return Stream.concat(starts, rests.stream()).toList();
+    Map<Long, Long> sightings = new HashMap<>();
+    histories.listKept(run, (same, id, length, alive) -> sightings.put(id, alive));
+    Map<Long, Long> checked = new HashMap<>();
+    histories.list(run, (same, id, length, alive) -> checked.put(id, length));
+    Map<Long, Copy> copies = new HashMap<>();
+    checked.keySet().forEach(id -> copies.put(id, new Copy(id, 0, List.of())));
+    histories.confirmedCopies(run).forEach(copy -> copies.put(copy.history(), copy));
+    return copies.values().stream()
+        .map(
+            copy ->
+                new Held(
+                    copy.history(),
+                    copy.length() == 0 ? "" : names.of(run, copy),
+                    copy.length(),
+                    sightings.getOrDefault(copy.history(), 0L),
+                    copy.behindHoles(),
+                    checked.getOrDefault(copy.history(), 0L)))
+        .toList();
   }
 
   @Override

@@ -5,7 +5,7 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.histories.Histories;
-import io.cutwatch.node.peers.Peer;
+import io.cutwatch.store.bytes.Copy;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,11 +26,11 @@ final class ProcessNames {
   }
 
   /** Empty while the history's first record is not all here, or if it is damaged. */
-  String of(String run, Peer.Held held) {
-    var key = new Key(run, held.history());
+  String of(String run, Copy copy) {
+    var key = new Key(run, copy.history());
     String name = known.get(key);
     if (name == null) {
-      name = read(run, held);
+      name = read(run, copy);
       name = name.isEmpty() ? ofTrimmed(key) : name;
       if (known.size() >= MAX_REMEMBERED) {
         known.clear();
@@ -50,10 +50,10 @@ final class ProcessNames {
     return known.getOrDefault(key, "");
   }
 
-  private String read(String run, Peer.Held held) {
-    byte[] start = new byte[(int) Math.min(held.length(), HistoryDecoder.MAX_RECORD_BYTES)];
+  private String read(String run, Copy copy) {
+    byte[] start = new byte[(int) Math.min(copy.length(), HistoryDecoder.MAX_RECORD_BYTES)];
     try {
-      histories.read(run, held.history(), 0, start, start.length);
+      histories.read(run, copy.history(), 0, start, start.length);
       var decoder = new HistoryDecoder();
       decoder.feed(start, 0, start.length);
       return decoder.next() == HistoryDecoder.INCOMPLETE ? "" : decoder.text();

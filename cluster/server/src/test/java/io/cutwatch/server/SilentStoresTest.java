@@ -176,6 +176,30 @@ class SilentStoresTest {
     assertThat(cluster.client.explainDetection(RUN, 2, List.of()).excerpt().lanes()).hasSize(2);
   }
 
+  /** Some of these runs are checked on no holder. A verifier reads in just this order. */
+  @Test
+  void theBytesOfADetectionAreListedAsSoonAsItIs() throws Exception {
+    cluster = TestCluster.inZones(root, 7, 0);
+    cluster.startShipper();
+    for (int i = 0; i < 20; i++) {
+      String run = "run-" + i;
+      cluster.client.startRun(run, RunStart.watching(List.of(new WatchSpec("w", "f[$k]@a", null))));
+      try (Probe probe = cluster.probe(run, "a")) {
+        long before = 0;
+        for (int key = 1; key <= 3; key++) {
+          int count = key;
+          probe.keyedFlag("f").set("k".repeat(100) + key, true);
+          eventually(
+              "it is detected", () -> cluster.client.detections(run, null, 0, 9).size() == count);
+          long listed =
+              cluster.client.histories(run).stream().mapToLong(StoredHistory::length).sum();
+          assertThat(listed).isGreaterThan(before + 100);
+          before = listed;
+        }
+      }
+    }
+  }
+
   @Test
   void theStatusSaysWhyTwoZonesAreTooFew() {
     cluster = TestCluster.inZones(root, 3, 2);

@@ -14,6 +14,7 @@ import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,27 +31,54 @@ class SurplusTest {
     try (var node =
         new SteppedStore(new CountingDisk(directory), StoreLimits.DEFAULT, "b", "c", "d", "e")) {
       Placement placement = node.store.catalog.placement();
-      int group = groupWhere(placement, false);
-      long history = (long) group << 42;
-      Partition surplus = node.store.catalog.partition(RUN, group);
-      surplus.files.add(segment -> segment.add(history, 0, new byte[LENGTH], 0, LENGTH));
-      List<String> owners = placement.storesOfGroup(group).stream().map(Address::host).toList();
-      node.ticks(20);
-      for (int i = 0; i < owners.size(); i++) {
-        var follow =
-            new Message.Follow(
-                owners.get(i), placement.fingerprint(), List.of(), List.of(), List.of());
-        node.store.accept(new SteppedStore.TestLink()).received(follow);
-        var verified = List.of(new Extent(0, i < ownersWithIt ? LENGTH : 0));
-        var holding = new Message.Holding(history, 0, LENGTH, 0, List.of(), verified);
-        node.fromPeer(owners.get(i), new Message.Holdings(RUN, group, List.of(holding)));
-      }
+      Partition surplus = surplusFrom(0, node);
+      verify(node, surplus, rank -> new Extent(0, rank < ownersWithIt ? LENGTH : 0));
+
       node.disk.full = () -> full;
       ship(node, groupWhere(placement, true));
 
       node.ticks(20 + (int) (StoreLimits.DEFAULT.surplusMillis() / Store.TICK_MILLIS));
 
       assertThat(surplus.segments.all().isEmpty()).isEqualTo(dropped);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 600, true", "501, 600, false", "0, 599, false"})
+  void aStandInsBytesGoOnceJustThoseAreReadBack(
+      long from, long to, boolean dropped, @TempDir Path directory) throws IOException {
+    try (var node =
+        new SteppedStore(new CountingDisk(directory), StoreLimits.DEFAULT, "b", "c", "d", "e")) {
+      Partition surplus = surplusFrom(500, node);
+      verify(node, surplus, holder -> new Extent(from, to));
+
+      node.ticks(20 + (int) (StoreLimits.DEFAULT.surplusMillis() / Store.TICK_MILLIS));
+
+      assertThat(surplus.segments.all().isEmpty()).isEqualTo(dropped);
+    }
+  }
+
+  private static Partition surplusFrom(long offset, SteppedStore node) throws IOException {
+    int group = groupWhere(node.store.catalog.placement(), false);
+    Partition surplus = node.store.catalog.partition(RUN, group);
+    surplus.files.add(
+        segment -> segment.add((long) group << 42, offset, new byte[LENGTH], 0, LENGTH));
+    node.ticks(20);
+    return surplus;
+  }
+
+  private static void verify(SteppedStore node, Partition surplus, IntFunction<Extent> byRank) {
+    Placement placement = node.store.catalog.placement();
+    List<Address> holders = placement.storesOfGroup(surplus.group);
+    for (int i = 0; i < holders.size(); i++) {
+      String holder = holders.get(i).host();
+      var follow =
+          new Message.Follow(holder, placement.fingerprint(), List.of(), List.of(), List.of());
+      node.store.accept(new SteppedStore.TestLink()).received(follow);
+      var holding =
+          new Message.Holding(
+              (long) surplus.group << 42, 0, 1_000, 0, List.of(), List.of(byRank.apply(i)));
+      node.fromPeer(holder, new Message.Holdings(RUN, surplus.group, List.of(holding)));
     }
   }
 

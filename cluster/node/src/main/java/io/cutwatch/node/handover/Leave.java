@@ -2,6 +2,7 @@ package io.cutwatch.node.handover;
 
 import io.cutwatch.ledger.Handover;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Presence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,6 +93,7 @@ public final class Leave {
   private List<String> silent() {
     return handover.staying().stream()
         .filter(Predicate.not(handover.recorded()::contains))
+        .filter(node -> ledger.presence(node) != Presence.ABSENT)
         .toList();
   }
 

@@ -17,11 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node can say from its own state, without asking any other. It throws if it cannot. */
 public interface Peer {
-  /** A history as far as this node has it. A stand-in has only bytes behind a hole, and no name. */
+  /**
+   * A history as far as this node has it. A stand-in has only bytes behind a hole, and no name.
+   *
+   * @param checkedLength how far the node's checkers may have read it, wherever it is stored
+   */
   record Held(
-      long history, String process, long length, long aliveMicros, List<Extent> behindHoles) {
+      long history,
+      String process,
+      long length,
+      long aliveMicros,
+      List<Extent> behindHoles,
+      long checkedLength) {
     public Held(long history, String process, long length, long aliveMicros) {
-      this(history, process, length, aliveMicros, List.of());
+      this(history, process, length, aliveMicros, List.of(), 0);
     }
   }
 

@@ -324,7 +324,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<StoredHistory> histories(String run) {
-    return peers.histories(caughtUp().run(run).name(), peers.addresses()).stream()
+    return peers.checkedHistories(caughtUp().run(run).name()).stream()
         .map(
             held ->
                 new StoredHistory(HistoryIds.format(held.history()), held.process(), held.length()))

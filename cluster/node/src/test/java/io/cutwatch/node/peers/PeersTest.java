@@ -67,7 +67,7 @@ class PeersTest {
             new Class<?>[] {Peer.class},
             (self, method, given) -> {
               if (method.getName().equals("histories")) {
-                return List.of(new Peer.Held(9, process, length, 0, rest));
+                return List.of(new Peer.Held(9, process, length, 0, rest, 0));
               } else if (method.getName().equals("copies")) {
                 return List.of(new Copy(9, length, rest));
               }

@@ -44,6 +44,16 @@ public final class Metrics implements Routes {
 
   private MetricSnapshots of(Status status) {
     var gauges = new Gauges();
+    Status.Placement placement = status.placement();
+    gauges.add(
+        "absent_nodes", "Nodes whose copies others hold", Labels.EMPTY, placement.absent().size());
+    if (!placement.zones().isEmpty()) {
+      gauges.add(
+          "zone_risks",
+          "Why the loss of a zone would do harm",
+          Labels.EMPTY,
+          placement.zoneRisks().size());
+    }
     for (Status.Node node : status.nodes()) {
       Labels labels = Labels.of("node", node.address());
       gauges.add("node_up", "1 if the node answers", labels, node.up() ? 1 : 0);
