@@ -46,7 +46,7 @@ final class StartCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "Divide its watches and keys into N shares, each checked on two nodes."
-              + " By default the cluster decides, from its cores and the roster.")
+              + " By default it starts as one. Any share is split if it is overloaded.")
   int spread;
 
   @Option(

@@ -68,7 +68,7 @@ class NarrowingTest {
     split.trim(seed % 2 == 0 ? Trimming.NEVER : Trimming.AT_ONCE);
     split.tell(facts.get(0));
     watches.forEach(split::addWatch);
-    // AT LEAST does not wait for a process of which nothing has arrived.
+    // A process that first appeared after a base would be a stranger, and so a gap.
     int opening = Math.min(PROCESSES, scenario.steps().size());
     split.play(0, opening, 1);
     split.play(opening, scenario.steps().size(), ROUNDS);

@@ -119,11 +119,7 @@ public final class Spreader {
     private boolean canTakeOver(Job heir, Job donor) {
       long donorsLag =
           likelyCheckers(donor).mapToLong(c -> c.pace().lagBytes()).min().orElse(Long.MAX_VALUE);
-      List<Checking> all = likelyCheckers(heir).toList();
-      long able =
-          all.stream().filter(c -> c.pace().saved() && c.pace().lagBytes() <= donorsLag).count();
-      return !unfinished.contains(heir)
-          || (able > 0 && able >= Math.min(JobPlacement.RACERS, all.size()));
+      return !unfinished.contains(heir) || likelyCheckers(heir).anyMatch(c -> c.pace().saved() && c.pace().lagBytes() <= donorsLag);
     }
 
     private Stream<Checking> likelyCheckers(Job job) {

@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
@@ -150,6 +151,17 @@ class JobPlacementTest {
     }
     assertThat(members)
         .allMatch(node -> Collections.frequency(seats, node) <= (2 * spread + nodes - 1) / nodes);
+  }
+
+  @Test
+  void watchesThatCanShareAMatcherAreInTheSameShare() {
+    List<WatchSpec> kin =
+        IntStream.range(0, 8)
+            .mapToObj(n -> new WatchSpec("kin-" + n, "g@$a AND g@$b AND $a IN z" + n + "-*", null))
+            .toList();
+    ledger.submit(new Command.AddWatches("r", kin)).join();
+    raise(4);
+    assertThat(kin.stream().flatMap(watch -> plan().split().jobsOf(watch.name()).stream()).distinct()).hasSize(1);
   }
 
   @Test
