@@ -108,7 +108,7 @@ public final class Node implements AutoCloseable {
                 ledger,
                 store,
                 data.checkers(),
-                (job, worst) -> Lenders.among(peers(), plans.likelyLenders(job), job, worst),
+                (job, states) -> Lenders.among(peers(), plans.likelyLenders(job), job, states),
                 scheduler,
                 background,
                 true));

@@ -18,6 +18,7 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,7 +118,10 @@ class SpreadTest {
     try (var peers = new Peers(first, new RemotePeer(new HttpNode(first, null)), List::of, null)) {
       eventually(
           "a racer offers its snapshot",
-          () -> Lenders.among(peers, cluster.addresses, share, Peer.Index.BEHIND) != null);
+          () ->
+              Lenders.among(
+                      peers, cluster.addresses, share, Set.of(Peer.Index.OPEN, Peer.Index.BEHIND))
+                  != null);
     }
   }
 

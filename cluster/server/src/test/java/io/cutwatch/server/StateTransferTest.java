@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,7 +59,8 @@ class StateTransferTest {
           var peers = new Peers(Address.parse("127.0.0.1:1"), lender, () -> nodes, null)) {
         clash(cluster, 1, a, b);
         storeSnapshot(lender, kept);
-        Lenders.Found found = Lenders.among(peers, nodes, JOB, Peer.Index.BEHIND);
+        Lenders.Found found =
+            Lenders.among(peers, nodes, JOB, Set.of(Peer.Index.OPEN, Peer.Index.BEHIND));
         for (int number = 2; number < 5; number++) {
           clash(cluster, number, a, b);
           storeSnapshot(lender, kept);

@@ -10,13 +10,14 @@ import java.lang.System.Logger.Level;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds another node's snapshot of a job. */
 @FunctionalInterface
 public interface Lenders {
-  Lenders NONE = (job, worst) -> null;
+  Lenders NONE = (job, states) -> null;
 
   /** A snapshot, and the way to its pages. */
   record Found(
@@ -25,15 +26,15 @@ public interface Lenders {
       LongFunction<byte[]> chunks,
       Runnable endLease) {}
 
-  /** Null if no node that is at least as ready as {@code worst} has one. */
-  @Nullable Found find(Job job, Peer.Index worst);
+  /** Null if no node in one of these states has one. */
+  @Nullable Found find(Job job, Set<Peer.Index> states);
 
   /** Asks these nodes in their order, but those that keep up first. */
-  static @Nullable Found among(Peers peers, List<Address> nodes, Job job, Peer.Index worst) {
+  static @Nullable Found among(Peers peers, List<Address> nodes, Job job, Set<Peer.Index> states) {
     System.Logger log = System.getLogger(Lenders.class.getName());
     List<Address> bestFirst =
         peers.ask(nodes, peer -> peer.index(job)).entrySet().stream()
-            .filter(answer -> answer.getValue().compareTo(worst) <= 0)
+            .filter(answer -> states.contains(answer.getValue()))
             .sorted(Comparator.comparing(answer -> answer.getValue() != Peer.Index.OPEN))
             .map(Map.Entry::getKey)
             .toList();

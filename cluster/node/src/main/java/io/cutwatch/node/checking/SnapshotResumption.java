@@ -27,6 +27,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,13 @@ final class SnapshotResumption implements Resumption {
 
   /** A minute's worth. Bytes that a snapshot rests on may be gone for good. */
   private static final int SUSPECT_UNREADABLE_TRIES = 300;
+
+  /** A keeper that has just stepped in may still be waiting for history. */
+  private static final Set<Peer.Index> HAVE_SAVED =
+      Set.of(Peer.Index.OPEN, Peer.Index.BEHIND, Peer.Index.SAVED);
+
+  private static final Set<Peer.Index> CAN_SAVE =
+      Set.of(Peer.Index.OPEN, Peer.Index.BEHIND, Peer.Index.SAVED, Peer.Index.STARTING);
 
   private record Open(Checker checker, Outbox outbox, SnapshotWriter writer) {}
 
@@ -222,10 +230,10 @@ final class SnapshotResumption implements Resumption {
       return null;
     }
     if (own != null) {
-      return config.lenders().find(job, Peer.Index.OPEN);
+      return config.lenders().find(job, Set.of(Peer.Index.OPEN));
     }
-    return Optional.ofNullable(config.lenders().find(job, Peer.Index.BEHIND))
-        .or(() -> donorIn(run).map(donor -> config.lenders().find(donor, Peer.Index.STARTING)))
+    return Optional.ofNullable(config.lenders().find(job, HAVE_SAVED))
+        .or(() -> donorIn(run).map(donor -> config.lenders().find(donor, CAN_SAVE)))
         .orElse(null);
   }
 

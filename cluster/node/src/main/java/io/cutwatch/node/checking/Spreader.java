@@ -119,7 +119,9 @@ public final class Spreader {
     private boolean canTakeOver(Job heir, Job donor) {
       long donorsLag =
           likelyCheckers(donor).mapToLong(c -> c.pace().lagBytes()).min().orElse(Long.MAX_VALUE);
-      return !unfinished.contains(heir) || likelyCheckers(heir).anyMatch(c -> c.pace().saved() && c.pace().lagBytes() <= donorsLag);
+      return !unfinished.contains(heir)
+          || likelyCheckers(heir)
+              .anyMatch(c -> c.pace().saved() && c.pace().lagBytes() <= donorsLag);
     }
 
     private Stream<Checking> likelyCheckers(Job job) {

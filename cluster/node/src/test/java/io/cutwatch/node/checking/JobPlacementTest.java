@@ -1,6 +1,5 @@
 package io.cutwatch.node.checking;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,7 +161,9 @@ class JobPlacementTest {
             .toList();
     ledger.submit(new Command.AddWatches("r", kin)).join();
     raise(4);
-    assertThat(kin.stream().flatMap(watch -> plan().split().jobsOf(watch.name()).stream()).distinct()).hasSize(1);
+    assertThat(
+            kin.stream().flatMap(watch -> plan().split().jobsOf(watch.name()).stream()).distinct())
+        .hasSize(1);
   }
 
   @Test

@@ -314,7 +314,7 @@ class ResumptionTest {
     takeTurns(100);
     donor.storeSnapshot();
     submit(new Command.SplitShare("r", Share.WHOLE, List.of(List.of(), List.of())));
-    var heir = new Node("heir", (job, worst) -> job.equals(JOB) ? donor.lend(job, worst) : null);
+    var heir = new Node("heir", (job, states) -> job.equals(JOB) ? donor.lend(job, states) : null);
     heir.job = new Job("r", 2, 1);
     heir.unreadable = donor.unreadable = offset -> offset == 0;
     time.pass(Duration.ofSeconds(2));
@@ -567,7 +567,7 @@ class ResumptionTest {
       assertThat(workspace().hasSnapshot()).isTrue();
     }
 
-    Lenders.Found lend(Job job, Peer.Index worst) {
+    Lenders.Found lend(Job job, Set<Peer.Index> states) {
       Manifest manifest = offer.manifest();
       if (manifest == null || gone) {
         return null;
