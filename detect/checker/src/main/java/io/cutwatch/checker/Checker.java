@@ -275,6 +275,7 @@ public final class Checker {
     if (shards.stream().noneMatch(ShardTask::holdsReading)) {
       run.read(runner);
     }
+    run.revisit().read(runner);
     run.review(nowNanos);
     if (run.attendance().takeRefutation()) {
       watches.restartThose(WatchChecker::findsOutages);

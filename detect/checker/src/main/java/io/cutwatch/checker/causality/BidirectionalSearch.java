@@ -181,7 +181,7 @@ final class BidirectionalSearch {
     if (forward.isTopMarked()) {
       hearers.resume(timeline, nextRows[timeline]);
     } else {
-      forwardIsWhole &= hearers.moveTo(timeline, time);
+      forwardIsWhole &= hearers.moveTo(timeline, time, latest);
     }
     forward.removeTop();
     int count = hearers.read(records);

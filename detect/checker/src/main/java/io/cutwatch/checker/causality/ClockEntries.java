@@ -121,7 +121,9 @@ public final class ClockEntries {
 
   /** As {@link Cone#reaches}, for the cone of one point at this time. */
   boolean reaches(Cone past, long time, Timeline target, long least) {
-    if (!target.isDirect() || time - least > MAX_SPAN || !hearers.moveTo(target.number(), least)) {
+    if (!target.isDirect()
+        || time - least > MAX_SPAN
+        || !hearers.moveTo(target.number(), least, time)) {
       return past.reaches(target, least);
     }
     begin(time);
@@ -170,7 +172,7 @@ public final class ClockEntries {
   }
 
   private boolean expandIfCheaper(Cone past, long time) {
-    if (forwardEffort > backwardEffort || !hearers.moveTo(unexpanded.topTimeline(), time)) {
+    if (forwardEffort > backwardEffort || !hearers.moveTo(unexpanded.topTimeline(), time, point)) {
       return false;
     }
     // A late message is read long after those sent with it, so no row can be left out.

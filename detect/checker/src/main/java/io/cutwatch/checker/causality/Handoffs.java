@@ -104,6 +104,7 @@ public final class Handoffs {
   public boolean isKnown(int from, long time, int target, long least) {
     return least == 0
         || landmarks.show(from, time, target, least)
+        || run.revisit().landmarksShow(from, time, target, least)
         || wasShown(from, time, target, least);
   }
 

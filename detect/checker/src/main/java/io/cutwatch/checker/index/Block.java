@@ -101,12 +101,8 @@ final class Block {
           pairs[2 * count++ + 1] = declared.heard(record.argument(), record.sentAt());
         }
         case NOTE -> note = record.text();
-        case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> {
-          int flag = declared.flag(type, record.argument());
-          boolean raised = type == RAISE || type == RAISE_KEY;
-          draft.addChange(raised, flag, Key.ofChange(flag, record), record, note != null);
-        }
-        case DAMAGE, GAP, RESUME, RESTART -> draft.addEvent(type, record, note != null, wallBefore);
+        case RAISE, LOWER, RAISE_KEY, LOWER_KEY, DAMAGE, GAP, RESUME, RESTART ->
+            draft.addAny(type, record, declared, note != null, wallBefore);
         case SKIP -> draft.addSkip(record, lastEntryTime, positionBefore);
         default -> {
           // The rest describe the history as a whole.

@@ -67,9 +67,9 @@ final class Blocks {
     return find(TIME, Math.max(0, time - 1));
   }
 
-  /** The last time of the block {@link #at} this one. It decodes nothing. */
-  long endOfBlockAt(long time) {
-    return extentOf(TIME, time - 1).endTime();
+  /** That of the block {@link #at} this time. It decodes nothing. */
+  Block.Extent extentAt(long time) {
+    return extentOf(TIME, Math.max(0, time - 1));
   }
 
   /** The last block that starts at or before this position, which skips those with no event. */
@@ -84,6 +84,7 @@ final class Blocks {
     Block.Extent extent = extentOf(word, bound);
     Block block = run.cache().get(this, extent);
     if (block == null) {
+      run.slabs().ring.noteMiss();
       byte[] bytes = new byte[Math.toIntExact(extent.endOffset() - extent.offset())];
       if (bytes.length > 0) {
         run.source().read(records.history(), extent.offset(), bytes, bytes.length);

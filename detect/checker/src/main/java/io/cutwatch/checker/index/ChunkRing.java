@@ -60,12 +60,20 @@ final class ChunkRing {
     return (int) place & ((1 << SHAPE_BITS) - 1);
   }
 
-  /** Loads so many words at a place into the processor's cache. The result means nothing. */
-  long touch(long place, int length) {
-    long[] chunk = chunk(place);
-    return chunk[start(place)]
-        + chunk[start(place) + length / 2]
-        + chunk[start(place) + length - 1];
+  /**
+   * Loads the words at so many places into the processor's cache. In so short a loop, the misses
+   * overlap. The result means nothing.
+   *
+   * @param lengthMask the bits of a shape that say how many words there are
+   */
+  long touch(long[] places, int count, int lengthMask) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long[] chunk = chunk(places[i]);
+      sum +=
+          chunk[start(places[i])] + chunk[start(places[i]) + (shape(places[i]) & lengthMask) - 1];
+    }
+    return sum;
   }
 
   /** A reader needed a place that is gone. Readers may race here, since all write the same. */

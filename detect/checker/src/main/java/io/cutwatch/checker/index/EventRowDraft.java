@@ -1,7 +1,9 @@
 package io.cutwatch.checker.index;
 
 import static io.cutwatch.history.HistoryFormat.LOWER;
+import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.history.HistoryFormat.RAISE;
+import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.history.HistoryDecoder;
@@ -45,6 +47,18 @@ final class EventRowDraft extends EventRow {
         textWords);
     for (int i = 0; i < textWords; i++) {
       words[at + TEXT + i] = key.word(i);
+    }
+  }
+
+  /** Adds an event of either kind. */
+  void addAny(
+      int type, HistoryDecoder record, Declarations declared, boolean noted, long wallBefore) {
+    if (type >= RAISE && type <= LOWER_KEY) {
+      int flag = declared.flag(type, record.argument());
+      addChange(
+          type == RAISE || type == RAISE_KEY, flag, Key.ofChange(flag, record), record, noted);
+    } else {
+      addEvent(type, record, noted, wallBefore);
     }
   }
 

@@ -20,9 +20,14 @@ public final class Hearers extends RowReader {
 
   /**
    * Goes to the first row that can have this time of the process, which must be above 0, or a later
-   * one. Returns whether the rows have every such receive that has been read.
+   * one. Returns whether the rows have every such receive that has been read, up to the latest
+   * time.
    */
-  public boolean moveTo(int sender, long time) {
+  public boolean moveTo(int sender, long time, long latest) {
+    Slabs best = run.revisit().slabsUpTo(latest);
+    if (slabs != best) {
+      slabs = best;
+    }
     resume(sender, slabs.bySender.firstAbove(sender, Directory.TIME, time - 1));
     if (hasRow()) {
       slabs.bySender.find(sender, nextRow, entry);
@@ -32,7 +37,7 @@ public final class Hearers extends RowReader {
         return false;
       }
     }
-    return time > slabs.frontier.lastOmitted(sender);
+    return time > Math.max(slabs.startTime, slabs.frontier.lastOmitted(sender));
   }
 
   /** Goes to a row that {@link #nextRow} gave. */
@@ -55,10 +60,13 @@ public final class Hearers extends RowReader {
 
   /** Copies about so many more receives, and returns how many. */
   public int read(int wanted) {
-    for (clearRows(); hasRow() && wantsRow(wanted); listRow(slabs.ring)) {
+    for (clearRows(); hasRow() && wantsRow(wanted); listRow()) {
       slabs.bySender.find(timeline, nextRow++, entry);
     }
-    pairs = 2 * words > pairs.length ? new long[4 * words] : pairs;
+    touchRows(slabs.ring);
+    if (2 * words > pairs.length) {
+      pairs = new long[4 * words];
+    }
     long[] to = pairs;
     int next = 0;
     for (int row = 0; row < rows; row++) {
@@ -97,7 +105,7 @@ public final class Hearers extends RowReader {
 
   /** About the latest time of the process that anyone had heard by this time, which is above 0. */
   public long lastHeardBy(int sender, long time, Effort effort) {
-    moveTo(sender, time);
+    moveTo(sender, time, time);
     for (long row = hasRow() ? nextRow : nextRow - 1; row >= 0; row--) {
       slabs.bySender.find(sender, row, entry);
       if (!slabs.ring.has(entry.place)) {
@@ -115,6 +123,6 @@ public final class Hearers extends RowReader {
         return Math.max(latest, Math.min(time, entry.time));
       }
     }
-    return 0;
+    return slabs.startTime;
   }
 }

@@ -159,34 +159,20 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
    * {@link #known}.
    */
   public long soonAfter(long time) {
-    return blocks.endOfBlockAt(time + 1);
+    return blocks.extentAt(time + 1).endTime();
   }
 
   /** At the last entry by this time, or at a SKIP with the state after that. */
   private EventRow stateBy(long time) {
-    if (time > 0 && time <= blocksTime) {
-      return blocks.at(time).eventBy(time);
-    }
-    Directory events = run.slabs().events;
-    long row = events.firstAbove(number(), Directory.TIME, Math.max(0, time));
-    var entry = new Directory.Entry();
-    if (row < events.rows(number()) && time > 0) {
-      EventRow later = eventRow(row, entry);
-      if (later == null) {
-        run.slabs().ring.noteMiss();
-        return blocks.at(time).eventBy(time);
-      }
-      if (later.time() <= time) {
-        return later.toLastBy(time);
-      }
-    }
-    if (row == 0 || time <= 0) {
+    if (time <= 0) {
       return EventRow.ofState(0, 0, openedWall);
     }
-    EventRow earlier = eventRow(row - 1, entry);
-    return earlier == null
-        ? EventRow.ofState(entry.time, entry.position, entry.wall)
-        : earlier.toLastBy(time);
+    Slabs again = run.revisit().slabsWith(number(), time + 1);
+    EventRow found = again == null ? null : again.events.stateBy(number(), time, openedWall);
+    if (found == null && time > blocksTime) {
+      found = run.slabs().events.stateBy(number(), time, openedWall);
+    }
+    return found != null ? found : blocks.at(time).eventBy(time);
   }
 
   /** At the event of this time. */
@@ -199,19 +185,11 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
    * A few entries, from the first event or SKIP that goes beyond this position. There must be one.
    */
   EventRow copyEventsBeyond(long passed) {
-    EventRow recent =
-        passed < blocksPosition ? null : run.slabs().copyEventsBeyond(number(), passed);
-    return recent != null ? recent : blocks.after(passed).eventBeyond(passed).copyRest();
-  }
-
-  /** Null if it has left the slabs. Either way, it fills in the row's entry. */
-  private @Nullable EventRow eventRow(long row, Directory.Entry entry) {
-    Slabs slabs = run.slabs();
-    slabs.events.find(number(), row, entry);
-    int start = ChunkRing.start(entry.place);
-    return slabs.ring.has(entry.place)
-        ? new EventRow(slabs.ring.chunk(entry.place), start, start + ChunkRing.shape(entry.place))
-        : null;
+    EventRow found = run.revisit().copyEventsBeyond(number(), passed);
+    if (found == null && passed >= blocksPosition) {
+      found = run.slabs().events.copyBeyond(number(), passed);
+    }
+    return found != null ? found : blocks.after(passed).eventBeyond(passed).copyRest();
   }
 
   /** How many events there are up to this time; inside a gap, how many before the gap. */

@@ -46,7 +46,7 @@ final class Intake {
   private static final int MAX_TASKS = 32;
 
   private static final int PIECE_OVERHEAD_BYTES = 40;
-  private static final long MAX_SPAN = 1L << 46;
+  static final long MAX_SPAN = 1L << 46;
 
   private final RunIndex run;
   private long memoryBytes;
@@ -131,7 +131,7 @@ final class Intake {
     return Math.min(memoryBytes, Math.max(MIN_QUEUE_BYTES, PASSES_QUEUED * passBytes()));
   }
 
-  private long passBytes() {
+  long passBytes() {
     long wanted = Math.max(LONG_PASS_BYTES, (long) PASS_BYTES_PER_HISTORY * run.liveCount());
     return Math.max(MIN_PASS_BYTES, Math.min(memoryBytes / 8, wanted));
   }
@@ -175,10 +175,7 @@ final class Intake {
     }
     newlyBehind.clear();
     long planned = bytes + (backlog.isEmpty() ? 0 : passBytes);
-    int count =
-        (int)
-            Math.max(
-                1, Math.min(Math.min(MAX_TASKS, tasks.parallelism()), planned / BYTES_PER_TASK));
+    int count = tasksFor(planned, tasks);
     long oldest = backlog.stream().mapToLong(Timeline::known).min().orElse(0);
     piecesOfPass.sort(taken, run.all().size());
     var work =
@@ -201,8 +198,13 @@ final class Intake {
     slightlyBehind.forEach(timeline -> fromStore.clear(timeline.number()));
     backlog.removeIf(this::leaveIfLevel);
     publish(chosen, writers, tasks);
-    adjustSpan(
-        chosen.stream().mapToLong(decodeTask -> decodeTask.backlogBytesRead).sum(), passBytes);
+    long read = chosen.stream().mapToLong(decodeTask -> decodeTask.backlogBytesRead).sum();
+    span = backlog.isEmpty() && read <= passBytes ? span : nextSpan(span, read, passBytes);
+  }
+
+  static int tasksFor(long bytes, TaskRunner tasks) {
+    return (int)
+        Math.max(1, Math.min(Math.min(MAX_TASKS, tasks.parallelism()), bytes / BYTES_PER_TASK));
   }
 
   private int ahead() {
@@ -263,12 +265,12 @@ final class Intake {
     run.changed();
   }
 
-  private void adjustSpan(long backlogBytesRead, long passBytes) {
-    if (backlogBytesRead > 2 * passBytes) {
-      span = Math.max(1, span / 2);
-    } else if (!backlog.isEmpty() && backlogBytesRead < passBytes * 2 / 3) {
-      span = Math.min(MAX_SPAN, span + span / 2 + 1);
+  /** How much Lamport time the next pass should read, when the last span had so many bytes. */
+  static long nextSpan(long span, long bytes, long passBytes) {
+    if (bytes > 2 * passBytes) {
+      return Math.max(1, span / 2);
     }
+    return bytes < passBytes * 2 / 3 ? Math.min(MAX_SPAN, span + span / 2 + 1) : span;
   }
 
   void updateWatermark(long nowNanos) {

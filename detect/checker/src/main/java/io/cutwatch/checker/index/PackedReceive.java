@@ -20,6 +20,7 @@ final class PackedReceive {
   static final int AGE_BITS = 22;
 
   private static final int LENGTH_BITS = 6;
+  static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
   private PackedReceive() {}
 
@@ -48,7 +49,7 @@ final class PackedReceive {
   }
 
   static int rowLength(long place) {
-    return ChunkRing.shape(place) & ((1 << LENGTH_BITS) - 1);
+    return ChunkRing.shape(place) & LENGTH_MASK;
   }
 
   static int ageBits(long place) {

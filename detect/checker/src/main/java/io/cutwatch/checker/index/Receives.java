@@ -44,8 +44,10 @@ public final class Receives extends RowReader {
    * @param after a lower time, up to which none is needed
    */
   public void read(int timeline, long after, long through, int wanted) {
-    if (!readFrom(run.slabs(), timeline, after, through, wanted)) {
-      run.slabs().ring.noteMiss();
+    Slabs again = run.revisit().slabsWith(timeline, through);
+    if (again != null && readFrom(again, timeline, after, through, wanted)) {
+      run.revisit().noteUse(timeline);
+    } else if (!readFrom(run.slabs(), timeline, after, through, wanted)) {
       readFrom(run.numbered(timeline).blocks().at(through), through, wanted);
     }
   }
@@ -59,7 +61,7 @@ public final class Receives extends RowReader {
     boolean more = hasRow(slabs, timeline, row, after);
     do {
       for (clearRows(); more && wantsRow(Math.max(1, wanted - size)); ) {
-        listRow(slabs.ring);
+        listRow();
         more = hasRow(slabs, timeline, --row, after);
       }
       unpack(slabs.ring, through);
@@ -81,6 +83,7 @@ public final class Receives extends RowReader {
   }
 
   private void unpack(ChunkRing ring, long through) {
+    touchRows(ring);
     long[] to = roomFor(size + words);
     int next = 2 * size;
     for (int row = 0; row < rows; row++) {

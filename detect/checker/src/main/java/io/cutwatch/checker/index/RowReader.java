@@ -32,11 +32,14 @@ abstract sealed class RowReader permits Receives, Hearers {
     return words < wantedWords && rows < MAX_ROWS;
   }
 
+  final void touchRows(ChunkRing ring) {
+    touched = rows > 1 ? ring.touch(places, rows, PackedReceive.LENGTH_MASK) : 0;
+  }
+
   /** Lists the row of the {@link #entry}. */
-  final void listRow(ChunkRing ring) {
+  final void listRow() {
     long place = entry.place;
     int length = PackedReceive.rowLength(place);
-    touched += ring.touch(place, length);
     rowTimes[rows] = entry.time;
     places[rows++] = place;
     words += length;

@@ -47,6 +47,7 @@ public final class RunIndex {
   private final HistorySource store;
   private final BlockCache cache;
   private final Slabs slabs;
+  private final Revisit revisit;
   private final Intake intake;
   private final Scratch scratch;
   private final FlagNames flagNames = new FlagNames();
@@ -84,6 +85,7 @@ public final class RunIndex {
   private boolean lostAHost;
   private Map<Long, Long> stored = Map.of();
   private int endedCount;
+  private long rereadBytes;
   private long endsAndRestarts;
 
   /**
@@ -101,8 +103,9 @@ public final class RunIndex {
     trimming = new Trimming(this, base);
     store = source;
     this.scratch = scratch;
-    slabs = new Slabs(this);
-    slabs.resize(memoryBytes * 3 / 4);
+    slabs = new Slabs(this, 0);
+    revisit = new Revisit(this);
+    revisit.resize(memoryBytes * 3 / 4);
     cache = new BlockCache(memoryBytes / 8);
     intake = new Intake(this, memoryBytes / 16);
     frontier = slabs.frontier;
@@ -110,7 +113,7 @@ public final class RunIndex {
   }
 
   public void resize(long memoryBytes) {
-    slabs.resize(memoryBytes * 3 / 4);
+    revisit.resize(memoryBytes * 3 / 4);
     cache.resize(memoryBytes / 8);
     intake.resize(memoryBytes / 16);
     resizeAllowances(memoryBytes);
@@ -212,7 +215,11 @@ public final class RunIndex {
 
   /** How many bytes it has had to decode a second time, since they had left the slabs. */
   public long bytesReadAgain() {
-    return cache.decodedBytes();
+    return cache.decodedBytes() + rereadBytes;
+  }
+
+  void countReread(long bytes) {
+    rereadBytes += bytes;
   }
 
   /** Which of the events that have been read are best taken now. */
@@ -453,6 +460,15 @@ public final class RunIndex {
     return trimming.base();
   }
 
+  public Revisit revisit() {
+    return revisit;
+  }
+
+  long passBytes() {
+    return intake.passBytes();
+  }
+
+  /** Those of the latest records. */
   Slabs slabs() {
     return slabs;
   }

@@ -12,7 +12,8 @@ import org.agrona.collections.LongArrayList;
 final class SlabWriter {
   final ReceivesBySender bySender = new ReceivesBySender();
 
-  private final Slabs slabs;
+  final Slabs slabs;
+
   private final ChunkRing.Writer out;
   private final long[] packed = new long[ReceiveBatch.CAPACITY];
 
@@ -28,7 +29,7 @@ final class SlabWriter {
 
   /** As {@link Directory#touch}. */
   long touch(int timeline) {
-    return slabs.byReceiver.touch(timeline) + slabs.events.touch(timeline);
+    return slabs.byReceiver.touch(timeline) + slabs.events.directory.touch(timeline);
   }
 
   void beginPass() {
@@ -88,7 +89,7 @@ final class SlabWriter {
   /** Adds a history's next events, and clears the draft. */
   void addEvents(int timeline, EventRowDraft draft) {
     long place = out.put(draft.words, 0, draft.length(), draft.length());
-    slabs.events.add(timeline, draft.time(), place, draft.position(), draft.wall(), out);
+    slabs.events.directory.add(timeline, draft.time(), place, draft.position(), draft.wall(), out);
     draft.clear();
   }
 

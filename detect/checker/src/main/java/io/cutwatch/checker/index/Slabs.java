@@ -3,7 +3,6 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.TaskRunner;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The records of a stretch of the run, laid out by when they were read and not by process. A
@@ -15,15 +14,15 @@ final class Slabs {
   /** Until a reader misses something, it keeps so much for each live process. */
   private static final long FIRST_BYTES_PER_PROCESS = 24 << 10;
 
-  /** Thousands of resting cursors may each hold a copy of events. */
-  private static final int COPIED_WORDS = 16 * EventRow.TEXT;
-
   final ChunkRing ring = new ChunkRing();
   final Directory byReceiver = new Directory(ring, Directory.PLACE);
   final Directory bySender = new Directory(ring, Directory.PLACE);
-  final Directory events = new Directory(ring, Directory.WALL);
+  final EventRows events = new EventRows(ring);
   final Frontier frontier = new Frontier();
   final Landmarks landmarks;
+
+  /** They are given every receive of a later time. */
+  final long startTime;
 
   private final RunIndex run;
   private final List<SlabWriter> writers = new ArrayList<>();
@@ -31,7 +30,8 @@ final class Slabs {
   private long memoryBytes;
   private long records;
 
-  Slabs(RunIndex run) {
+  Slabs(RunIndex run, long startTime) {
+    this.startTime = startTime;
     this.run = run;
     landmarks = new Landmarks(run, this);
   }
@@ -50,7 +50,7 @@ final class Slabs {
       writers.add(new SlabWriter(this, out));
     }
     byReceiver.makeRoom(run.all().size());
-    events.makeRoom(run.all().size());
+    events.directory.makeRoom(run.all().size());
     writers.forEach(SlabWriter::beginPass);
     return writers.subList(0, tasks);
   }
@@ -73,40 +73,8 @@ final class Slabs {
     makeRoom();
   }
 
-  /**
-   * A copy of a few of a history's events, at the first entry beyond this position. Null if that
-   * has left the slabs.
-   */
-  @Nullable EventRow copyEventsBeyond(int timeline, long position) {
-    long first = events.firstAbove(timeline, Directory.POSITION, position);
-    long[] places =
-        new long[(int) Math.min(COPIED_WORDS / EventRow.TEXT, events.rows(timeline) - first)];
-    var entry = new Directory.Entry();
-    int rows = 0;
-    int words = 0;
-    long touched = 0;
-    for (; rows < places.length && words < COPIED_WORDS; rows++) {
-      events.find(timeline, first + rows, entry);
-      if (!ring.has(entry.place)) {
-        ring.noteMiss();
-        return null;
-      }
-      places[rows] = entry.place;
-      words += ChunkRing.shape(entry.place);
-      touched += ring.touch(entry.place, ChunkRing.shape(entry.place));
-    }
-    long[] copy = new long[words];
-    // It is overwritten, but the compiler keeps the loads, whose cache misses overlap.
-    copy[0] = touched;
-    for (int row = 0, at = 0; row < rows; at += ChunkRing.shape(places[row++])) {
-      long place = places[row];
-      System.arraycopy(ring.chunk(place), ChunkRing.start(place), copy, at, ChunkRing.shape(place));
-    }
-    return new EventRow(copy, 0, words).toFirstBeyond(position);
-  }
-
   private void makeRoom() {
-    long tails = byReceiver.bytes() + bySender.bytes() + events.bytes();
+    long tails = byReceiver.bytes() + bySender.bytes() + events.directory.bytes();
     ring.endPass(
         FIRST_BYTES_PER_PROCESS * run.liveCount(), Math.max(memoryBytes / 2, memoryBytes - tails));
   }
@@ -124,7 +92,7 @@ final class Slabs {
 
   /** The same for its events, which have brought it to this state. */
   void omitEvents(int timeline, long time, long position, long wall) {
-    omit(events, timeline, time, position, wall);
+    omit(events.directory, timeline, time, position, wall);
   }
 
   private void omit(Directory directory, int timeline, long time, long position, long wall) {

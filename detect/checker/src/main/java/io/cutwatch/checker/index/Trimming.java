@@ -39,6 +39,7 @@ public final class Trimming {
     base = later;
     later.cutoffs().forEach(cutoff -> run.timeline(cutoff.history()).trimmed(cutoff));
     later.untraced().keySet().forEach(run::timeline);
+    run.revisit().end();
     run.cache().dropIf(Block::isTrimmed);
     unfreed = 0;
     run.changed();

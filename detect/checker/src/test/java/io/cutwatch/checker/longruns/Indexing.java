@@ -19,7 +19,8 @@ import java.util.SplittableRandom;
 
 /**
  * An index that reads some {@link Traffic}. The seed picks the size of its steps, how late its
- * hosts are, its memory, its tasks, and when it is resized or restored.
+ * hosts are, its memory, its tasks, whether it revisits old history, and when it is resized or
+ * restored.
  */
 final class Indexing {
   private static final int LOOKS = 50;
@@ -34,6 +35,8 @@ final class Indexing {
   private final Traffic traffic;
   private final Shipping shipping;
   private final int ticksPerLook;
+  private final boolean walks;
+  private long walkedTo = 1;
   private ScratchFile file;
 
   Indexing(long seed, int gaps) {
@@ -42,6 +45,7 @@ final class Indexing {
     ticksPerLook = Math.max(1, ticks / LOOKS);
     traffic = new Traffic(seed, Seeds.kind(seed), pick(random, 4, 20, 100), 40_000, ticks, gaps);
     actors = traffic.actors;
+    walks = random.nextBoolean();
     shipping = new Shipping(actors, seed, Seeds.mode(seed), 5, ticks * pick(random, 0, 3, 30) / 50);
   }
 
@@ -72,7 +76,24 @@ final class Indexing {
 
   void step() {
     run.read(TaskRunner.inOrder(pick(random, 1, 2, 5)));
+    walk();
     run.review(0);
+  }
+
+  /** Has old slabs built again, as a matcher that is behind would. */
+  private void walk() {
+    if (walks) {
+      Actor.Event event = anyEvent(anyone());
+      if (event != null && random.nextInt(20 * ticksPerLook) == 0) {
+        walkedTo = event.time();
+      }
+      long until = run.revisit().walkFrom(walkedTo);
+      walkedTo =
+          until == Long.MAX_VALUE || random.nextInt(3 * ticksPerLook) > 0
+              ? walkedTo
+              : Math.max(walkedTo, until);
+      run.revisit().read(TaskRunner.inOrder(pick(random, 1, 2)));
+    }
   }
 
   private long anyMemory() {

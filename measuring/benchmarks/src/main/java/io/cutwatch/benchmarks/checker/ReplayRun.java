@@ -32,8 +32,8 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Times one checker on a recorded run, and checks its answers. Arguments: the directory; {@code
- * live} (page by page), {@code scattered} (each page in parts, as from many hosts) , {@code
- * backlog} (all at once) or {@code late-N} (one process in N ships nothing in the middle half of
+ * live} (page by page), {@code scattered} (each page in parts, as from many hosts), {@code
+ * backlog} (all at once), {@code afterwards} (the same, and the watches only then) or {@code late-N} (one process in N ships nothing in the middle half of
  * the run); threads; memory in MiB; and a pattern for the names of the watches to check.
  */
 public final class ReplayRun implements Findings {
@@ -68,7 +68,7 @@ public final class ReplayRun implements Findings {
   public static void main(String[] args) throws IOException, ClassNotFoundException {
     ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
-    int hosts = Map.of("backlog", 0, "scattered", SCATTERED_HOSTS).getOrDefault(args[1], 1);
+    int hosts = Map.of("backlog", 0, "afterwards", 0, "scattered", SCATTERED_HOSTS).getOrDefault(args[1], 1);
     Urgency urgency = hosts > 0 ? Urgency.FIRST : Urgency.BEHIND;
     var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency);
     long memoryBytes = Long.parseLong(args[3]) << 20;
@@ -78,7 +78,7 @@ public final class ReplayRun implements Findings {
       var resources = new Checker.Resources(replay::read, file, memoryBytes, replay.timed(runner));
       Checker checker = Checker.at(Base.START, resources, replay);
       replay.play(
-          checker, hosts, args[1].startsWith("late-") ? Integer.parseInt(args[1].substring(5)) : 0);
+          checker, hosts, args[1].equals("afterwards"), args[1].startsWith("late-") ? Integer.parseInt(args[1].substring(5)) : 0);
       replay.print(
           checker,
           cpuNanos() - before - replay.pagingNanos,
@@ -117,10 +117,13 @@ public final class ReplayRun implements Findings {
     bytesOf(history).get((int) offset, into, 0, length);
   }
 
-  private void play(Checker checker, int hosts, int oneLateIn) {
+  private void play(Checker checker, int hosts, boolean afterwards, int oneLateIn) {
     List<String> roster = recording.roster();
     checker.factsChanged(new RunFacts(1, roster, false, List.of(), List.of(), List.of()));
-    recording.watchesNamed(watches).forEach(checker::addWatch);
+    Runnable addWatches = () -> recording.watchesNamed(watches).forEach(checker::addWatch);
+    if (!afterwards) {
+      addWatches.run();
+    }
     List<int[]> shipments = oneLateIn == 0 ? recording.lengths() : withLateHost(oneLateIn);
     for (int i = 0; i < shipments.size(); i++) {
       int[] before = i == 0 ? new int[0] : shipments.get(i - 1);
@@ -141,6 +144,7 @@ public final class ReplayRun implements Findings {
     Runnable tellAll =
         () -> places.forEachLong((id, place) -> checker.historyGrew(id, bytesOf(id).limit(), 0));
     work(checker, tellAll, shipments.size());
+    work(checker, addWatches, shipments.size());
     List<RunFacts.Listed> listed =
         recording.histories().stream()
             .map(h -> new RunFacts.Listed(h.id(), h.process(), bytesOf(h.id()).limit(), 0))

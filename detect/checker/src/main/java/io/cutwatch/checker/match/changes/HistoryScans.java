@@ -47,6 +47,9 @@ final class HistoryScans {
 
   private int firstRaisesSeen;
 
+  /** Up to this time, the index has slabs for this turn's questions. */
+  private long cheapThrough;
+
   HistoryScans(Shard shard, List<Interest> interests, Share share, EventOrder order) {
     this.shard = shard;
     interests.forEach(interest -> byFlag.put(interest.flag(), interest));
@@ -108,6 +111,7 @@ final class HistoryScans {
 
   /** Looks again at which scans have a ready event. */
   void review() {
+    cheapThrough = 0;
     if (!early.isEmpty()) {
       for (int timeline : early.removeAll()) {
         queue(timeline);
@@ -164,11 +168,22 @@ final class HistoryScans {
   @Nullable Change take() {
     int timeline = ready.removeTop();
     EventCursor cursor = cursors[timeline];
+    keepBehindSlabs(cursor.time());
     Change change =
         isOfInterest(timeline, cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;
     cursor.skip();
     queue(timeline);
     return change;
+  }
+
+  /** Ends the turn where the slabs that are being built again end. */
+  private void keepBehindSlabs(long time) {
+    if (time > cheapThrough) {
+      cheapThrough = shard.run().revisit().walkFrom(time);
+      if (time > cheapThrough) {
+        effort.allow(0);
+      }
+    }
   }
 
   /** No scan has anything left of this process up to this time. */

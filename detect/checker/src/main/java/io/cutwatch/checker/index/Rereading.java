@@ -1,0 +1,158 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.TaskRunner;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Builds {@link Slabs} again from the store, for all histories from some Lamport time on. Each pass
+ * takes a <em>span</em> of that time, as the reading of a backlog does.
+ */
+final class Rereading {
+  /** It starts so far before the first question, for the sake of searches and landmarks. */
+  private static final int SPANS_BEFORE_START = 4;
+
+  private static final int PASSES_PER_REVIEW = 16;
+
+  /**
+   * Blocks are cheaper if readers want fewer of the histories that it reads than one in so many.
+   */
+  private static final int HISTORIES_PER_USE = 8;
+
+  final Slabs slabs;
+
+  private final RunIndex run;
+  private final List<RereadTask> tasks = new ArrayList<>();
+  private final List<RereadTask.Place> places = new ArrayList<>();
+  private long bufferBytes;
+  private long span;
+
+  /** It has all records up to this time that the index had when it had read so many. */
+  private long through;
+
+  private long indexedRecords;
+  private int passes;
+  private boolean littleUsed;
+
+  Rereading(RunIndex run, long firstQuestion) {
+    this.run = run;
+    double bytesPerTime = 0;
+    for (Timeline timeline : run.opened()) {
+      if (timeline.known() >= firstQuestion) {
+        Block.Extent block = timeline.blocks().extentAt(firstQuestion);
+        bytesPerTime +=
+            (block.endOffset() - block.offset()) / (block.endTime() - block.time() + 1.0);
+      }
+    }
+    span =
+        (long)
+            Math.max(
+                1, Math.min((double) Intake.MAX_SPAN, (double) run.passBytes() / bytesPerTime));
+    through = Math.max(0, firstQuestion - SPANS_BEFORE_START * span);
+    slabs = new Slabs(run, through);
+  }
+
+  void resize(long bytes) {
+    bufferBytes = bytes / 4;
+    slabs.resize(bytes - bufferBytes);
+  }
+
+  long timeAfterPasses(int count) {
+    return through + count * span;
+  }
+
+  /**
+   * Reads what the index has meanwhile got of the time so far and, if it is to advance, a span
+   * more.
+   */
+  void read(boolean advance, TaskRunner runner) {
+    while (places.size() < run.all().size()) {
+      slabs.frontier.add(places.size());
+      places.add(new RereadTask.Place(run.numbered(places.size())));
+    }
+    long until = advance ? through + span : through;
+    List<RereadTask.Place> due = new ArrayList<>();
+    for (int number = 0; number < places.size(); number++) {
+      long done = Math.max(slabs.startTime, slabs.frontier.known(number));
+      if (done < Math.min(until, run.frontier().known(number))) {
+        slabs.frontier.noteStamps(run.numbered(number));
+        due.add(places.get(number));
+      }
+    }
+    long bytes = due.isEmpty() ? 0 : decode(due, until, runner);
+    if (due.stream().allMatch(place -> place.hasReached(until))) {
+      through = until;
+      indexedRecords = run.recordsRead();
+    }
+    if (advance) {
+      span = Intake.nextSpan(span, bytes, run.passBytes());
+      review();
+    }
+  }
+
+  private long decode(List<RereadTask.Place> due, long until, TaskRunner runner) {
+    List<SlabWriter> writers = slabs.begin(Intake.tasksFor(run.passBytes(), runner));
+    while (tasks.size() < writers.size()) {
+      tasks.add(new RereadTask(run, writers.get(tasks.size()), tasks.size()));
+    }
+    List<RereadTask> chosen = tasks.subList(0, writers.size());
+    long holders = places.stream().filter(place -> place.timeline.known() > through).count();
+    var work =
+        new RereadTask.Work(
+            due, until, 4 * run.passBytes(), bufferBytes / Math.max(1, holders), chosen.size());
+    chosen.forEach(task -> task.assign(work));
+    runner.runAll(chosen);
+    // All of its memory was set aside, so it may as well be used.
+    slabs.ring.noteMiss();
+    slabs.finish(
+        writers, chosen.stream().mapToLong(task -> task.recordsRead).sum(), () -> {}, runner);
+    long bytes = chosen.stream().mapToLong(task -> task.bytesRead).sum();
+    run.countReread(bytes);
+    return bytes;
+  }
+
+  private void review() {
+    if (++passes % PASSES_PER_REVIEW == 0) {
+      long read = places.stream().filter(place -> place.readLately).count();
+      littleUsed =
+          HISTORIES_PER_USE * places.stream().filter(place -> place.usedLately).count() < read;
+      for (RereadTask.Place place : places) {
+        place.readLately = false;
+        place.usedLately = false;
+      }
+    }
+  }
+
+  /** Readers may race here, since all write the same. */
+  void noteUse(int timeline) {
+    RereadTask.Place place = places.get(timeline);
+    if (!place.usedLately) {
+      place.usedLately = true;
+    }
+  }
+
+  boolean isLittleUsed() {
+    return littleUsed;
+  }
+
+  /** Whether the index's own slabs have all that a walker here needs. */
+  boolean hasMetLatestSlabs() {
+    var receives = new Receives(run);
+    long time = Math.max(slabs.startTime + 1, timeAfterPasses(-SPANS_BEFORE_START));
+    return run.opened().stream()
+        .mapToInt(Timeline::number)
+        .allMatch(
+            number ->
+                receives.readFrom(run.slabs(), number, time - 1, time, 1)
+                    && run.slabs().events.stateBy(number, time, 0) != null);
+  }
+
+  boolean hasRead(int timeline, long time) {
+    return timeline < places.size() && time <= slabs.frontier.known(timeline);
+  }
+
+  /** Whether the time is in its stretch, and it has read all that the index has up to then. */
+  boolean hasReadAll(long time) {
+    return time > slabs.startTime && time <= through && indexedRecords == run.recordsRead();
+  }
+}

@@ -1,0 +1,160 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.TaskRunner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a <em>walk</em> through old history, in rising Lamport time, about as cheap as live input.
+ * Blocks alone make it many times dearer, since they have no hearers and no landmarks. So once
+ * readers have decoded as many blocks as a fresh start costs, it has a {@link Rereading} build the
+ * slabs again just ahead of the walkers. All walkers that are near each other share that. No answer
+ * depends on it.
+ */
+public final class Revisit {
+  private static final long NO_LIMIT = Long.MAX_VALUE;
+
+  /** A walker that is more passes ahead than this does not wait. */
+  private static final int MOST_PASSES_AHEAD = 12;
+
+  /** Each pass waits a few steps for a walker that is so many behind. */
+  private static final int MOST_PASSES_BEHIND = 3;
+
+  private static final int PATIENCE_STEPS = 4;
+
+  /** It ends after so many steps with no walker near. */
+  private static final int IDLE_STEPS = 16;
+
+  private static final int MOST_DOUBLINGS = 8;
+
+  private final RunIndex run;
+  private long memoryBytes;
+  private @Nullable Rereading rereading;
+
+  // Where the walkers have been since the last step.
+  private long lowestNear = NO_LIMIT;
+  private long highestNear;
+  private long lowestOther = NO_LIMIT;
+
+  private int stepsWaited;
+  private int stepsIdle;
+  private long blockBytesBefore;
+
+  /** How often in a row it has ended for lack of use. Each time doubles what a start waits for. */
+  private int endedUnused;
+
+  Revisit(RunIndex run) {
+    this.run = run;
+  }
+
+  /** The memory is for its slabs and for the latest. */
+  void resize(long bytes) {
+    memoryBytes = bytes;
+    long own = rereading == null ? 0 : bytes * 2 / 3;
+    run.slabs().resize(bytes - own);
+    if (rereading != null) {
+      rereading.resize(own);
+    }
+  }
+
+  /**
+   * A walker says that its next questions are about points from this time on. It gets the time up
+   * to which it had best ask now. If that is lower, it should call again in the next step.
+   * Thread-safe.
+   */
+  public synchronized long walkFrom(long time) {
+    if (rereading == null
+        || time < rereading.timeAfterPasses(-MOST_PASSES_AHEAD)
+        || time > rereading.timeAfterPasses(MOST_PASSES_AHEAD)) {
+      lowestOther = Math.min(lowestOther, time);
+      return NO_LIMIT;
+    }
+    lowestNear = Math.min(lowestNear, time);
+    highestNear = Math.max(highestNear, time);
+    return rereading.timeAfterPasses(0);
+  }
+
+  /** Call in each step, after the index has read. */
+  public void read(TaskRunner tasks) {
+    if (rereading != null) {
+      goOn(rereading, tasks);
+    } else if (lowestOther == NO_LIMIT) {
+      blockBytesBefore = ++stepsIdle > IDLE_STEPS ? run.cache().decodedBytes() : blockBytesBefore;
+      stepsIdle = Math.min(stepsIdle, IDLE_STEPS);
+    } else {
+      startIfPaidFor();
+    }
+    lowestNear = NO_LIMIT;
+    highestNear = 0;
+    lowestOther = NO_LIMIT;
+  }
+
+  private void startIfPaidFor() {
+    stepsIdle = 0;
+    long startBytes = (long) Blocks.BYTES * run.all().size();
+    if (run.cache().decodedBytes() - blockBytesBefore > startBytes << endedUnused) {
+      rereading = new Rereading(run, lowestOther);
+      if (rereading.hasMetLatestSlabs()) {
+        end();
+      }
+      resize(memoryBytes);
+    }
+  }
+
+  private void goOn(Rereading begun, TaskRunner tasks) {
+    stepsIdle = lowestNear == NO_LIMIT ? stepsIdle + 1 : 0;
+    // It stays a pass ahead, since a scan looks for its next event before that is due.
+    boolean wanted = lowestNear != NO_LIMIT && highestNear > begun.timeAfterPasses(-2);
+    boolean waits =
+        wanted
+            && lowestNear < begun.timeAfterPasses(-MOST_PASSES_BEHIND)
+            && stepsWaited < PATIENCE_STEPS;
+    stepsWaited = waits ? stepsWaited + 1 : 0;
+    if (stepsIdle > IDLE_STEPS || begun.hasMetLatestSlabs() || begun.isLittleUsed()) {
+      endedUnused = begun.isLittleUsed() ? Math.min(MOST_DOUBLINGS, endedUnused + 1) : 0;
+      end();
+    } else {
+      begun.read(wanted && !waits, tasks);
+    }
+  }
+
+  void end() {
+    if (rereading != null) {
+      // A search that rests may still refer to its slabs.
+      rereading.resize(0);
+    }
+    rereading = null;
+    blockBytesBefore = run.cache().decodedBytes();
+    resize(memoryBytes);
+  }
+
+  /** Its slabs, if they have been given this time of the history. */
+  @Nullable Slabs slabsWith(int timeline, long time) {
+    return rereading != null && rereading.hasRead(timeline, time) ? rereading.slabs : null;
+  }
+
+  /** The best slabs in which to seek hearers up to this time. */
+  Slabs slabsUpTo(long time) {
+    return rereading != null && rereading.hasReadAll(time) ? rereading.slabs : run.slabs();
+  }
+
+  @Nullable EventRow copyEventsBeyond(int timeline, long position) {
+    EventRow found =
+        rereading == null ? null : rereading.slabs.events.copyBeyond(timeline, position);
+    if (found != null) {
+      noteUse(timeline);
+    }
+    return found;
+  }
+
+  /** A reader has found some records of the history in its slabs. */
+  void noteUse(int timeline) {
+    if (rereading != null) {
+      rereading.noteUse(timeline);
+    }
+  }
+
+  /** As {@link Landmarks#show}, by those of its slabs. */
+  public boolean landmarksShow(int from, long time, int target, long least) {
+    return rereading != null && rereading.slabs.landmarks.show(from, time, target, least);
+  }
+}
