@@ -53,6 +53,18 @@ class FormsEffortTest {
         .isLessThan(2 * effort(terms, Way.STAMPS, permits));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    PAIR + ", 1",
+    "AT LEAST 2 held[$k]@p*, 1",
+    "AT LEAST 30 held[$k]@p*, 29",
+    "ALL held[$k]@p*, 39"
+  })
+  void clocksThatDifferPutNoStampedHandOverOutOfTurn(String terms, int permits) {
+    assertThat(effort(terms + " WITHIN 50ms", Way.STAMPS_WITH_SKEW, permits))
+        .isLessThan(1.2 * effort(terms, Way.STAMPS, permits));
+  }
+
   /** Of the second half of the run. The first has the kills, and the gaps that are named. */
   private static double effort(String condition, Way way, int permits) {
     var run = new ScriptedRun(64 << 20, condition);

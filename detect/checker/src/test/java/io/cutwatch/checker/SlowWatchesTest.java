@@ -25,9 +25,6 @@ class SlowWatchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "in a backlog, starts go through all of the other group's intervals",
-      withExceptions = AssertionError.class)
   void aCountOverSuchGroupsCostsNoMoreAsABacklog() {
     assertThat(effortOfSightingEvery(500)).isLessThan(3 * effortOfSightingEvery(50));
   }
@@ -38,9 +35,6 @@ class SlowWatchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each term's rise has all of the terms looked at again",
-      withExceptions = AssertionError.class)
   void soDoTheyBesideACount() {
     String count = "AT LEAST 2 f0@*";
     assertThat(effortOfTerms(count, 2_000)).isLessThan(8 * effortOfTerms(count, 500));

@@ -37,7 +37,8 @@ final class TimeForms {
           new Form("AT LEAST 3 held[$k]@p* AND busy@p0", 2),
           new Form("AT LEAST 3 held[$k]@p* AND NOT busy@p0", 2),
           new Form("ALL held[$k]@p*", 0),
-          new Form("ALL held[0]@p*", 0));
+          new Form("ALL held[0]@p*", 0),
+          new Form("AT LEAST 1 write[$k]@p* AND AT LEAST 1 held[$k]@p*", 2));
 
   private TimeForms() {}
 

@@ -33,10 +33,10 @@ public final class MergedEvents {
   private final List<ChangeLog.Reader> logs = new ArrayList<>();
   private long followedVersion = -1;
 
-  public MergedEvents(Shard shard, Pattern pattern, Share share, boolean byWall) {
+  public MergedEvents(Shard shard, Pattern pattern, Share share, EventOrder order) {
     this.share = share;
     run = shard.run();
-    var order = new EventOrder(run, byWall, shard.absentees());
+
     pending = new PendingChanges(order, run.forPending().newLease());
     List<Interest> interests = pattern.interests();
     scans = new HistoryScans(shard, interests, share, order);

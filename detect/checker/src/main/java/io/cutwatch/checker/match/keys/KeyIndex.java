@@ -104,6 +104,11 @@ public final class KeyIndex {
     shared = new SharedHolds(shard, plan, outOfTracks, tracking, log);
   }
 
+  /** Whether, in a correct program, no {@link #raise} of the flag need return a track. */
+  public boolean expectsTurns(int flag) {
+    return rivalries.containsKey(flag);
+  }
+
   private boolean shelvesLowered(long group) {
     return needsShelves && (groups.isCrowded(group) || !rivalries.containsKey(groups.flag(group)));
   }
@@ -182,9 +187,7 @@ public final class KeyIndex {
       turns.begin(group);
       return NULL;
     }
-    if (turns.enterInTracks(group) && !rivalry.withItself) {
-      succession.turnsInterrupted(group);
-    }
+    turns.enterInTracks(group);
     return raiseInTrack(rise, group, rivalry);
   }
 

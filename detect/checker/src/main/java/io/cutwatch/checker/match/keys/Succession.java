@@ -2,7 +2,6 @@ package io.cutwatch.checker.match.keys;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.function.IntPredicate;
@@ -22,13 +21,12 @@ public final class Succession {
   private static final int BARRIER_TIME = 1;
   private static final int FIRST_ACTIVE = 2;
 
-  /** How many new barriers are worth making: one, once a newcomer has visited a track in vain. */
+  /** Not 0 once a newcomer has visited a track in vain, so that a new barrier is worth making. */
   private static final int STALE = 3;
 
   /** The latest of the tracks that went down before the barrier, or still 0 if none did. */
   private static final int BARRIER_DEADLINE = 4;
 
-  private static final int FEW = 3;
   private static final int MAX_ASKED = 4;
 
   /** Ends the active list. A track's link is NULL when it is not on the list. */
@@ -58,11 +56,6 @@ public final class Succession {
     scratch.set(word(tracks.group(track), STALE), 1);
   }
 
-  /** No rise of its own flag visits the group, so this has the next few try to restore order. */
-  void turnsInterrupted(long group) {
-    scratch.set(word(group, STALE), FEW);
-  }
-
   /** Makes the newcomer, which is the rise of this track, the barrier, if that may save work. */
   public void advance(long track) {
     long group = tracks.group(track);
@@ -70,60 +63,18 @@ public final class Succession {
       return;
     }
     dropBarrierUnlessFollowed(group);
-    deactivate(group, this::isFollowed);
+    deactivate(group);
     scratch.set(word(group, BARRIER_TRACK), track);
     scratch.set(word(group, BARRIER_TIME), tracks.lastTime(track));
 
-    scratch.set(word(group, STALE), scratch.get(word(group, STALE)) - 1);
-  }
-
-  /**
-   * As {@link #advance}, for a key that several hold at once, with no limit on the wall clock. The
-   * next holder need not follow the newcomer, so the barrier is the latest end that this follows.
-   */
-  public void advanceToLastEnd(long track, Handoffs handoffs) {
-    long group = tracks.group(track);
-    if (scratch.get(word(group, STALE)) == 0) {
-      return;
-    }
-    dropBarrierUnlessFollowed(group);
-    long last = lastEnded(group);
-    if (last == NULL) {
-      return;
-    }
-    Timeline holder = tracks.timeline(last);
-    long end = tracks.lastTime(last);
-    long former = scratch.get(word(group, BARRIER_TRACK));
-    long formerTime = scratch.get(word(group, BARRIER_TIME));
-    if (!needsBarrier(group)
-        || handoffs.follows(holder, end, tracks.timeline(former), formerTime)) {
-      LongPredicate isBefore =
-          other -> handoffs.follows(holder, end, tracks.timeline(other), tracks.lastTime(other));
-      deactivate(group, t -> t != last && !tracks.isUp(t) && isBefore.test(t));
-      scratch.set(word(group, BARRIER_TRACK), last);
-      scratch.set(word(group, BARRIER_TIME), end);
-      scratch.set(word(group, STALE), 0);
-    }
-  }
-
-  /** Of the active tracks that went down before the newcomer, the last to do so; or NULL. */
-  private long lastEnded(long group) {
-    long last = NULL;
-    long active = scratch.get(word(group, FIRST_ACTIVE));
-    for (; active != END; active = scratch.get(active + Tracks.SUCCESSION)) {
-      boolean later = last == NULL || tracks.lastTime(active) > tracks.lastTime(last);
-      last = later && isFollowed(active) ? active : last;
-    }
-    return last;
+    scratch.set(word(group, STALE), 0);
   }
 
   private void dropBarrierUnlessFollowed(long group) {
     if (!followsBarrier(group)) {
       groups.forEachTrack(group, any -> true, holder -> activate(group, holder));
       scratch.set(word(group, BARRIER_DEADLINE), 0);
-      if (!hasLog(group)) {
-        deadlines.revive(group);
-      }
+      deadlines.revive(group);
     }
   }
 
@@ -135,15 +86,15 @@ public final class Succession {
     return scratch.get(word(group, BARRIER_DEADLINE)) != 0;
   }
 
-  /** Takes each track off the active list that expires, or went down before the next barrier. */
-  private void deactivate(long group, LongPredicate isBefore) {
+  /** Takes each track off the active list that expires, or went down before the newcomer. */
+  private void deactivate(long group) {
     removeActive(
         group,
         track -> {
           if (expire(group, track)) {
             return true;
           }
-          boolean before = isBefore.test(track);
+          boolean before = isFollowed(track);
           if (before) {
             deadlines.raise(word(group, BARRIER_DEADLINE), tracks.deadline(track));
           }

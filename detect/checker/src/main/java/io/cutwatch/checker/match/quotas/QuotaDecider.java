@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class QuotaDecider implements Decisions {
   private static final int INSTANCE_EFFORT = 40;
 
+  /** A longer part is left to the sweep, which looks at it once for all the starts of a step. */
+  private static final int MAX_TERMS_AT_EACH_START = 16;
+
   // The words of an entry: a sweep position, and whether a match waits for the other processes.
   private static final int WALL = 0;
   private static final int TIME = 1;
@@ -132,6 +135,9 @@ public final class QuotaDecider implements Decisions {
     for (int i = 0; i < all.size() && !effort.exhausted(); i++) {
       int index = (tools.scarce + i) % all.size();
       Demand demand = all.get(index);
+      if (demand.values().size() > MAX_TERMS_AT_EACH_START) {
+        continue;
+      }
       long suppliers =
           demand.processes().stream()
               .filter(process -> maySupply(demand, process, newcomer))

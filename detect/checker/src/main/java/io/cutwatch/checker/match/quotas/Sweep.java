@@ -39,7 +39,7 @@ final class Sweep {
     }
   }
 
-  private record Cursor(Start start, TrackedIntervals part) {}
+  record Cursor(Start start, TrackedIntervals part) {}
 
   /** A source whose next start, which is not before this moment, has yet to be found. */
   private record Seeking(
@@ -55,6 +55,8 @@ final class Sweep {
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparing(Cursor::start));
 
+  private final PrefixCover cover;
+  private long searchEffort;
   private @Nullable Seeking seeking;
   private @Nullable LastStartSearch lastStartSearch;
   private LastStartSearch.@Nullable Match best;
@@ -78,6 +80,7 @@ final class Sweep {
     watch = tools.watch;
     this.candidateSources = candidateSources;
     this.from = from;
+    cover = new PrefixCover(watch.shard(), candidateSources);
     this.canonical = canonical;
     this.awaitsResumes = awaitsResumes;
     unqueued = candidateSources.all().toList().iterator();
@@ -97,12 +100,29 @@ final class Sweep {
       } else if (next == null) {
         finished = true;
       } else if (lastStartSearch == null) {
-        begin(next);
-      } else if (lastStartSearch.advance()) {
-        conclude(lastStartSearch, next);
+        if (!cover.advance()) {
+          begin(next);
+        }
+      } else {
+        search(lastStartSearch, next);
       }
     }
     return finished;
+  }
+
+  private void search(LastStartSearch search, Cursor current) {
+    long before = watch.shard().effort().total();
+    boolean done = search.advance();
+    searchEffort += watch.shard().effort().total() - before;
+    if (done) {
+      conclude(search, current);
+    }
+  }
+
+  private void pass(Cursor current) {
+    cursors.remove();
+    CandidateSources.pass(current.part);
+    queue(new Seeking(current.start.moment, current.start.source, current.part));
   }
 
   private void queue(Seeking sought) {
@@ -130,7 +150,10 @@ final class Sweep {
                 || !LastStartSearch.precedes(part.timeline(), part.end(), best, watch.shard()));
     if (tooLate || watch.endedBefore(part.timeline(), part.start())) {
       cursors.remove();
+    } else if (cover.rulesOut(next.start)) {
+      pass(next);
     } else {
+      searchEffort = 0;
       lastStartSearch =
           new LastStartSearch(
               tools, candidateSources, next.start, candidateSources.span(0, part), best);
@@ -150,9 +173,8 @@ final class Sweep {
       best = null;
       finished = true;
     } else if (match == null) {
-      cursors.remove();
-      CandidateSources.pass(current.part);
-      queue(new Seeking(moment, current.start.source, current.part));
+      cover.earn(searchEffort);
+      pass(current);
     } else if (canonical && !isSafe(match, moment)) {
       best = null;
       finished = true;

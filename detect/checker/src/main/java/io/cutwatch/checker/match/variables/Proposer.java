@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.variables;
 
-import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.keys.KeyIndex;
@@ -10,7 +9,6 @@ import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +32,6 @@ final class Proposer {
   private final Int2ObjectHashMap<List<Atom>> byRise = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<List<Atom>> byFall = new Int2ObjectHashMap<>();
   private final List<Atom> bySplit;
-  private final Handoffs handoffs;
-
-  /** The flags whose keys may well have several holders at once with no match. */
-  private final BitSet sharedByMany = new BitSet();
-
   // The newcomer, until it has been through every join.
   private @Nullable Timeline process;
   private Kind kind = Kind.RISE;
@@ -59,12 +52,6 @@ final class Proposer {
     gates = gated.stream().map(own -> new Gate(context, own)).toList();
     Pattern pattern = context.pattern();
     pattern.triggers().forEach(atom -> add(byRise, atom));
-    handoffs = context.watch().handoffs();
-    if (!context.watch().limits().hasSlack()) {
-      pattern.triggers().stream()
-          .filter(atom -> atom.flag() != Atom.EXISTS && plan.holdersNeeded(atom) > 2)
-          .forEach(atom -> sharedByMany.set(atom.flag()));
-    }
     if (pattern.hasQuotas()) {
       pattern.allAtoms().filter(Atom::negated).forEach(atom -> add(byFall, atom));
     }
@@ -128,9 +115,7 @@ final class Proposer {
         step++;
       } else {
         process = null;
-        if (kind == Kind.RISE && sharedByMany.get(flag)) {
-          index.succession().advanceToLastEnd(track, handoffs);
-        } else if (kind == Kind.RISE) {
+        if (kind == Kind.RISE) {
           index.succession().advance(track);
         }
       }

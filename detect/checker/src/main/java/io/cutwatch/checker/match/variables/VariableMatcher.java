@@ -10,6 +10,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.changes.ChangeQueue;
+import io.cutwatch.checker.match.changes.EventOrder;
 import io.cutwatch.checker.match.changes.MergedEvents;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
@@ -59,6 +60,7 @@ public final class VariableMatcher implements Matcher {
   private final BitSet flags = new BitSet();
   private final BitSet negated = new BitSet();
   private final Share share;
+  private final EventOrder order;
   private final ChangeQueue changes;
   private final KeyIndex index;
   private final LongConsumer fell;
@@ -108,8 +110,8 @@ public final class VariableMatcher implements Matcher {
     pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
     needsRoster =
         pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof Glob);
-    boolean byWall = watch.limits().hasSlack();
-    changes = new ChangeQueue(shard, new MergedEvents(shard, pattern, share, byWall));
+    order = new EventOrder(shard, watch.limits().hasSlack());
+    changes = new ChangeQueue(shard, new MergedEvents(shard, pattern, share, order));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
@@ -341,6 +343,9 @@ public final class VariableMatcher implements Matcher {
   private void raise(Change rise) {
     proposer.countRise(rise.flag());
     long track = index.raise(rise);
+    if (index.expectsTurns(rise.flag())) {
+      order.countRise(track == NULL);
+    }
     if (track != NULL) {
       proposer.begin(Proposer.Kind.RISE, rise.flag(), rise.key().text(), track);
     }
