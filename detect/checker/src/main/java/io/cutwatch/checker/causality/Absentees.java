@@ -32,6 +32,8 @@ public final class Absentees {
   private long[] exposedFrom = {};
   private long[] exposure = {};
 
+  private long reviewedVersion = -1;
+  private boolean changed;
   private long found;
 
   /** It has none until {@link #review}. */
@@ -45,9 +47,19 @@ public final class Absentees {
 
   /** Takes in the late histories that have not grown since the scout set out. */
   public void review() {
+    if (reviewedVersion == run.watermark().lateVersion()) {
+      return;
+    }
+    reviewedVersion = run.watermark().lateVersion();
+    changed =
+        changed
+            || absent.stream()
+                .anyMatch(
+                    each -> lacks(each, frontier.known(each)) || !run.watermark().mayCome(each));
     run.watermark()
         .late()
         .filter(each -> !absent.get(each) && frontier.known(each) < firstLacking(each))
+        .filter(run.watermark()::mayCome)
         .forEach(absent::set);
   }
 
@@ -66,8 +78,7 @@ public final class Absentees {
 
   /** Whether one has grown, or has been given up, since the scout set out. */
   public boolean haveChanged() {
-    return absent.stream()
-        .anyMatch(each -> lacks(each, frontier.known(each)) || !run.watermark().mayCome(each));
+    return changed;
   }
 
   /** True only if the start follows the holder's end, or a later point that it {@link #lacks}. */

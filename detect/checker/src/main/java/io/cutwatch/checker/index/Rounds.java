@@ -27,6 +27,7 @@ final class Rounds {
 
   private long orderedThrough;
   private long startNanos;
+  private long version;
 
   Rounds(RunIndex run, IntPredicate awaited) {
     this.run = run;
@@ -46,6 +47,7 @@ final class Rounds {
   /** As {@link Watermark#update}. */
   void update(List<Timeline> backlog, boolean moreAtHand, long nowNanos) {
     Frontier frontier = run.frontier();
+    long orderedBefore = orderedThrough;
     orderedThrough = moreAtHand ? Long.MAX_VALUE - 1 : Long.MAX_VALUE;
     for (Timeline timeline : backlog) {
       if (timeline.known() < orderedThrough && awaited.test(timeline.number())) {
@@ -62,6 +64,7 @@ final class Rounds {
     while (!wanted.isEmpty() && !isWanted(wanted.getLong(wanted.size() - 1))) {
       wanted.popLong();
     }
+    version += wanted.isEmpty() || orderedThrough != orderedBefore ? 1 : 0;
     if (wanted.isEmpty()) {
       begin(backlog, nowNanos);
     }
@@ -94,6 +97,11 @@ final class Rounds {
             action.accept(PackedPoint.timeline(point));
           }
         });
+  }
+
+  /** It stays the same while no event gets ready. */
+  long version() {
+    return version;
   }
 
   long ageNanos(long nowNanos) {

@@ -40,6 +40,7 @@ public final class Watermark {
   private long patienceNanos;
   private long reviewNanos;
   private long lateProgress;
+  private long lateVersion;
   private long lateMovedNanos;
 
   /** The last time at which most histories were in the backlog, which is then the checker's own. */
@@ -113,6 +114,7 @@ public final class Watermark {
               && (returning.get(timeline) || history.readProgress().unreadBytes() == 0)) {
             lateHosts.add(history.host());
             late.set(timeline);
+            lateVersion++;
             heardAtReview[timeline] = run.frontier().lastHeard(timeline);
           }
         });
@@ -126,19 +128,28 @@ public final class Watermark {
     for (int timeline = late.nextSetBit(0);
         timeline >= 0;
         timeline = late.nextSetBit(timeline + 1)) {
-      if (frontier.known(timeline) >= heardAtReview[timeline] || !mayCome(timeline)) {
+      if (frontier.known(timeline) >= heardAtReview[timeline] || (due && !mayCome(timeline))) {
         late.clear(timeline);
+        lateVersion++;
       } else {
         progress += frontier.known(timeline);
         heardAtReview[timeline] = due ? frontier.lastHeard(timeline) : heardAtReview[timeline];
       }
     }
-    lateMovedNanos = progress == lateProgress ? lateMovedNanos : nowNanos;
-    lateProgress = progress;
+    if (progress != lateProgress) {
+      lateMovedNanos = nowNanos;
+      lateProgress = progress;
+      lateVersion++;
+    }
   }
 
   public boolean isReady(int timeline, long time) {
     return whole.isReady(timeline, time);
+  }
+
+  /** It stays the same while {@link #isReady} does. */
+  public long version() {
+    return whole.version();
   }
 
   public boolean isReadyButForLate(int timeline, long time) {
@@ -157,6 +168,11 @@ public final class Watermark {
 
   public boolean hasLate() {
     return !late.isEmpty();
+  }
+
+  /** It changes whenever a history becomes late, or a late one grows or stops being late. */
+  public long lateVersion() {
+    return lateVersion;
   }
 
   /** The numbers of the late histories. */

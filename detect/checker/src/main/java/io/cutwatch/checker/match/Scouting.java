@@ -30,6 +30,9 @@ final class Scouting {
 
   /** Call after the watch's own turn. Returns whether the scout has more to do at once. */
   boolean step(WatchChecker watch, boolean working, long nowNanos, long allowedEffort) {
+    if (scout != null) {
+      scout.absentees.review();
+    }
     Watermark watermark = shard.run().watermark();
     boolean held = watermark.hasLate() && shard.absentees() == null && watch.isHeld();
     // What has come since it set out may prove a match that it passed over.
@@ -47,7 +50,6 @@ final class Scouting {
     if (scout == null) {
       return false;
     }
-    scout.absentees.review();
     return scout.checker.step(nowNanos, allowedEffort);
   }
 

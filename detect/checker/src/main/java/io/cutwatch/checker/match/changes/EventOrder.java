@@ -79,6 +79,15 @@ public final class EventOrder {
     return lastRank;
   }
 
+  /** Whether late history holds a watch where it was at this {@link Watermark#version}. */
+  boolean isHeldSince(long version) {
+    Watermark watermark = run.watermark();
+    return absentees == null
+        && watermark.hasLate()
+        && watermark.version() == version
+        && !run.facts().finished();
+  }
+
   /** Whether the events that should come before this one have been read. */
   boolean isReady(int timeline, long time) {
     Watermark watermark = run.watermark();

@@ -40,6 +40,8 @@ final class HistoryScans {
   // By timeline.
   private EventCursor[] cursors = {};
   private long[] loggedThrough = {};
+  private long[] nextTimes = {};
+  private long[] nextRanks = {};
 
   // The timelines that are being scanned, by the rank of their next event.
   private final RankHeap ready = new RankHeap();
@@ -74,6 +76,8 @@ final class HistoryScans {
           int length = cursors.length;
           cursors = Arrays.copyOf(cursors, timeline + timeline / 2 + 1);
           loggedThrough = Arrays.copyOf(loggedThrough, cursors.length);
+          nextTimes = Arrays.copyOf(nextTimes, cursors.length);
+          nextRanks = Arrays.copyOf(nextRanks, cursors.length);
           Arrays.fill(loggedThrough, length, cursors.length, NO_CURSOR);
         }
         processes.add(first.timeline());
@@ -114,7 +118,7 @@ final class HistoryScans {
     cheapThrough = 0;
     if (!early.isEmpty()) {
       for (int timeline : early.removeAll()) {
-        queue(timeline);
+        place(timeline);
       }
     }
   }
@@ -129,9 +133,15 @@ final class HistoryScans {
     effort.spend(skips);
     loggedThrough[timeline] = cursor.hasNext() ? SCANNING : 0;
     if (cursor.hasNext()) {
-      RankHeap heap = order.isReady(timeline, cursor.time()) ? ready : early;
-      heap.add(timeline, order.rank(cursor.time(), cursor.wall(), cursor.raises()));
+      nextTimes[timeline] = cursor.time();
+      nextRanks[timeline] = order.rank(cursor.time(), cursor.wall(), cursor.raises());
+      place(timeline);
     }
+  }
+
+  private void place(int timeline) {
+    (order.isReady(timeline, nextTimes[timeline]) ? ready : early)
+        .add(timeline, nextRanks[timeline]);
   }
 
   private boolean isOfInterest(FirstRaise first) {

@@ -28,15 +28,17 @@ public final class MergedEvents {
 
   private final RunIndex run;
   private final Share share;
+  private final EventOrder order;
   private final PendingChanges pending;
   private final HistoryScans scans;
   private final List<ChangeLog.Reader> logs = new ArrayList<>();
   private long followedVersion = -1;
+  private long readinessVersion = -1;
 
   public MergedEvents(Shard shard, Pattern pattern, Share share, EventOrder order) {
     this.share = share;
     run = shard.run();
-
+    this.order = order;
     pending = new PendingChanges(order, run.forPending().newLease());
     List<Interest> interests = pattern.interests();
     scans = new HistoryScans(shard, interests, share, order);
@@ -64,7 +66,10 @@ public final class MergedEvents {
     if (!followLogs() && pending.hasEarly()) {
       pending.arrange(List.of());
     }
-    scans.review();
+    if (!order.isHeldSince(readinessVersion)) {
+      readinessVersion = run.watermark().version();
+      scans.review();
+    }
   }
 
   /** Returns whether the index had read more. Afterwards, all that it has read is queued. */
@@ -82,6 +87,7 @@ public final class MergedEvents {
       comingBytes += log.unreadBytes();
     }
     if (missed
+        || (pending.hasEarly() && order.isHeldSince(readinessVersion))
         || pending.size() + coming > (long) MAX_PENDING * run.stride()
         || !pending.reserve(coming, comingBytes)) {
       scanInstead(missed);

@@ -69,7 +69,7 @@ public final class QuotaDecider implements Decisions {
   private @Nullable Proof proof;
   private String waitingFor = "";
 
-  public QuotaDecider(Join.Context context) {
+  public QuotaDecider(Join.Context context, Outset outset) {
     this.context = context;
     watch = context.watch();
     pattern = context.pattern();
@@ -77,7 +77,7 @@ public final class QuotaDecider implements Decisions {
     pendingInstances = new PendingInstances(watch.shard(), pattern);
     retries = new RetryQueues(watch.shard());
     share = new Share(watch, pattern);
-    outset = new Outset(watch);
+    this.outset = outset;
     demands = new Demands(watch.run());
     tools = new LastStartSearch.Tools(context);
     counts =
@@ -374,13 +374,11 @@ public final class QuotaDecider implements Decisions {
   public void save(Saver out) {
     pendingInstances.save(out);
     retries.save(out);
-    outset.save(out);
   }
 
   @Override
   public void load(Loader in) {
     pendingInstances.load(in);
     retries.load(in);
-    outset.load(in, context.indexedThrough());
   }
 }

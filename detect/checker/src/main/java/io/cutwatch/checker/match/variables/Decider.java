@@ -54,7 +54,8 @@ final class Decider implements Decisions {
       Shard shard,
       Pattern pattern,
       KeyIndex index,
-      ToLongFunction<Timeline> indexedThrough) {
+      ToLongFunction<Timeline> indexedThrough,
+      Outset outset) {
     this.watch = watch;
     this.pattern = pattern;
     this.index = index;
@@ -64,7 +65,7 @@ final class Decider implements Decisions {
     share = new Share(watch, pattern);
     retries = new RetryQueues(shard);
     elimination = new Elimination(watch);
-    outset = new Outset(watch);
+    this.outset = outset;
   }
 
   @Override
@@ -240,13 +241,11 @@ final class Decider implements Decisions {
   public void save(Saver out) {
     pendingInstances.save(out);
     retries.save(out);
-    outset.save(out);
   }
 
   @Override
   public void load(Loader in) {
     pendingInstances.load(in);
     retries.load(in);
-    outset.load(in, indexedThrough);
   }
 }

@@ -21,7 +21,7 @@ public final class Outset {
   /** By timeline: every match whose starts are all by these times had been proposed. */
   private long[] through = {};
 
-  public Outset(WatchContext watch) {
+  Outset(WatchContext watch) {
     this.watch = watch;
   }
 
@@ -61,12 +61,12 @@ public final class Outset {
     return timeline < through.length ? through[timeline] : 0;
   }
 
-  public void save(Saver out) {
+  void save(Saver out) {
     out.put(through, through.length);
   }
 
   /** A scout that is given its watch's state sets out from there. */
-  public void load(Loader in, ToLongFunction<Timeline> indexedThrough) {
+  void load(Loader in, ToLongFunction<Timeline> indexedThrough) {
     through = in.nextLongs();
     if (through.length == 0 && isOfAScout()) {
       through = watch.run().all().stream().mapToLong(indexedThrough).toArray();

@@ -24,6 +24,7 @@ final class PooledDecisions implements Decisions {
   private final Join.Context context;
   private final Members members;
   private final Effort effort;
+  private final Outset outset;
 
   /** Always empty: the pool has no instance of its own. */
   private final RetryQueues retries;
@@ -36,7 +37,8 @@ final class PooledDecisions implements Decisions {
   /** Only a scout has any. */
   private final Map<Member, Member> standIns = new LinkedHashMap<>();
 
-  PooledDecisions(Join.Context context, Members members) {
+  PooledDecisions(Join.Context context, Members members, Outset outset) {
+    this.outset = outset;
     this.context = context;
     this.members = members;
     effort = context.watch().shard().effort();
@@ -76,7 +78,8 @@ final class PooledDecisions implements Decisions {
             context.watch().shard(),
             member.pattern,
             context.index(),
-            context.indexedThrough());
+            context.indexedThrough(),
+            outset);
     byQueues.put(decider.retries().address(), member);
     return decider;
   }

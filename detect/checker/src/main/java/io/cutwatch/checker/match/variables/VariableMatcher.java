@@ -67,6 +67,7 @@ public final class VariableMatcher implements Matcher {
   private final Decisions decider;
   private final @Nullable PooledDecisions pooled;
   private final Proposer proposer;
+  private final Outset outset;
   private final boolean needsRoster;
   private int processesSeen;
   private long changesAtCollection;
@@ -117,13 +118,14 @@ public final class VariableMatcher implements Matcher {
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
 
     var context = new Join.Context(watch, pattern, index, changes::through, this::isKnown);
-    pooled = members == null ? null : new PooledDecisions(context, members);
+    outset = new Outset(watch);
+    pooled = members == null ? null : new PooledDecisions(context, members, outset);
     if (pooled != null) {
       decider = pooled;
     } else if (pattern.hasQuotas()) {
-      decider = new QuotaDecider(context);
+      decider = new QuotaDecider(context, outset);
     } else {
-      decider = new Decider(watch, shard, pattern, index, changes::through);
+      decider = new Decider(watch, shard, pattern, index, changes::through, outset);
     }
     fell = decider::fell;
     proposer = new Proposer(context, plan, gated, this::propose);
@@ -461,6 +463,7 @@ public final class VariableMatcher implements Matcher {
     changes.save(out.put(processesSeen));
     index.save(out);
     decider.save(out);
+    outset.save(out);
     proposer.save(out.put(splitsSeen, splitsSeen.length));
   }
 
@@ -470,6 +473,7 @@ public final class VariableMatcher implements Matcher {
     changes.load(in);
     index.load(in);
     decider.load(in);
+    outset.load(in, changes::through);
     splitsSeen = in.nextLongs();
     proposer.load(in);
   }
