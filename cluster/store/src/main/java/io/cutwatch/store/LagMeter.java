@@ -13,13 +13,13 @@ final class LagMeter {
   private long toldMicros;
   private int frames;
 
-  /** Returns what to tell the shipper, so that its pages come this early, if that has changed. */
-  Message.@Nullable Lag note(Page.Transit transit, long earlyMicros) {
+  /** Returns what to tell the shipper, if that has changed. */
+  Message.@Nullable Lag note(Page.Transit transit) {
     leastMicros = Math.min(leastMicros, transit.receivedMicros() - transit.sentMicros());
     if (++frames < FRAMES_PER_ESTIMATE) {
       return null;
     }
-    long lagMicros = leastMicros + earlyMicros;
+    long lagMicros = leastMicros;
     leastMicros = Long.MAX_VALUE;
     frames = 0;
     if (Math.abs(lagMicros - toldMicros) <= TOLERANCE_MICROS) {

@@ -82,7 +82,7 @@ final class ShipperSession implements Link.Handler {
       }
     }
     store.shippers.pagesCame();
-    Message.Lag lag = lagMeter.note(transit, store.shippers.earlyMicros(share));
+    Message.Lag lag = lagMeter.note(transit);
     if (lag != null) {
       link.send(lag);
     }

@@ -22,8 +22,7 @@ final class Shippers {
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /** From this tick on, hosts are so many that their frames would queue if they came together. */
-  private static final int STAGGERED_TICK_MILLIS = 40;
+  
 
   private static final int MAX_SYNC_PATIENCE_MILLIS = 4;
 
@@ -120,19 +119,11 @@ final class Shippers {
       framesExpected = Math.min(sessions.size(), Math.max(frames, framesExpected - 1));
       frames = 0;
     }
-    boolean complete = ++frames >= framesExpected && hints.tickMillis() < STAGGERED_TICK_MILLIS;
+    boolean complete = ++frames >= framesExpected ;
     store.flushAfter(complete ? 0 : Math.min(MAX_SYNC_PATIENCE_MILLIS, hints.tickMillis() / 5));
   }
 
-  /**
-   * How long before the round times of its tick a host's pages should come, given any number of its
-   * own.
-   */
-  long earlyMicros(int share) {
-    int tickMillis = hints.tickMillis();
-    int phases = tickMillis < STAGGERED_TICK_MILLIS ? 1 : tickMillis / SHORTEST_TICK_MILLIS;
-    return 1_000L * SHORTEST_TICK_MILLIS * (share % phases);
-  }
+  
 
   void synced() {
     // At longer ticks, the third copy is due by the time that a shipper could be told.
