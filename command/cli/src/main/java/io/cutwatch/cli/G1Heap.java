@@ -29,7 +29,10 @@ final class G1Heap implements HeapSizing.Heap {
   private final List<GarbageCollectorMXBean> collectors =
       ManagementFactory.getGarbageCollectorMXBeans();
 
-  private G1Heap(MemoryPoolMXBean old) {
+  private int leastFree = flag(LEAST_FREE);
+ private int mostFree = usualMostFree;
+
+private G1Heap(MemoryPoolMXBean old) {
     this.old = old;
   }
 
@@ -82,9 +85,13 @@ final class G1Heap implements HeapSizing.Heap {
   public void keepFree(int leastPercent, int mostPercent) {
     int most = Math.min(mostPercent, usualMostFree);
     int least = Math.min(leastPercent, most);
-    setFlag(LEAST_FREE, Math.min(least, flag(MOST_FREE)));
-    setFlag(MOST_FREE, most);
-    setFlag(LEAST_FREE, least);
+    if (least != leastFree || most != mostFree) {
+ setFlag(LEAST_FREE, Math.min(least, mostFree));
+ setFlag(MOST_FREE, most);
+ setFlag(LEAST_FREE, least);
+ leastFree = least;
+ mostFree = most;
+}
   }
 
   private int flag(String name) {

@@ -159,9 +159,12 @@ final class PromptAppender extends LogAppenderBase {
     resetHeartbeatTrigger();
     long known = Math.max(announced, committed);
     announced = known;
+    // Only Ratis's unused watch requests need every voter's commit, which is most of a request.
+    AppendEntriesRequestProto.Builder lean = request.toBuilder().clearCommitInfos();
     if (followerCompletesMajority(request)) {
-      request = request.toBuilder().setLeaderCommit(lastIndexOf(request)).build();
+      lean.setLeaderCommit(lastIndexOf(request));
     }
+    request = lean.build();
     AppendEntriesReplyProto reply = call(request);
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
       // The follower refuses entries that it has committed, as when its answer to them was lost.
@@ -181,7 +184,7 @@ final class PromptAppender extends LogAppenderBase {
     if (reply.getResult() != AppendResult.SUCCESS) {
       return false;
     }
-    // Ratis is not told the follower's commit, which only its unused watch requests need.
+    
     // A heartbeat's reply proves no match: what the follower holds may not be synced.
     if (request.getEntriesCount() > 0) {
       announced = Math.max(known, Math.min(request.getLeaderCommit(), reply.getMatchIndex()));

@@ -33,7 +33,7 @@ public final class RaftAnswers implements Acceptor.Handler {
   public byte[] answer(Frame frame) throws IOException {
     return switch (frame.kind()) {
       case APPEND ->
-          append(boundCommit(AppendEntriesRequestProto.parseFrom(frame.body()))).toByteArray();
+          append(AppendEntriesRequestProto.parseFrom(frame.body())).toByteArray();
       case SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getServerRequest(), request.getLeaderTerm());
@@ -59,7 +59,7 @@ public final class RaftAnswers implements Acceptor.Handler {
    * One batch at a time: Ratis acknowledges at once a batch that repeats one still being written.
    * Heartbeats pass, so that a slow disk costs no election.
    */
-  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+  public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     if (request.getEntriesCount() == 0) {
       return appendInTerm(request);
@@ -90,7 +90,7 @@ public final class RaftAnswers implements Acceptor.Handler {
   /** Ratis tries only once to store a new term, and takes the leader's next message regardless. */
   private AppendEntriesReplyProto appendInTerm(AppendEntriesRequestProto request)
       throws IOException {
-    AppendEntriesReplyProto reply = server.appendEntries(request);
+    AppendEntriesReplyProto reply = server.appendEntries(boundCommit(request));
     durability.requireTerm(request.getLeaderTerm(), false);
     return reply;
   }

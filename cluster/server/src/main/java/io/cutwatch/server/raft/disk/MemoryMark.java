@@ -87,9 +87,12 @@ public final class MemoryMark implements AutoCloseable {
   }
 
   synchronized void logged(Position last, long committedIndex) {
-    logged = Collections.max(List.of(logged, last));
-    committed = Math.max(committed, committedIndex);
-    note.update(content());
+    boolean further = last.compareTo(logged) > 0;
+    if (further || committedIndex > committed) {
+      logged = further ? last : logged;
+      committed = Math.max(committed, committedIndex);
+      note.update(content());
+    }
   }
 
   private byte[] content() {

@@ -109,11 +109,13 @@ public final class Submitter implements AutoCloseable {
   }
 
   private void lookForLateEntries() {
-    long ageNanos;
+    long ageNanos = 0;
     synchronized (this) {
       long now = System.nanoTime();
       watching = !open.isEmpty();
-      ageNanos = allOpen().stream().mapToLong(item -> now - item.openedNanos).max().orElse(0);
+      for (Open item : allOpen()) {
+ ageNanos = Math.max(ageNanos, now - item.openedNanos);
+}
       if (watching) {
         long waitNanos = ageNanos < LATE_NANOS ? LATE_NANOS - ageNanos : LATE_NANOS;
         thread.schedule(this::lookForLateEntries, waitNanos, TimeUnit.NANOSECONDS);
@@ -197,7 +199,9 @@ public final class Submitter implements AutoCloseable {
   }
 
   private synchronized List<Open> allOpen() {
-    return open.values().stream().flatMap(List::stream).toList();
+    List<Open> all = new ArrayList<>();
+ open.values().forEach(all::addAll);
+ return all;
   }
 
   private static IllegalStateException closedFailure() {

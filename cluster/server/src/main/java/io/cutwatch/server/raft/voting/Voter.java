@@ -150,20 +150,25 @@ public final class Voter implements AutoCloseable {
       appendsHeard.incrementAndGet();
     }
     byte[] reply =
-        message.kind() == Frame.Kind.SNAPSHOT ? receiver.answer(message) : answers.answer(message);
-    if (message.kind() == Frame.Kind.APPEND) {
-      checkAgreement(message, AppendEntriesReplyProto.parseFrom(reply));
-    }
+        switch (message.kind()) {
+          case APPEND -> append(AppendEntriesRequestProto.parseFrom(message.body()));
+          case SNAPSHOT -> receiver.answer(message);
+          default -> answers.answer(message);
+        };
     throwIfFailed();
     return reply;
   }
 
-  /** Ratis would only refuse, for ever, a leader whose log contradicts what it has committed. */
-  private void checkAgreement(Frame append, AppendEntriesReplyProto reply) throws IOException {
-    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
-      return;
+  private byte[] append(AppendEntriesRequestProto request) throws IOException {
+    AppendEntriesReplyProto reply = answers.append(request);
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+      checkAgreement(request);
     }
-    var request = AppendEntriesRequestProto.parseFrom(append.body());
+    return reply.toByteArray();
+  }
+
+  /** Ratis would only refuse, for ever, a leader whose log contradicts what it has committed. */
+  private void checkAgreement(AppendEntriesRequestProto request) {
     TermIndexProto previous = request.getPreviousLog();
     Stream<Position> named =
         Stream.concat(
