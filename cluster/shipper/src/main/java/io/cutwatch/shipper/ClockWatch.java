@@ -113,8 +113,17 @@ final class ClockWatch {
       dial(stores);
     }
     for (TimekeeperLink link : timekeepers.links()) {
-      link.askIfDue(runs.values().stream().anyMatch(run -> !run.wasComparedBy(link)));
+      link.askIfDue(isAwaited(link));
     }
+  }
+
+  private boolean isAwaited(TimekeeperLink link) {
+    for (RunClock run : runs.values()) {
+      if (!run.wasComparedBy(link)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void dial(List<Address> stores) {

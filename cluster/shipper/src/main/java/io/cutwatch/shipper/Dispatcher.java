@@ -11,6 +11,7 @@ import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -339,7 +340,11 @@ public final class Dispatcher {
   }
 
   private List<Shipment> shipments() {
-    return intake.runs().stream().flatMap(run -> run.shipments().stream()).toList();
+    List<Shipment> all = new ArrayList<>();
+    for (RunShipping run : intake.runs()) {
+      all.addAll(run.shipments());
+    }
+    return all;
   }
 
   /** Trouble with one spool must not stop the others. Everything here is tried again later. */

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Keeps links to the stores that a host needs, and puts each stream on three that answer. */
 final class Router {
@@ -96,7 +95,11 @@ final class Router {
       return false;
     }
     lookAtMillis = now + LOOK_MILLIS;
-    return !settled || streams.stream().anyMatch(stream -> !stalledStores(stream).isEmpty());
+    boolean outdated = !settled;
+    for (StreamWriter stream : streams) {
+      outdated = outdated || !stalledStores(stream).isEmpty();
+    }
+    return outdated;
   }
 
   /** Call when members, streams or links have changed. */
@@ -213,12 +216,17 @@ final class Router {
   private Set<Address> stalledStores(StreamWriter stream) {
     long now = dispatcher.clock.millis();
     // If even the quickest was slow, the cause is this host's network or is common to all stores.
-    long quickest =
-        stream.deliveries.stream().mapToLong(each -> each.link.lastWaitMillis()).min().orElse(0);
-    return stream.deliveries.stream()
-        .filter(each -> each.waitMillis(now) > Math.max(2 * quickest, patienceMillis(each.link)))
-        .map(each -> each.link.address)
-        .collect(Collectors.toSet());
+    long quickest = Long.MAX_VALUE;
+    for (Delivery each : stream.deliveries) {
+      quickest = Math.min(quickest, each.link.lastWaitMillis());
+    }
+    Set<Address> stalled = new HashSet<>();
+    for (Delivery each : stream.deliveries) {
+      if (each.waitMillis(now) > Math.max(2 * quickest, patienceMillis(each.link))) {
+        stalled.add(each.link.address);
+      }
+    }
+    return stalled;
   }
 
   private static long patienceMillis(StoreLink link) {

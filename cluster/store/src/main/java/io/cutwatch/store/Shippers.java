@@ -22,8 +22,6 @@ final class Shippers {
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  
-
   private static final int MAX_SYNC_PATIENCE_MILLIS = 4;
 
   private final Store store;
@@ -119,11 +117,9 @@ final class Shippers {
       framesExpected = Math.min(sessions.size(), Math.max(frames, framesExpected - 1));
       frames = 0;
     }
-    boolean complete = ++frames >= framesExpected ;
+    boolean complete = ++frames >= framesExpected;
     store.flushAfter(complete ? 0 : Math.min(MAX_SYNC_PATIENCE_MILLIS, hints.tickMillis() / 5));
   }
-
-  
 
   void synced() {
     // At longer ticks, the third copy is due by the time that a shipper could be told.

@@ -30,9 +30,9 @@ final class G1Heap implements HeapSizing.Heap {
       ManagementFactory.getGarbageCollectorMXBeans();
 
   private int leastFree = flag(LEAST_FREE);
- private int mostFree = usualMostFree;
+  private int mostFree = usualMostFree;
 
-private G1Heap(MemoryPoolMXBean old) {
+  private G1Heap(MemoryPoolMXBean old) {
     this.old = old;
   }
 
@@ -86,12 +86,12 @@ private G1Heap(MemoryPoolMXBean old) {
     int most = Math.min(mostPercent, usualMostFree);
     int least = Math.min(leastPercent, most);
     if (least != leastFree || most != mostFree) {
- setFlag(LEAST_FREE, Math.min(least, mostFree));
- setFlag(MOST_FREE, most);
- setFlag(LEAST_FREE, least);
- leastFree = least;
- mostFree = most;
-}
+      setFlag(LEAST_FREE, Math.min(least, mostFree));
+      setFlag(MOST_FREE, most);
+      setFlag(LEAST_FREE, least);
+      leastFree = least;
+      mostFree = most;
+    }
   }
 
   private int flag(String name) {

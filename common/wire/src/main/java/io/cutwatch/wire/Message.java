@@ -69,8 +69,7 @@ public sealed interface Message {
 
   /**
    * How far the store's wall clock is ahead of the shipper's, plus the time that pages take to get
-   * there. It lets hosts whose clocks differ tick together, or in turns if the store adds to it. It
-   * changes no answer.
+   * there. It lets hosts whose clocks differ tick together. It changes no answer.
    */
   record Lag(long micros) implements Message {}
 

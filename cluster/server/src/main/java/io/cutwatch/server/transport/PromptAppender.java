@@ -184,7 +184,7 @@ final class PromptAppender extends LogAppenderBase {
     if (reply.getResult() != AppendResult.SUCCESS) {
       return false;
     }
-    
+
     // A heartbeat's reply proves no match: what the follower holds may not be synced.
     if (request.getEntriesCount() > 0) {
       announced = Math.max(known, Math.min(request.getLeaderCommit(), reply.getMatchIndex()));

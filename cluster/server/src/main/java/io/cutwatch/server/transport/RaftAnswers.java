@@ -32,8 +32,7 @@ public final class RaftAnswers implements Acceptor.Handler {
   @Override
   public byte[] answer(Frame frame) throws IOException {
     return switch (frame.kind()) {
-      case APPEND ->
-          append(AppendEntriesRequestProto.parseFrom(frame.body())).toByteArray();
+      case APPEND -> append(AppendEntriesRequestProto.parseFrom(frame.body())).toByteArray();
       case SNAPSHOT -> {
         var request = InstallSnapshotRequestProto.parseFrom(frame.body());
         checkLeader(request.getServerRequest(), request.getLeaderTerm());

@@ -4,8 +4,6 @@ import io.cutwatch.os.MemoryNote;
 import io.cutwatch.server.raft.log.Position;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.List;
 
 /**
  * All that a voter has promised, put in a {@link MemoryNote} before anyone hears of it. No disk can

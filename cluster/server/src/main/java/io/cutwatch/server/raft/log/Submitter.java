@@ -114,8 +114,8 @@ public final class Submitter implements AutoCloseable {
       long now = System.nanoTime();
       watching = !open.isEmpty();
       for (Open item : allOpen()) {
- ageNanos = Math.max(ageNanos, now - item.openedNanos);
-}
+        ageNanos = Math.max(ageNanos, now - item.openedNanos);
+      }
       if (watching) {
         long waitNanos = ageNanos < LATE_NANOS ? LATE_NANOS - ageNanos : LATE_NANOS;
         thread.schedule(this::lookForLateEntries, waitNanos, TimeUnit.NANOSECONDS);
@@ -200,8 +200,8 @@ public final class Submitter implements AutoCloseable {
 
   private synchronized List<Open> allOpen() {
     List<Open> all = new ArrayList<>();
- open.values().forEach(all::addAll);
- return all;
+    open.values().forEach(all::addAll);
+    return all;
   }
 
   private static IllegalStateException closedFailure() {
