@@ -7,7 +7,7 @@ the threads' own times (`/proc/*/schedstat`) were compared too.
 
 ## Compilers
 
-Nothing won, so the flags stay. In a node's window the first compiler compiles about 1,800 methods and the second 400.
+Nothing won here; [counting less](fixed-costs.md#the-compilers) did later. In a node's window the first compiler compiles about 1,800 methods and the second 400.
 
 | flags | cores | compilers | p99, ms | |
 | --- | --- | --- | --- | --- |

@@ -38,6 +38,7 @@ So the target of 50 and 200 ms is missed, and the runs differ as much as the var
 One thread was at 0.65 of a core with little history, so the further threads stay for the room that they leave, though they cost 0.15 to 0.25 cores.
 
 The best run's medians were 20 ms in the spool, about 20 to the confirmation, 27 for causes and the search, and 15 for the commit. A tick of 40 ms cannot give 50: it takes 20 ms to ship a start, and about as long again for its causes.
+That was wrong: the wait for causes came from the turns, which [are gone](fixed-costs.md#many-hosts).
 
 G1's refinement threads took 0.12 to 0.34 cores on every node, since each frame writes to a link's old objects. `-XX:-G1UseAdaptiveConcRefinement -XX:G1ConcRefinementGreenZone=2000` made that 0, with no more time in pauses.
 Later JDKs lack these flags, and they were not tried on other loads, so the launcher does not set them.

@@ -53,7 +53,9 @@ public final class StatusText {
     for (Status.Node node : nodes) {
       table.add(
           node.address(),
-          !node.up() ? "DOWN" : node.leader() ? "up, leader" : "up",
+          !node.up()
+              ? "DOWN"
+              : (node.leader() ? "up, leader" : "up") + (node.slow() ? ", slow" : ""),
           Units.bytes(node.diskUsedBytes()),
           Units.bytes(node.checkerDiskBytes()),
           Units.bytes(node.diskFreeBytes()),
