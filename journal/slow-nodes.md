@@ -22,6 +22,19 @@ A count of points decides, and not a row of slow samples: one stall of a healthy
 
 The older rule for a stalled disk stays. A leader whose disk hangs cannot commit its own mark.
 
+With the racers moving too, at a quarter of the standard load and with the data in memory:
+
+| the leader | marked after | delay: p50; p99; longest, ms |
+| --- | --- | --- |
+| is healthy | | 11; 28; 41 |
+| is 80 ms away, for 20 s | about 2.5 s | 10; 34; 133 |
+| syncs in 40 ms, for 15 s | about 2.5 s | 10; 155; 207 |
+
+**Moving the lead alone was not enough.** An earlier run, on a busy disk, had medians of 28, 68 and 145 ms. A first racer waits for its own disk before its next commit, and a racer's store is one of the two that get pages at once.
+
+With all nodes 2, 30 or 80 ms apart, or all syncing in 40 ms, none was marked and the lead stayed.
+A leader that is suddenly far also looks silent, and an early election follows. In one of two runs that moved the lead at once. In the other the old leader kept it, and the longest delay was 1.1 s.
+
 ## Voters by zone
 
 **Problem.** Seats went to whoever asked first, so one third of nine nodes held three of five votes.

@@ -86,7 +86,9 @@ final class LoopDisks implements AutoCloseable {
   }
 
   private void resizePool(String size) throws IOException {
-    run(pool, "mount -o remount,size=%s '%s'".formatted(size, pool));
+    // A node may write just after the pool's use was read, and a size below the use is refused.
+    String resize = "mount -o remount,size=%s '%s'".formatted(size, pool);
+    run(pool, "for try in 1 2 3 4 5; do " + resize + " && exit; done");
   }
 
   void fill(Path mount) throws IOException {
