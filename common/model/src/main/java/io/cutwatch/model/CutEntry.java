@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param process the name; {@code name#history} when two processes of the cut share a name
  * @param intervalIsBound the number is a lower bound, because history was trimmed before the watch
- *     was added
+ *     was added, or while its key rested
  * @param from the position of the starting event, or 0 if the part held from the start
  * @param until the first position at which the part is not known to hold
  * @param clock the vector clock at the start, without zeros; empty when the cut has only a join

@@ -3,6 +3,7 @@ package io.cutwatch.node.retention;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.Forgetting;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.ledger.Ledger;
@@ -49,6 +50,7 @@ final class Compaction {
   private final Run run;
   private final StoredBase parent;
   private final StoredBase newest;
+  private final Forgetting forgetting;
   private final long goneAfterMicros;
   private final LongSupplier wallMicros;
   private long cutMicros;
@@ -64,6 +66,7 @@ final class Compaction {
     cutMicros = nowMicros;
     parent = retention.startFor(run.watches());
     newest = retention.newest();
+    forgetting = Forgetting.after(retention.retainMillis());
     // A host that is away may have restarted its dead processes long ago.
     long patienceMillis = Math.max(LEAST_PATIENCE_MILLIS, retention.retainMillis());
     goneAfterMicros = hostsAreHeard ? 1_000 * patienceMillis : Long.MAX_VALUE;
@@ -164,7 +167,7 @@ final class Compaction {
     boolean goesBack = !needs.stream().allMatch(each -> each.spares(last));
     if (maker.advances() && (goesBack || maker.reaches(last))) {
       var draft = new Draft(ledger, run.name());
-      Set<Long> sources = maker.write(watchIds, draft::append);
+      Set<Long> sources = maker.write(watchIds, forgetting, draft::append);
       long lastWatchId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
       draft.commit(parent.number(), lastWatchId, cutMicros, sources);
     } else if (goesBack) {

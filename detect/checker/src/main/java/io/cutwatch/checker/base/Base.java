@@ -341,6 +341,16 @@ public final class Base {
             .sum();
   }
 
+  boolean hasForgotten() {
+    return contents.counts().ages().hasForgotten();
+  }
+
+  /** Whether a count may be too low, since the binding once rested. */
+  boolean mayHaveForgotten(PartShape shape, List<String> binding) {
+    return shape.mayBeForgotten()
+        && contents.counts().mayHaveForgotten(bytes, PartShape.spell(binding));
+  }
+
   /** The numbers of the history's tables of {@link Counts}, by the text of their shape. */
   Map<String, Long> tables(long history) {
     Contents.HistoryEntry entry = contents.histories().get(history);
@@ -348,7 +358,8 @@ public final class Base {
   }
 
   /** For the counts of a base that is made from this one. */
-  CountsWriter nextCounts(Output out) {
-    return new CountsWriter(contents.counts(), bytes, out);
+  CountsWriter nextCounts(Forgetting forgetting, Output out) {
+    return new CountsWriter(
+        contents.counts(), Contents.latestWall(contents.histories()), forgetting, bytes, out);
   }
 }

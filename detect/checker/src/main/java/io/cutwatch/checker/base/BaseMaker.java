@@ -92,7 +92,7 @@ public final class BaseMaker {
    * @param watchIds by key, the id of each arming of the run's watches
    * @return the numbers of the earlier bases whose bytes must be kept for as long as this one
    */
-  public Set<Long> write(Map<String, Long> watchIds, Consumer<byte[]> sink) {
+  public Set<Long> write(Map<String, Long> watchIds, Forgetting forgetting, Consumer<byte[]> sink) {
     Map<String, WatchCoverage> coverages = new TreeMap<>();
     for (Needs checker : needs) {
       checker.coverages().forEach(own -> coverages.merge(own.watch(), own, WatchCoverage::and));
@@ -103,7 +103,7 @@ public final class BaseMaker {
         (watch, own) -> conditions.put(watch, ConditionParser.parse(own.condition())));
 
     var out = new Output(sink);
-    CountsWriter writer = parent.nextCounts(out);
+    CountsWriter writer = parent.nextCounts(forgetting, out);
     var preludeMaker =
         new PreludeMaker(parent, source, List.copyOf(conditions.values()), roster, cut, writer);
 
@@ -116,7 +116,7 @@ public final class BaseMaker {
         droppedTables |= !entry.tables().keySet().containsAll(parent.tables(history).keySet());
       }
     }
-    Counts counts = writer.finish(droppedTables);
+    Counts counts = writer.finish(droppedTables, Contents.latestWall(histories));
     Map<String, Contents.WatchEntry> watches = new LinkedHashMap<>();
     watchIds.forEach(
         (watch, id) -> {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.base;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
@@ -39,7 +40,10 @@ record Contents(
   static final Contents EMPTY =
       new Contents(true, 0, false, Map.of(), true, Counts.NONE, Map.of(), Map.of());
 
-  /** From 5, preludes have records of history format 3, and what came before a restart. */
+  /**
+   * From 5, preludes have records of history format 3, and what came before a restart, and counts
+   * have ages.
+   */
   private static final int VERSION = 5;
 
   /**
@@ -62,6 +66,13 @@ record Contents(
   /** For each term, how many of the changes that make it hold are in no prelude, nor omitted. */
   record WatchEntry(long id, WatchCoverage coverage, List<Long> uncountedByTerm) {}
 
+  static long latestWall(Map<Long, HistoryEntry> histories) {
+    return histories.values().stream()
+        .mapToLong(entry -> entry.cutoff().wall())
+        .max()
+        .orElse(HistoryFormat.NO_WALL);
+  }
+
   /** The bytes that end a base which has so many before them. */
   byte[] encode(long offset) {
     Packing out = new Packing().number(VERSION).number(hiddenThrough).flag(unnamedLosses);
@@ -70,6 +81,8 @@ record Contents(
     out.flag(keepsFirstNews);
     out.number(counts.tables()).number(counts.layers().size());
     counts.layers().forEach(layer -> put(out, layer));
+    Counts.Ages ages = counts.ages();
+    out.number(ages.oldLayers()).signed(ages.youngSinceWall()).flag(ages.hasForgotten());
     out.number(histories.size());
     histories.values().forEach(history -> put(out, history));
     out.number(watches.size());
@@ -92,7 +105,7 @@ record Contents(
       untraced.put(in.number(), in.number());
     }
     boolean keepsFirstNews = version >= 4 && in.flag();
-    Counts counts = version == 1 ? Counts.NONE : counts(in, base);
+    Counts counts = version == 1 ? Counts.NONE : counts(in, base, version);
     Map<Long, FormatOneTable> formatOne = new HashMap<>();
     LongSupplier table = version == 1 ? () -> formatOneTable(in, base, formatOne) : in::number;
     Map<Long, HistoryEntry> histories = new LinkedHashMap<>();
@@ -110,7 +123,7 @@ record Contents(
       histories.forEach((id, h) -> untraced.merge(id, h.cutoff().time(), Math::max));
     }
     if (version == 1) {
-      counts = new Counts(formatOne.size(), List.of(), formatOne);
+      counts = new Counts(formatOne.size(), List.of(), Counts.Ages.ALL_YOUNG, formatOne);
     }
     return new Contents(
         version >= 3,
@@ -135,14 +148,17 @@ record Contents(
     out.number(layer.firstHistory()).number(layer.lastHistory());
   }
 
-  private static Counts counts(Unpacking in, long own) {
-    var counts = new Counts(in.number(), new ArrayList<>(), Map.of());
+  private static Counts counts(Unpacking in, long own, long version) {
+    long tables = in.number();
+    List<CountLayer> layers = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       long stored = in.number();
       long base = stored == CountLayer.OWN_BASE ? own : stored;
-      counts.layers().add(new CountLayer(base, in.number(), in.number(), in.number(), in.number()));
+      layers.add(new CountLayer(base, in.number(), in.number(), in.number(), in.number()));
     }
-    return counts;
+    var ages =
+        version < 5 ? Counts.Ages.ALL_YOUNG : new Counts.Ages(in.count(), in.signed(), in.flag());
+    return new Counts(tables, layers, ages, Map.of());
   }
 
   private static void put(Packing out, HistoryEntry entry) {

@@ -29,7 +29,7 @@ final class CountBuffer {
   private long firstHistory = Long.MAX_VALUE;
   private long lastHistory = Long.MIN_VALUE;
 
-  void add(long history, long table, String binding, long more) {
+  void add(long history, long table, byte[] binding, long more) {
     makeRoom();
     addWritten(history, CountKey.write(table, binding, keys, starts[size]), more);
   }

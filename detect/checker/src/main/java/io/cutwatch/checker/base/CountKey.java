@@ -2,6 +2,7 @@ package io.cutwatch.checker.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
@@ -16,14 +17,19 @@ final class CountKey {
 
   private CountKey() {}
 
-  /** Writes a key, and returns the index after it. */
-  static int write(long table, String binding, byte[] into, int at) {
-    int next = Packing.number(table, into, at);
-    byte[] text = binding.getBytes(UTF_8);
-    if (text.length > MAX_TEXT_BYTES) {
-      into[next++] = (byte) 0xff;
-      text = digest(text);
+  /** A binding's part of a key. */
+  static byte[] binding(String spelled) {
+    byte[] text = spelled.getBytes(UTF_8);
+    if (text.length <= MAX_TEXT_BYTES) {
+      return text;
     }
+    byte[] digest = digest(text);
+    return ByteBuffer.allocate(1 + digest.length).put((byte) 0xff).put(digest).array();
+  }
+
+  /** Writes a key, and returns the index after it. */
+  static int write(long table, byte[] text, byte[] into, int at) {
+    int next = Packing.number(table, into, at);
     System.arraycopy(text, 0, into, next, text.length);
     return next + text.length;
   }

@@ -2,6 +2,7 @@ package io.cutwatch.checker.base;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +23,10 @@ record CountLayer(long base, long at, long blocks, long firstHistory, long lastH
 
   private static final int BLOCK_BYTES = 1 << 10;
   private static final int BLOCKS_READ_AHEAD = 64;
+
+  static long bytesOf(List<CountLayer> layers) {
+    return BLOCK_BYTES * layers.stream().mapToLong(CountLayer::blocks).sum();
+  }
 
   long get(BaseBytes bytes, long history, byte[] key) {
     if (history < firstHistory || history > lastHistory) {
@@ -64,6 +69,7 @@ record CountLayer(long base, long at, long blocks, long firstHistory, long lastH
     private final BaseBytes bytes;
     private final int blocksAtOnce;
     private long nextBlock;
+    private int bindingFrom;
     private Unpacking in = new Unpacking(new byte[0]);
 
     byte[] chunk = {};
@@ -90,9 +96,14 @@ record CountLayer(long base, long at, long blocks, long firstHistory, long lastH
       from = in.position();
       to = from + length;
       table = in.number();
+      bindingFrom = in.position();
       count = in.skipTo(to).signed();
       hash = CountKey.hash(chunk, from, to);
       return true;
+    }
+
+    byte[] binding() {
+      return Arrays.copyOfRange(chunk, bindingFrom, to);
     }
 
     private boolean readChunk() {

@@ -23,10 +23,16 @@ public final class DetectionAdjuster {
    *
    * @param part its terms
    * @param number of its interval
+   * @param mayBeForgotten the base may have forgotten intervals that the number should count
    * @param joined the cut has only the join of its clocks
    */
   public CutEntry amend(
-      CutEntry entry, Set<GroundTerm> part, long number, List<CutEntry> cut, boolean joined) {
+      CutEntry entry,
+      Set<GroundTerm> part,
+      long number,
+      boolean mayBeForgotten,
+      List<CutEntry> cut,
+      boolean joined) {
     Cutoff cutoff = cutoffOf(entry);
     long from = entry.from();
     Long startMicros = entry.startMicros();
@@ -46,7 +52,7 @@ public final class DetectionAdjuster {
         entry.process(),
         entry.history(),
         Math.max(1, number), // A bound may have counted not even a forked child's birth.
-        mayBeNumberedTooLow(entry, part),
+        (mayBeForgotten && cutoff.position() > 0) || mayBeNumberedTooLow(entry, part),
         from,
         entry.until(),
         clock,

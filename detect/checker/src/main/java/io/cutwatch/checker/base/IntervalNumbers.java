@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says how many intervals the parts of one watch had in a base's cut, so that numbering goes on.
@@ -31,21 +32,38 @@ public final class IntervalNumbers {
     if (cutoff.position() == 0) {
       return fromStart;
     }
-    for (PartShape shape : PartShape.of(condition, cutoff.process())) {
+    Bound bound = bind(cutoff.process(), part, bindings);
+    if (bound == null) {
+      return fromStart + inPrelude(history, part);
+    }
+    boolean whole =
+        counted || (base.hasWholeCounts() && base.tables(history).containsKey(bound.shape.text()));
+    return fromStart
+        + base.count(history, bound.shape, bound.keys)
+        + (whole ? 0 : inPrelude(history, part));
+  }
+
+  /** Whether {@link #startedInCut} may be too low, since the part's keys once rested. */
+  public boolean mayHaveForgotten(
+      String process, Set<GroundTerm> part, Map<String, String> bindings) {
+    Bound bound = base.hasForgotten() ? bind(process, part, bindings) : null;
+    return bound != null && base.mayHaveForgotten(bound.shape, bound.keys);
+  }
+
+  private record Bound(PartShape shape, List<String> keys) {}
+
+  private @Nullable Bound bind(String process, Set<GroundTerm> part, Map<String, String> bindings) {
+    for (PartShape shape : PartShape.of(condition, process)) {
       if (!bindings.keySet().containsAll(shape.variables())) {
         continue;
       }
       List<String> keys =
           shape.variables().stream().map(key -> Objects.requireNonNull(bindings.get(key))).toList();
       if (part.equals(ground(shape, keys))) {
-        boolean whole =
-            counted || (base.hasWholeCounts() && base.tables(history).containsKey(shape.text()));
-        return fromStart
-            + base.count(history, shape, keys)
-            + (whole ? 0 : inPrelude(history, part));
+        return new Bound(shape, keys);
       }
     }
-    return fromStart + inPrelude(history, part);
+    return null;
   }
 
   private static Set<GroundTerm> ground(PartShape shape, List<String> keys) {

@@ -35,9 +35,18 @@ public final class MemoryBase {
 
   /** The same, where later bases than this one have taken some numbers. */
   public MemoryBase next(long nextNumber, BaseMaker maker, Map<String, Long> watchIds) {
+    return next(nextNumber, maker, watchIds, Forgetting.NEVER);
+  }
+
+  public MemoryBase next(BaseMaker maker, Map<String, Long> watchIds, Forgetting forgetting) {
+    return next(number + 1, maker, watchIds, forgetting);
+  }
+
+  private MemoryBase next(
+      long nextNumber, BaseMaker maker, Map<String, Long> watchIds, Forgetting forgetting) {
     var out = new ByteArrayOutputStream();
     Map<Long, byte[]> sources = new HashMap<>(stored);
-    sources.keySet().retainAll(maker.write(watchIds, out::writeBytes));
+    sources.keySet().retainAll(maker.write(watchIds, forgetting, out::writeBytes));
     return new MemoryBase(nextNumber, sources, out.toByteArray());
   }
 

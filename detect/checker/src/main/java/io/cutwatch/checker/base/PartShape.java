@@ -126,6 +126,11 @@ final class PartShape {
     return slots.size() == 1 && !only.negated && (only.variable >= 0 || !only.flag.keyed());
   }
 
+  /** Whether it has a count for each binding alone, so that without that its numbers are lower. */
+  boolean mayBeForgotten() {
+    return !variables.isEmpty() && unbound == 0;
+  }
+
   boolean isUnbound(int variable) {
     return ((unbound >> variable) & 1) != 0;
   }

@@ -16,6 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -139,13 +140,18 @@ final class PreludeMaker {
       }
       numbers = new HashMap<>(parent.tables(history));
       numbers.keySet().retainAll(shapes.keySet());
-      numbers.values().forEach(table -> counts.keep(history, table));
+      numbers.forEach(
+          (text, table) ->
+              counts.keep(
+                  history, table, Objects.requireNonNull(shapes.get(text)).mayBeForgotten()));
     }
 
     @Override
     public void add(PartShape shape, List<String> binding, long more) {
       if (!inPrelude) {
         counts.add(history, tableOf(shape), PartShape.spell(binding), more);
+      } else if (shape.mayBeForgotten()) {
+        counts.stillHeld(binding);
       }
     }
 
@@ -153,6 +159,8 @@ final class PreludeMaker {
     public void addOne(PartShape shape, long key) {
       if (!inPrelude) {
         counts.addOne(history, tableOf(shape), key);
+      } else {
+        IntervalCounter.Totals.super.addOne(shape, key);
       }
     }
 
@@ -162,7 +170,10 @@ final class PreludeMaker {
 
     private long tableOf(PartShape shape) {
       return byShape.computeIfAbsent(
-          shape, first -> numbers.computeIfAbsent(shape.text(), absent -> counts.newTable()));
+          shape,
+          first ->
+              numbers.computeIfAbsent(
+                  shape.text(), absent -> counts.newTable(shape.mayBeForgotten())));
     }
   }
 

@@ -55,13 +55,18 @@ class CountsTest {
   void moreKeysThanTheBufferHoldsAreAllFoundAndSoAreLongOnes() {
     var stored = new ByteArrayOutputStream();
     var writer =
-        new CountsWriter(Counts.NONE, (base, at, n) -> new byte[0], new Output(stored::writeBytes));
-    long table = writer.newTable();
+        new CountsWriter(
+            Counts.NONE,
+            0,
+            Forgetting.NEVER,
+            (base, at, n) -> new byte[0],
+            new Output(stored::writeBytes));
+    long table = writer.newTable(true);
     String prefix = "k".repeat(500);
     for (int key = 0; key < 600_000; key++) {
       writer.add(1, table, key % 1_000 == 0 ? prefix + key : "k" + key, key + 1);
     }
-    Counts counts = writer.finish(false);
+    Counts counts = writer.finish(false, 0);
     byte[] all = stored.toByteArray();
     BaseBytes bytes = (base, at, n) -> Arrays.copyOfRange(all, (int) at, (int) at + n);
 

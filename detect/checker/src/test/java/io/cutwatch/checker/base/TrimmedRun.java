@@ -12,15 +12,21 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Two processes under a watch for two holders of a lock. Nothing before the base can be read. */
 final class TrimmedRun implements Findings {
   /** By key, the numbers of the intervals that clashed. */
   final Map<String, List<Long>> clashes = new HashMap<>();
 
+  /** The keys of those whose numbers are marked as bounds. */
+  final Set<String> bounds = new HashSet<>();
+
   MemoryBase stored;
+  Forgetting forgetting = Forgetting.NEVER;
   private List<byte[]> histories = List.of();
   private long nowNanos;
 
@@ -49,7 +55,7 @@ final class TrimmedRun implements Findings {
       needs = survey.step();
     }
     var maker = new BaseMaker(stored.base(), this::read, lengths(), RunFacts.NONE, List.of(needs));
-    stored = stored.next(maker, Map.of("clash", 0L));
+    stored = stored.next(maker, Map.of("clash", 0L), forgetting);
     lengths()
         .forEach(
             (id, length) -> assertThat(length - stored.base().cutoff(id).offset()).isLessThan(500));
@@ -71,6 +77,9 @@ final class TrimmedRun implements Findings {
 
   @Override
   public void detected(Detection detection) {
+    if (detection.cut().stream().anyMatch(CutEntry::intervalIsBound)) {
+      bounds.add(detection.bindings().get("k"));
+    }
     clashes.put(
         detection.bindings().get("k"), detection.cut().stream().map(CutEntry::interval).toList());
   }

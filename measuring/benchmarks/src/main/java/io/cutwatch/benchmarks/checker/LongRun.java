@@ -6,6 +6,7 @@ import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.Forgetting;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
@@ -107,7 +108,7 @@ public final class LongRun implements Findings {
       while (run.shipments < period * Long.parseLong(args[2])) {
         run.ship();
         if (betweenBases > 0 && run.hasJustPassed(betweenBases)) {
-          run.trim();
+          run.trim(Forgetting.after(60_000 * Long.parseLong(args[3])));
         }
         if (run.hasJustPassed(period)) {
           run.print(run.shipments / perMinute, period);
@@ -193,7 +194,7 @@ public final class LongRun implements Findings {
    * All that a node does on other threads for a base, and the survey and the change of bases, which
    * are pauses.
    */
-  private void trim() throws IOException {
+  private void trim(Forgetting forgetting) throws IOException {
     long began = cpuNanos();
     NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
     Needs needs = null;
@@ -209,7 +210,10 @@ public final class LongRun implements Findings {
     recording.watches().keySet().forEach(name -> ids.put(name, 0L));
     MemoryBase parent = bases.getLast();
     bases.add(
-        parent.next(new BaseMaker(parent.base(), this::read, lengths, facts, List.of(needs)), ids));
+        parent.next(
+            new BaseMaker(parent.base(), this::read, lengths, facts, List.of(needs)),
+            ids,
+            forgetting));
     baseBytesWritten += bases.getLast().ownBytes();
     if (bases.size() > BASES_KEPT) {
       bases.remove();

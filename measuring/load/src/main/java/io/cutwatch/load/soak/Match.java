@@ -39,6 +39,21 @@ record Match(String watch, Map<String, String> bindings, Map<String, Long> inter
     return new Match(plant.watch(), plant.bindings(), intervals);
   }
 
+  Match unnumbered() {
+    return new Match(watch, bindings, Map.of());
+  }
+
+  /** Whether the detection has these intervals' numbers, or lower ones that it marks as bounds. */
+  boolean isBoundedBy(Detection detection) {
+    return detection.cut().size() == intervals.size()
+        && detection.cut().stream().allMatch(this::isBoundedBy);
+  }
+
+  private boolean isBoundedBy(CutEntry entry) {
+    long number = intervals.getOrDefault(entry.process(), 0L);
+    return entry.intervalIsBound() ? entry.interval() <= number : entry.interval() == number;
+  }
+
   /**
    * Whether the clocks prove that no interval ended before another started. Each must cover its own
    * start, or empty clocks would prove anything.

@@ -6,6 +6,7 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.load.tidewater.Plants;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +30,8 @@ final class Scorecard {
   private final List<String> latecomers = new ArrayList<>();
   private final Map<Long, List<Mark>> halfMade = new HashMap<>();
   private final Map<Match, Long> setMicros = new HashMap<>();
+  private final Map<Match, Match> planted = new HashMap<>();
+  private final Map<Match, Detection> earlyBounds = new HashMap<>();
   private final Map<Match, Long> reportedMicros = new HashMap<>();
   private final Set<Match> unreported = new HashSet<>();
   private final List<Delay> delays = new ArrayList<>();
@@ -61,7 +64,13 @@ final class Scorecard {
     Match match = Match.of(plant);
     setMicros.put(match, plant.marks().stream().mapToLong(Mark::micros).max().orElseThrow());
     unreported.add(match);
+    planted.put(match.unnumbered(), match);
     timeIfReported(match);
+    Detection early = earlyBounds.remove(match.unnumbered());
+    if (early != null && match.isBoundedBy(early) && !match.equals(Match.of(early))) {
+      reportedMicros.put(match, reportedMicros.remove(Match.of(early)));
+      timeIfReported(match);
+    }
   }
 
   /** A report may come before the record of its plant, or after. */
@@ -82,8 +91,8 @@ final class Scorecard {
   /** A detection has reached the subscriber. */
   synchronized void reported(Reported reported, long micros) {
     Detection detection = reported.detection();
-    Match match = Match.of(detection);
-    bySequence.put(reported.sequence(), match);
+    bySequence.put(reported.sequence(), Match.of(detection));
+    Match match = withTrueNumbers(detection);
     if (!Match.isProved(detection) || detection.cut().size() != match.intervals().size()) {
       falseAlarms += mistake(() -> "no valid proof: " + detection);
     } else if (reportedMicros.putIfAbsent(match, micros) != null) {
@@ -91,6 +100,16 @@ final class Scorecard {
     } else {
       timeIfReported(match);
     }
+  }
+
+  /** Under a retention, the numbers of a key that has rested may be marked as lower bounds. */
+  private Match withTrueNumbers(Detection detection) {
+    Match claimed = Match.of(detection);
+    Match plant = planted.get(claimed.unnumbered());
+    if (plant == null && detection.cut().stream().anyMatch(CutEntry::intervalIsBound)) {
+      earlyBounds.put(claimed.unnumbered(), detection);
+    }
+    return plant != null && plant.isBoundedBy(detection) ? plant : claimed;
   }
 
   /** Whether no plant is half made, and each has been reported. */

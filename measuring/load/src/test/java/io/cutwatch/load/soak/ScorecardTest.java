@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A soak is worth only as much as its ability to fail. */
 class ScorecardTest {
@@ -66,6 +68,49 @@ class ScorecardTest {
     assertThat(List.of(answers.planted(), answers.missed(), answers.falseAlarms()))
         .containsExactly(1L, missed, falseAlarms);
     assertThat(answers.allRight()).isEqualTo(missed + falseAlarms == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 2, 0", "false, 2, 0", "true, 4, 1", "false, 4, 1"})
+  void aMarkedBoundMayBeLowerButNotHigher(boolean comesFirst, long bound, long mistakes) {
+    card.reported(right(1), 5_000);
+    Detection exact = report(2, "18", 3, Map.of("x", 19L, "y", 10L)).detection();
+    var x =
+        new CutEntry(
+            "x",
+            "h",
+            bound,
+            true,
+            10,
+            20,
+            Map.of("x", 10L),
+            false,
+            false,
+            false,
+            null,
+            null,
+            null,
+            0);
+    var bounded =
+        new Reported(
+            2,
+            new Detection(
+                exact.watch(),
+                "j",
+                exact.bindings(),
+                List.of(exact.cut().get(0), x),
+                null,
+                null,
+                List.of()));
+    if (comesFirst) {
+      card.reported(bounded, 8_000);
+    }
+    card.record(List.of(new Mark(18, "x", 3, 2_000), new Mark(18, "y", 5, 6_000)));
+    if (!comesFirst) {
+      card.reported(bounded, 8_000);
+    }
+    Answers answers = finish();
+    assertThat(List.of(answers.missed(), answers.falseAlarms())).containsOnly(mistakes);
   }
 
   @Test

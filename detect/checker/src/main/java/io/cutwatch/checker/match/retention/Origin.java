@@ -257,7 +257,10 @@ public final class Origin {
               ? numbers.startedInCut(history, part, found.bindings())
                   - unborn.getOrDefault(entry.history(), 0L)
               : 0;
-      cut.add(adjuster.amend(entry, part, before + entry.interval(), found.cut(), join != null));
+      boolean forgotten = numbers.mayHaveForgotten(entry.process(), part, found.bindings());
+      cut.add(
+          adjuster.amend(
+              entry, part, before + entry.interval(), forgotten, found.cut(), join != null));
     }
     List<Gap> gaps = new ArrayList<>(found.afterGaps());
     // What was trimmed before the watch was added may hold no match, and still lowers the numbers.
