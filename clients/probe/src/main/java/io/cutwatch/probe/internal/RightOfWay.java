@@ -15,9 +15,9 @@ final class RightOfWay {
   static final long NO_TICKET = 0;
 
   /** Longer than the time between the calls of a burst. */
-  private static final int SPINS_BETWEEN_LOOKS = 20;
+  private static final int SPINS_BETWEEN_LOOKS = 30;
 
-  private static final int LOOKS_AT_ONE_BURST = 12;
+  private static final int LOOKS_AT_ONE_BURST = 8;
   private static final int MEAN_SPINS_FURTHER_BACK = 100;
 
   /**
