@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.base.BaseMaker;
+import io.cutwatch.checker.base.Forgetting;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.ledger.Ledger;
@@ -455,7 +456,7 @@ class ResumptionTest {
             List.of(survey.join().needs()));
     takeTurns(1);
     var bytes = new ByteArrayOutputStream();
-    var sources = maker.write(survey.join().watchIds(), bytes::writeBytes);
+    var sources = maker.write(survey.join().watchIds(), Forgetting.NEVER, bytes::writeBytes);
     submit(new Command.PutBasePiece("r", parent + 1, 0, bytes.toByteArray()));
     submit(
         new Command.CommitBase(

@@ -50,8 +50,8 @@ final class PreludeMaker {
     this.counts = counts;
     this.parent = parent;
     this.source = source;
-    this.conditions = conditions;
-    countedBefore = conditions.stream().filter(parent::hasCounted).toList();
+    this.conditions = oneForEachListOfTerms(conditions.stream());
+    countedBefore = oneForEachListOfTerms(conditions.stream().filter(parent::hasCounted));
     List<Term> terms = conditions.stream().flatMap(each -> each.terms().stream()).toList();
     for (Condition condition : conditions) {
       Map<Term, long[]> own = uncounted.computeIfAbsent(condition, first -> new HashMap<>());
@@ -62,6 +62,12 @@ final class PreludeMaker {
     wanted =
         new Prelude.Wanted(
             flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), cut.silent());
+  }
+
+  /** Parts follow from the terms alone, and hundreds of watches may have the same. */
+  private static List<Condition> oneForEachListOfTerms(Stream<Condition> conditions) {
+    Set<List<Term>> seen = new HashSet<>();
+    return conditions.filter(condition -> seen.add(condition.terms())).toList();
   }
 
   private static Set<FlagKind> flagsOf(Stream<Term> terms) {
