@@ -428,8 +428,7 @@ public final class Checker {
    *     so long
    */
   public NeedsSurvey survey(long goneAfterMicros) {
-    return new NeedsSurvey(
-        run, bases().newest(), watches.all().map(watch -> watch.shares).toList(), goneAfterMicros);
+    return new NeedsSurvey(run, bases().newest(), watches.partsOfEach(), goneAfterMicros);
   }
 
   private RunGaps gaps() {

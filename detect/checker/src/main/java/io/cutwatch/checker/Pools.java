@@ -187,8 +187,8 @@ final class Pools {
         .allMatch(part -> part.hasPassed(trimmed));
   }
 
-  int size() {
-    return pools.size();
+  List<Pool> all() {
+    return pools;
   }
 
   /** Members must be in their pools before they are loaded, and the pools' states refer to them. */

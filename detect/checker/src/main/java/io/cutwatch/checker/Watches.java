@@ -200,9 +200,17 @@ final class Watches {
         : understudies.of(watch);
   }
 
+  /** Of each pool, and then of each watch. */
+  List<List<WatchChecker>> partsOfEach() {
+    regroup();
+    return Stream.concat(
+            pools.all().stream().map(pool -> pool.parts), all().map(watch -> watch.shares))
+        .toList();
+  }
+
   int pools() {
     regroup();
-    return pools.size();
+    return pools.all().size();
   }
 
   /**

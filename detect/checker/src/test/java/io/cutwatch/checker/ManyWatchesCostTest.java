@@ -3,12 +3,14 @@ package io.cutwatch.checker;
 import static io.cutwatch.checker.ScriptedRun.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -221,6 +223,19 @@ class ManyWatchesCostTest {
     teams.run.hasRoom = watch -> true;
     teams.run.settle();
     assertThat(teams.detected()).hasSize(1_001);
+  }
+
+  @Test
+  void membersShareTheSearchForWhatCanBeTrimmed() {
+    assertThat(effortOfASurvey(allPairs())).isLessThan(12 * effortOfASurvey(Stream.of(CLASH)));
+  }
+
+  private static long effortOfASurvey(Stream<String> watches) {
+    Checker checker = new Teams(watches).handOn(3).run.checker;
+    long before = checker.effort();
+    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
+    assertThat(Stream.generate(survey::step).limit(10_000).anyMatch(Objects::nonNull)).isTrue();
+    return checker.effort() - before;
   }
 
   @Test

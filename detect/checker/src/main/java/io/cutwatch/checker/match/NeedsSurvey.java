@@ -16,8 +16,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,7 @@ public final class NeedsSurvey {
   /** Of the watch at the head of the queue, while its searches go on. */
   private @Nullable TrimBounds searching;
 
+  private @Nullable List<String> quiet;
   private int tries;
 
   /**
@@ -64,7 +67,14 @@ public final class NeedsSurvey {
     this.newest = newest;
     this.run = run;
     this.goneAfterMicros = goneAfterMicros;
-    unasked = new ArrayDeque<>(watches);
+    // The searches of wide watches serve narrow ones too, and a pool is asked only for that.
+    unasked = new ArrayDeque<>();
+    watches.stream()
+        .collect(
+            Collectors.groupingBy(
+                parts -> -parts.get(0).width(), TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(unasked::addAll);
     run.opened().forEach(timeline -> through.put(timeline.history(), timeline.known()));
   }
 
@@ -84,7 +94,11 @@ public final class NeedsSurvey {
     if (bounds == null) {
       searching = ask(watch, parts);
     } else if (!watch.search(bounds, SLICE_EFFORT)) {
-      conclude(watch, bounds);
+      if (!watch.isPool()) {
+        conclude(watch, bounds);
+      }
+      unasked.remove();
+      searching = null;
     }
     return null;
   }
@@ -97,7 +111,11 @@ public final class NeedsSurvey {
     Base base = watch.origin().base();
     boolean ready = bases.contains(base) || hasRead(base);
     WatchCoverage coverage =
-        ready ? watch.need(parts, bounds, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
+        ready ? watch.need(parts, quiet(), bounds, tries == 0 ? SLICE_EFFORT : RETRY_EFFORT) : null;
+    if (coverage != null && watch.isPool()) {
+      tries = 0;
+      return bounds;
+    }
     if (coverage != null) {
       coverages.put(watch.assignment().key(), coverage);
       bases.add(base);
@@ -110,13 +128,22 @@ public final class NeedsSurvey {
     return bounds;
   }
 
+  private List<String> quiet() {
+    List<String> roster = run.facts().roster();
+    if (quiet == null && roster != null) {
+      quiet =
+          roster.stream()
+              .filter(name -> run.named(name).stream().allMatch(p -> p.known() == 0))
+              .toList();
+    }
+    return Objects.requireNonNullElse(quiet, List.of());
+  }
+
   private void conclude(WatchChecker watch, TrimBounds bounds) {
     through.replaceAll((history, time) -> Math.min(time, sparedBy(watch, bounds, history)));
     if (bounds.oldestHold() != null) {
       holds.add(bounds.oldestHold());
     }
-    unasked.remove();
-    searching = null;
   }
 
   /** No watch needs what is in its base's cut, even if its cursors have yet to leave that. */

@@ -332,6 +332,17 @@ public final class WatchChecker {
         && keyCounts.hasPassed(base);
   }
 
+  boolean isPool() {
+    return members != null;
+  }
+
+  /** At most how many processes it is about. */
+  int width() {
+    return isPool()
+        ? run.all().size()
+        : condition.processesAmong(run.rosterIndex(), run.all().size());
+  }
+
   Origin origin() {
     return origin;
   }
@@ -460,12 +471,16 @@ public final class WatchChecker {
    * Says what a watch still needs, and returns where it stands; or null if it cannot say just now.
    *
    * @param parts all of the watch's, this one included
+   * @param quiet at least the roster's processes that have yet to do anything
    */
-  @Nullable WatchCoverage need(List<WatchChecker> parts, TrimBounds bounds, long allowedEffort) {
+  @Nullable WatchCoverage need(
+      List<WatchChecker> parts, List<String> quiet, TrimBounds bounds, long allowedEffort) {
     if (closed) {
       return null;
     }
-    String awaited = recast().waitingFor().isEmpty() ? origin.awaited() : recast().waitingFor();
+    boolean mayAwait =
+        recast().waitingFor().isEmpty() && quiet.stream().anyMatch(origin.participants()::admits);
+    String awaited = mayAwait ? origin.awaited() : recast().waitingFor();
     if (!parts.stream().allMatch(part -> part.keep(awaited, bounds, allowedEffort))) {
       return null;
     }

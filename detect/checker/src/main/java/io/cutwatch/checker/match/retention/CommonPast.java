@@ -12,10 +12,14 @@ import io.cutwatch.checker.match.pattern.Pattern;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class CommonPast {
   private static final int MAX_TURNS = 256;
   private static final int MAX_EVENTS_PASSED = 10_000;
-  private static final int UNKNOWN_PART = 4;
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -42,10 +45,16 @@ public final class CommonPast {
   private final TrimBounds bounds;
   private final Cone past;
   private final List<Timeline> parties;
-  private final List<Timeline> sources;
+  private final Set<Timeline> sources;
 
-  /** Of a pivot that is no source: the parties that it has yet to be shown to have heard of. */
-  private final Queue<Timeline> unmetParties = new ArrayDeque<>();
+  /** By party, a time that all sources follow. */
+  private final Map<Timeline, Long> reached = new HashMap<>();
+
+  /** The parties of which that has less than half of what others have heard since the floor. */
+  private final Set<Timeline> littleKnown = new HashSet<>();
+
+  /** An earlier search whose answers serve this one too. */
+  private @Nullable CommonPast wider;
 
   /** By party, the time up to which its starts could bring no further match. */
   private final Map<Timeline, Long> seenThrough = new HashMap<>();
@@ -58,14 +67,12 @@ public final class CommonPast {
   private long startWall;
   private int turns;
 
-  /** Watches that give the same {@code pool} first try one pivot, whose searches they share. */
   public CommonPast(
       WatchContext watch,
       Pattern pattern,
       BitSet flags,
       ToLongFunction<Timeline> seen,
-      TrimBounds bounds,
-      @Nullable Object pool) {
+      TrimBounds bounds) {
     this.watch = watch;
     this.pattern = pattern;
     this.flags = flags;
@@ -82,24 +89,28 @@ public final class CommonPast {
         possibleSources().stream()
             .filter(p -> !participants.isSolo() && (!bounds.isGone(p) || seen(p) < p.known()))
             .filter(this::mayStartInTime)
-            .toList();
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     unaskedSources = new ArrayDeque<>();
     if (!sources.isEmpty()) {
-      Timeline own = bounds.pivots().among(sources, run.frontier());
-      beginAt(pool == null ? own : bounds.pivots().ofPool(pool, own));
+      pivot = bounds.pivots().among(sources, run.frontier());
+      slowest = pivot;
+      point = seen(pivot);
       startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
       unlimitedParties.addAll(parties);
+      wider = bounds.pivots().searches().stream().filter(this::canGoBy).findFirst().orElse(null);
+      unaskedSources.addAll(wider == null ? sources : List.of());
     }
   }
 
-  private void beginAt(Timeline chosen) {
-    pivot = chosen;
-    slowest = sources.contains(chosen) ? chosen : sources.get(0);
-    point = sources.contains(chosen) ? seen(chosen) : chosen.known();
-    turns = 0;
-    unaskedSources.addAll(sources);
-    unmetParties.clear();
-    unmetParties.addAll(sources.contains(chosen) ? List.of() : parties);
+  private boolean canGoBy(CommonPast earlier) {
+    return earlier.watch.origin().base().number() == watch.origin().base().number()
+        && sources.stream().allMatch(p -> earlier.sources.contains(p) && earlier.seen(p) <= seen(p))
+        && parties.stream()
+            .allMatch(p -> earlier.reached.containsKey(p) && !earlier.littleKnown.contains(p));
+  }
+
+  int width() {
+    return sources.size();
   }
 
   /** Does a little, and returns whether there is more to do. */
@@ -109,27 +120,19 @@ public final class CommonPast {
     }
     if (!unaskedSources.isEmpty()) {
       askNextSource(pivot);
-    } else if (turns < MAX_TURNS) {
+    } else if (wider == null && turns < MAX_TURNS) {
       // Completing the cone would decode every history back to a summary, to gain a few records.
       turns = past.explore(found -> {}) ? turns + 1 : MAX_TURNS;
-    } else if (!unmetParties.isEmpty()) {
-      if (!isWellKnown(unmetParties.remove())) {
-        beginAt(bounds.pivots().among(sources, run.frontier()));
-      }
     } else if (!unlimitedParties.isEmpty()) {
       limit(unlimitedParties.remove());
     } else {
       bounds.keepSignsOfLife(parties, watch.limits());
+      if (wider == null) {
+        bounds.pivots().remember(this);
+      }
       return false;
     }
     return true;
-  }
-
-  /** Whether the past has nearly all that an own pivot could show of the party. */
-  private boolean isWellKnown(Timeline party) {
-    long floor = watch.origin().floor(party);
-    long most = Math.min(seen(party), run.frontier().lastHeard(party.number()));
-    return most <= floor || past.reaches(party, most - (most - floor) / UNKNOWN_PART);
   }
 
   private void askNextSource(Timeline chosen) {
@@ -148,9 +151,17 @@ public final class CommonPast {
   }
 
   private void limit(Timeline party) {
-    past.reaches(party, watch.origin().floor(party) + 1);
-    long dead = Math.max(past.reached(party), lastTooEarly(party));
-    bounds.keepFor(slowest, party, beforeNextChange(party, dead));
+    long floor = watch.origin().floor(party);
+    if (wider == null) {
+      long known = Pivots.lateTimeIn(past, party, floor, point);
+      reached.put(party, past.reached(party));
+      long most = Math.min(seen(party), run.frontier().lastHeard(party.number()));
+      if (most > floor && 2 * known <= floor + most) {
+        littleKnown.add(party);
+      }
+    }
+    long common = requireNonNull((wider == null ? reached : wider.reached).get(party));
+    bounds.keepFor(slowest, party, beforeNextChange(party, Math.max(common, lastTooEarly(party))));
   }
 
   private long seen(Timeline party) {

@@ -85,7 +85,7 @@ public final class DormantMatcher implements Matcher {
       bounds.searchLater(
           pattern.atoms(),
           Timeline::known,
-          seen -> new CommonPast(watch, pattern, flags, seen, bounds, null));
+          seen -> new CommonPast(watch, pattern, flags, seen, bounds));
     }
     return !woken;
   }

@@ -3,6 +3,9 @@ package io.cutwatch.checker.match.retention;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Timeline;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,20 +17,35 @@ import java.util.Map;
  * survey's watches mostly have the same processes, so each search serves them all.
  */
 public final class Pivots {
+  private static final int SEARCHES_KEPT = 8;
+  private static final int RECENT_PART = 8;
+
+  /** A search from fewer sources is cheap to repeat, and a watch's own may free more. */
+  private static final int LEAST_WIDTH = 4;
+
   /** By the time {@code asked}, a process had heard of the pivot's time {@code heard}. */
   private record Answer(long asked, long heard) {}
 
   private final Map<Timeline, Map<Timeline, Answer>> answers = new LinkedHashMap<>();
 
-  private final Map<Object, Timeline> byPool = new HashMap<>();
+  private final List<CommonPast> searches = new ArrayList<>();
 
-  /** That of the first of the pool's members to ask. */
-  Timeline ofPool(Object pool, Timeline own) {
-    return byPool.computeIfAbsent(pool, first -> own);
+  /** The widest of those that have ended. */
+  List<CommonPast> searches() {
+    return searches;
+  }
+
+  void remember(CommonPast ended) {
+    if (ended.width() >= LEAST_WIDTH) {
+      searches.add(ended);
+    }
+    if (searches.size() > SEARCHES_KEPT) {
+      searches.remove(Collections.min(searches, Comparator.comparingInt(CommonPast::width)));
+    }
   }
 
   /** One of these processes: an earlier pivot, or else the one that was heard of last. */
-  Timeline among(List<Timeline> sources, Frontier frontier) {
+  Timeline among(Collection<Timeline> sources, Frontier frontier) {
     return sources.stream()
         .max(
             Comparator.<Timeline, Boolean>comparing(answers::containsKey)
@@ -42,9 +60,20 @@ public final class Pivots {
     if (answer == null || answer.asked > time || answer.heard <= floor) {
       spare.clear();
       spare.add(source, time);
-      answer = new Answer(time, spare.reaches(pivot, floor + 1) ? spare.reached(pivot) : 0);
+      answer = new Answer(time, lateTimeIn(spare, pivot, floor, time));
       known.put(source, answer);
     }
     return answer.heard;
+  }
+
+  /**
+   * A time of the process, after its floor, that is in the cone of a point at the other time; or 0.
+   * A search stops at the first that will do, which may be a summary's old one, so it aims high.
+   */
+  static long lateTimeIn(Cone past, Timeline process, long floor, long time) {
+    boolean found =
+        past.reaches(process, Math.max(floor + 1, time - (time - floor) / RECENT_PART))
+            || past.reaches(process, floor + 1);
+    return found ? past.reached(process) : 0;
   }
 }

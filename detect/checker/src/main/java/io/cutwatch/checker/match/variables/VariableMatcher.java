@@ -413,9 +413,7 @@ public final class VariableMatcher implements Matcher {
     ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? pending.need(bounds) : null;
     if (decidedThrough != null) {
       bounds.searchLater(
-          own.atoms(),
-          decidedThrough,
-          seen -> new CommonPast(owner, own, flags, seen, bounds, pooled));
+          own.atoms(), decidedThrough, seen -> new CommonPast(owner, own, flags, seen, bounds));
     }
     return decidedThrough != null;
   }
