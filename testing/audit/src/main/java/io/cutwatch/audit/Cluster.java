@@ -6,17 +6,19 @@ import io.cutwatch.launch.Launcher;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The nodes under test, and the requests and commands that the audit sends them. */
 final class Cluster {
-  private static final int SPARES = 2;
+  private static final int SPARES = 3;
 
   private final Path directory;
   private final int founders;
@@ -28,9 +30,9 @@ final class Cluster {
   private final List<Server> members;
 
   /** The credential's options are empty for plain links. */
-  Cluster(Path directory, int founders, Http http, Recorder recorder, List<String> credential) {
+  Cluster(Path directory, Shape shape, Http http, Recorder recorder, List<String> credential) {
     this.directory = directory;
-    this.founders = founders;
+    founders = shape.founders();
     this.http = http;
     this.recorder = recorder;
     run = Stage.RUN;
@@ -41,9 +43,12 @@ final class Cluster {
       List<String> arguments = new ArrayList<>(List.of("node", "--dir", data.toString()));
       arguments.addAll(List.of("--listen", address.toString()));
       arguments.addAll(credential);
+      if (shape.zones() > 0) {
+        arguments.addAll(List.of("--zone", "zone-" + all.size() % shape.zones()));
+      }
       all.add(new Server(address.toString(), data, arguments));
     }
-    members = new ArrayList<>(all.subList(0, founders));
+    members = new CopyOnWriteArrayList<>(all.subList(0, founders));
   }
 
   /** The same nodes, asked about another run. */
@@ -81,20 +86,38 @@ final class Cluster {
     node.start(how, "--peers", addresses());
   }
 
+  /** Starts a member that is down, with its disk or with a new one. */
+  void revive(Server node) throws IOException {
+    start(node, Files.exists(node.directory()) ? "--restart" : "--join");
+  }
+
   void join(int spare) throws Exception {
+    beginJoin(spare);
+    awaitHealth();
+  }
+
+  void beginJoin(int spare) throws IOException {
     Server node = all.get(founders + spare);
     start(node, "--join");
     members.add(node);
     recorder.follow(node);
-    awaitHealth();
   }
 
   void leave(Server node) throws Exception {
-    members.remove(node);
-    if (command("cluster", "leave", node.name()) != 0) {
+    if (!askToLeave(node)) {
       throw new AssertionError(node.name() + " could not leave");
     }
     awaitCopies();
+  }
+
+  /** Whether the command said that the node has left. */
+  boolean askToLeave(Server node) throws Exception {
+    members.remove(node);
+    boolean left = command("cluster", "leave", node.name()) == 0;
+    if (!left) {
+      members.add(node);
+    }
+    return left;
   }
 
   Server leader() throws Exception {
@@ -109,6 +132,23 @@ final class Cluster {
   /** The members that check the run, or a share of it. */
   List<Server> checkers() throws Exception {
     return membersThat(status(), node -> !node.findValues("part").isEmpty());
+  }
+
+  Layout layout() throws Exception {
+    return new Layout(status(), all);
+  }
+
+  /** Returns the first layout of which the condition holds. */
+  Layout awaitLayout(String what, Predicate<Layout> condition) throws Exception {
+    List<Layout> found = new ArrayList<>();
+    await(
+        what,
+        "status",
+        status -> {
+          var layout = new Layout(status, all);
+          return condition.test(layout) && found.add(layout);
+        });
+    return found.get(0);
   }
 
   private List<Server> membersThat(JsonNode status, Predicate<JsonNode> condition) {

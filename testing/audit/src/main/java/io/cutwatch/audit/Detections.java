@@ -203,7 +203,7 @@ final class Detections {
           Math.max(starts(match).getMax(), requireNonNullElse(answer.watch().sinceMicros(), 0L));
       long delayMicros = arrivedMicros - began - requireNonNullElse(answer.watch().forMicros(), 0L);
       delaysMicros.add(delayMicros);
-      if (delayMicros > Judge.DELAY_P99_MICROS) {
+      if (delayMicros > expected.longestDelayMicros) {
         lateSeconds.merge(Instant.ofEpochSecond(arrivedMicros / 1_000_000), 1, Integer::sum);
       }
     }

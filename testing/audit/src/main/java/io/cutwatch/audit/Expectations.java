@@ -43,6 +43,9 @@ final class Expectations {
    */
   record Plants(BitSet keys, IntUnaryOperator interval) {}
 
+  /** Of a match that nothing excuses. Only the loss of several nodes at once allows more. */
+  long longestDelayMicros = 1_000_000;
+
   /** Matches in these may come late. */
   final List<Stretch> delayed = new ArrayList<>();
 

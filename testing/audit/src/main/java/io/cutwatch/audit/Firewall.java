@@ -3,7 +3,7 @@ package io.cutwatch.audit;
 import java.io.IOException;
 
 /**
- * Drops a server's packets, in the audit's own network namespace. The recorder's packets always
+ * Drops or diverts a server's packets, in the audit's own network namespace. The recorder's packets always
  * pass, so that it hears whatever a cut-off node has to say.
  */
 final class Firewall {
@@ -30,6 +30,16 @@ final class Firewall {
     drop(server, "meta skgid " + server.group());
   }
 
+  /** The server's calls to the node go to the same ports of another loopback address. */
+  static void divertCalls(Server from, Server to, String address) throws IOException, InterruptedException {
+    divert("meta skgid " + from.group(), to, address);
+  }
+
+  /** As {@link #divertCalls}, for all servers whose calls are not diverted yet. */
+  static void divertOtherCalls(Server to, String address) throws IOException, InterruptedException {
+    divert("meta skgid >= " + FIRST_GROUP, to, address);
+  }
+
   static void heal(Server server) throws IOException, InterruptedException {
     Shell.run("nft", "delete table ip " + table(server));
   }
@@ -44,6 +54,16 @@ final class Firewall {
         }
         """;
     Shell.run("nft", rules.formatted(table(server), match));
+  }
+
+  private static void divert(String callers, Server to, String address) throws IOException, InterruptedException {
+    String rules =
+        """
+        table ip %s {
+          chain calls { type nat hook output priority 0; %s tcp dport %s dnat to %s; }
+        }
+        """;
+    Shell.run("nft", rules.formatted(table(to), callers, ports(to), address));
   }
 
   private static String table(Server server) {

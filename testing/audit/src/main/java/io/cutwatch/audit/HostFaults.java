@@ -7,6 +7,7 @@ import io.cutwatch.audit.Expectations.Stretch;
 import io.cutwatch.os.Directories;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,6 +101,27 @@ final class HostFaults {
     stage.pass(15);
     Firewall.heal(stage.load().command());
     stage.load().excuse(Stretch.of(from, NodeFaults.caughtUpBy(from), EVERYONE));
+  }
+
+  /** One host's processes run on, but it ships nothing for 30 s. So does one of the load's. */
+  void shipLate() throws Exception {
+    stage.loadOptions.add("--shippers=3");
+    stage.begin();
+    List<ProcessHandle> shippers = new ArrayList<>(List.of(host.shipper().handle()));
+    if (stage.shape.isAtFullRate()) {
+      shippers.add(stage.load().anyShipper());
+    }
+    long from = stage.act("pause a shipper");
+    for (ProcessHandle shipper : shippers) {
+      Shell.signal(shipper, "STOP");
+    }
+    stage.pass(30);
+    for (ProcessHandle shipper : shippers) {
+      Shell.signal(shipper, "CONT");
+    }
+    Time.pass(5);
+    expected.delayed.add(Stretch.of(from, stage.act("level"), EVERYONE));
+    stage.pass(5);
   }
 
   void loseHost() throws Exception {

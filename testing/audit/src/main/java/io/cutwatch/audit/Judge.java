@@ -16,8 +16,7 @@ import java.util.List;
 
 /** Checks a finished record against every promise. */
 final class Judge {
-  static final long DELAY_P99_MICROS = 1_000_000;
-  static final long LONGEST_DELAY_MICROS = 1_000_000;
+
   private static final long CALL_P999_NANOS = 1_000_000;
 
   /** Far above the scheduler's hiccups, and far below any outage that a call could wait out. */
@@ -48,15 +47,16 @@ final class Judge {
 
     long[] delays = detections.delaysMicros();
     long[] calls = truth.callNanos();
+    String limit = expected.longestDelayMicros / 1_000_000 + " s";
     findings.require(
-        quantile(delays, 0.99) <= DELAY_P99_MICROS,
+        quantile(delays, 0.99) <= expected.longestDelayMicros,
         PROMPT,
-        "p99 is over 1 s",
+        "p99 is over " + limit,
         detections.lateSeconds());
     findings.require(
-        quantile(delays, 1) <= LONGEST_DELAY_MICROS,
+        quantile(delays, 1) <= expected.longestDelayMicros,
         NO_STALL,
-        "a delay is over 1 s",
+        "a delay is over " + limit,
         detections.lateSeconds());
     findings.require(
         quantile(calls, 0.999) <= CALL_P999_NANOS && quantile(calls, 1) <= LONGEST_CALL_NANOS,

@@ -45,7 +45,7 @@ record Life(String identity, String id, Host host, Path diary, Process process, 
   /** Stops it between two probe calls, so that the diary tells exactly what the probe was told. */
   void pause() throws Exception {
     while (true) {
-      Shell.signal(process, "STOP");
+      Shell.signal(process.toHandle(), "STOP");
       Path stat = Path.of("/proc/" + process.pid() + "/stat");
       Time.await(identity + " stops", () -> Files.readString(stat).contains(") T "));
       Time.pass(0.05);
@@ -57,7 +57,7 @@ record Life(String identity, String id, Host host, Path diary, Process process, 
   }
 
   void resume() throws IOException, InterruptedException {
-    Shell.signal(process, "CONT");
+    Shell.signal(process.toHandle(), "CONT");
   }
 
   /** Ends its diary with the time of its death, since it was alive while it was paused. */

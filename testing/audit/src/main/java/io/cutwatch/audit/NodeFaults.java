@@ -300,7 +300,7 @@ final class NodeFaults {
     }
     meanwhile.inflict();
     for (Server node : cluster.members()) {
-      cluster.start(node, Files.exists(node.directory()) ? "--restart" : "--join");
+      cluster.revive(node);
     }
     cluster.awaitReady();
     recovered(from);
@@ -313,7 +313,7 @@ final class NodeFaults {
     return now + 5_000_000 + (now - fromMicros) / 5;
   }
 
-  private void recovered(long from) throws InterruptedException {
+  void recovered(long from) throws InterruptedException {
     Time.pass((caughtUpBy(from) - Time.micros()) / 1e6);
     stage.expected.delayed.add(Stretch.of(from, stage.act("recovered"), Set.of()));
   }

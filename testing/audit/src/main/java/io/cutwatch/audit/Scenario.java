@@ -166,6 +166,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
   static final List<Scenario> ALL =
       Stream.of(
               BASIC.stream(),
+              PlacementScenarios.all(),
               replay("spread-", Shape.spread(4), REPLAYED),
               replay("spread-", Shape.spread(5), List.of("chaos")),
               replay("spread-", Shape.spread(4), List.of("long-pause", "every-copy-gone")),

@@ -100,7 +100,11 @@ final class Server {
   }
 
   void signal(String signal) throws IOException, InterruptedException {
-    Shell.signal(requireNonNull(process), signal);
+    Shell.signal(handle(), signal);
+  }
+
+  ProcessHandle handle() {
+    return requireNonNull(process).toHandle();
   }
 
   /** Sends SIGTERM, and waits for the exit. */
@@ -109,6 +113,12 @@ final class Server {
     requireNonNull(process).destroy();
     Time.await(name + " exits", () -> !isAlive());
     process = null;
+  }
+
+  /** Does not wait for the exit, so that several can die at once. {@link #kill} must follow. */
+  void beginKill() {
+    peakResidentKib = peakResidentKib();
+    handle().destroyForcibly();
   }
 
   void kill() throws InterruptedException {

@@ -21,7 +21,7 @@ final class Shell {
     return output;
   }
 
-  static void signal(Process process, String name) throws IOException, InterruptedException {
+  static void signal(ProcessHandle process, String name) throws IOException, InterruptedException {
     run("sh", "-c", "kill -" + name + " " + process.pid());
   }
 }

@@ -37,6 +37,10 @@ final class Stage {
   final List<String> roster = new ArrayList<>(NAMES);
   final List<Host> hosts = new ArrayList<>();
   final List<Companion> companions = new ArrayList<>();
+
+  /** Further options of the {@link StandardLoad}. */
+  final List<String> loadOptions = new ArrayList<>();
+
   final Path directory;
   final Shape shape;
   final String stamps;
@@ -68,9 +72,7 @@ final class Stage {
     Http http = encrypted ? Http.showing(createCredential("cluster.p12")) : new Http(null);
     recorder = new Recorder(http, run, record());
     List<String> credential = List.of("--credential", directory.resolve("cluster.p12").toString());
-    cluster =
-        new Cluster(
-            directory, shape.founders(), http, recorder, encrypted ? credential : List.of());
+    cluster = new Cluster(directory, shape, http, recorder, encrypted ? credential : List.of());
     for (int i = 0; i < NAMES.size() / 2; i++) {
       Path spool = directory.resolve("host-" + i);
       List<String> ship = new ArrayList<>(List.of("ship", "--host", "host-" + i));

@@ -48,6 +48,7 @@ final class StandardLoad {
     words.add("--seed=" + stage.random.nextInt(Integer.MAX_VALUE));
     words.add("--retain=" + shape.retainMillis() / 1000);
     words.add("--spread=" + (shape.spread() > 1 ? shape.spread() : 0));
+    words.addAll(stage.loadOptions);
     words.addAll(stage.cluster.options());
     command = new Server("load", directory, words);
     command.start();
@@ -61,6 +62,24 @@ final class StandardLoad {
   /** Its shipper and its subscriber have this server's group. */
   Server command() {
     return command;
+  }
+
+  ProcessHandle anyShipper() {
+    return command
+        .handle()
+        .descendants()
+        .filter(StandardLoad::isShipper)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The JDK gives no arguments of a command line as long as this. */
+  private static boolean isShipper(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline")).contains("\0ship\0");
+    } catch (IOException exited) {
+      return false;
+    }
   }
 
   /** Its plants in this stretch may come late, besides those that the scenario excuses. */
@@ -133,7 +152,7 @@ final class StandardLoad {
       long delay = micros(plant[1]) / 1000;
       if (excused.stream().noneMatch(stretch -> stretch.touches(Set.of(), set, set))) {
         delays.add(delay);
-        if (delay > Judge.LONGEST_DELAY_MICROS) {
+        if (delay > stage.expected.longestDelayMicros) {
           lateSeconds.merge(Instant.ofEpochSecond((set + delay) / 1_000_000), 1, Integer::sum);
         }
       }
