@@ -107,6 +107,9 @@ public final class Audit implements Callable<Integer> {
       scenario.script().play(stage);
       return new Outcome(
           stage.conclude(), stage.findings.breaches(timed), stage.expected.knownIssue);
+    } catch (AssertionError stuck) {
+      stage.cluster.saveStatuses();
+      throw stuck;
     } finally {
       stage.stopEverything();
     }

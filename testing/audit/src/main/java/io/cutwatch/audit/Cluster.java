@@ -201,6 +201,14 @@ final class Cluster {
     return ask("status");
   }
 
+  /** Beside each node's log, for whoever must find out why a scenario did not end. */
+  void saveStatuses() throws IOException {
+    for (Server node : members) {
+      String status = http.get(node, "status").map(JsonNode::toPrettyString).orElse("null");
+      Files.writeString(Path.of(node.directory() + ".status.json"), status);
+    }
+  }
+
   JsonNode ask(String path) throws Exception {
     List<JsonNode> answers = new ArrayList<>();
     await("a node answers " + path, path, answers::add);

@@ -33,7 +33,12 @@ final class Findings {
   }
 
   private static final Set<Promise> TIMED =
-      Set.of(Promise.SLOW_NODE_SPARED, Promise.CALLS_NEVER_BLOCK, Promise.FULL_RATE_HELD, Promise.PROMPT, Promise.NO_STALL);
+      Set.of(
+          Promise.SLOW_NODE_SPARED,
+          Promise.CALLS_NEVER_BLOCK,
+          Promise.FULL_RATE_HELD,
+          Promise.PROMPT,
+          Promise.NO_STALL);
 
   private final Map<Promise, String> firsts = new EnumMap<>(Promise.class);
   private final Map<Promise, Integer> counts = new EnumMap<>(Promise.class);

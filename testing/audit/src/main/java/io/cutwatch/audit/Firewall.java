@@ -3,8 +3,8 @@ package io.cutwatch.audit;
 import java.io.IOException;
 
 /**
- * Drops or diverts a server's packets, in the audit's own network namespace. The recorder's packets always
- * pass, so that it hears whatever a cut-off node has to say.
+ * Drops or diverts a server's packets, in the audit's own network namespace. The recorder's packets
+ * always pass, so that it hears whatever a cut-off node has to say.
  */
 final class Firewall {
   static final int FIRST_GROUP = 40_000;
@@ -31,7 +31,8 @@ final class Firewall {
   }
 
   /** The server's calls to the node go to the same ports of another loopback address. */
-  static void divertCalls(Server from, Server to, String address) throws IOException, InterruptedException {
+  static void divertCalls(Server from, Server to, String address)
+      throws IOException, InterruptedException {
     divert("meta skgid " + from.group(), to, address);
   }
 
@@ -56,7 +57,8 @@ final class Firewall {
     Shell.run("nft", rules.formatted(table(server), match));
   }
 
-  private static void divert(String callers, Server to, String address) throws IOException, InterruptedException {
+  private static void divert(String callers, Server to, String address)
+      throws IOException, InterruptedException {
     String rules =
         """
         table ip %s {

@@ -78,7 +78,11 @@ record Layout(JsonNode status, List<Server> nodes) {
   }
 
   private Stream<JsonNode> run() {
-    return status.path("runs").valueStream().max(comparing(run -> run.path("processes").size())).stream();
+    return status
+        .path("runs")
+        .valueStream()
+        .max(comparing(run -> run.path("processes").size()))
+        .stream();
   }
 
   private Stream<JsonNode> shares() {
@@ -109,6 +113,9 @@ record Layout(JsonNode status, List<Server> nodes) {
   }
 
   private Server at(JsonNode address) {
-    return nodes.stream().filter(node -> node.name().equals(address.asText())).findAny().orElseThrow();
+    return nodes.stream()
+        .filter(node -> node.name().equals(address.asText()))
+        .findAny()
+        .orElseThrow();
   }
 }

@@ -4,7 +4,9 @@ import io.cutwatch.audit.Expectations.Stretch;
 import java.util.List;
 import java.util.Set;
 
-/** The founders share one core, on which they cannot keep up with 2,000 watches. Three nodes join. */
+/**
+ * The founders share one core, on which they cannot keep up with 2,000 watches. Three nodes join.
+ */
 final class Overload {
   private final Stage stage;
   private final Cluster cluster;

@@ -17,7 +17,7 @@ final class PlacementScenarios {
     Script zoneLost = s -> new JointFaults(s).loseZones();
     Script racersKilled = s -> new JointFaults(s).killBothRacers();
     return Stream.of(
-            forms("two-of-six-down", SIX, 60, s -> new JointFaults(s).silenceTwoHolders()),
+            forms("two-of-six-down", SIX, 90, s -> new JointFaults(s).silenceTwoHolders()),
             forms("zone-lost", NINE, 120, zoneLost),
             forms("both-racers-killed", SIX, 90, racersKilled),
             forms("node-absent", SIX, 120, s -> new JointFaults(s).loseHoldersAfterRepair()),

@@ -65,12 +65,7 @@ final class StandardLoad {
   }
 
   ProcessHandle anyShipper() {
-    return command
-        .handle()
-        .descendants()
-        .filter(StandardLoad::isShipper)
-        .findFirst()
-        .orElseThrow();
+    return command.handle().descendants().filter(StandardLoad::isShipper).findFirst().orElseThrow();
   }
 
   /** The JDK gives no arguments of a command line as long as this. */
