@@ -24,6 +24,9 @@ public final class Watermark {
   private static final long LEAST_PATIENCE_NANOS = 100_000_000;
   private static final long MOST_PATIENCE_NANOS = 400_000_000;
 
+  /** A host that returns from an outage this long may pause for as long while it catches up. */
+  private static final long LONG_OUTAGE_NANOS = 5_000_000_000L;
+
   private final RunIndex run;
   private final Rounds whole;
   private Rounds punctual;
@@ -42,6 +45,7 @@ public final class Watermark {
   private long lateProgress;
   private long lateVersion;
   private long lateMovedNanos;
+  private long lateSinceNanos;
 
   /** The last time at which most histories were in the backlog, which is then the checker's own. */
   private long swampedNanos;
@@ -78,6 +82,7 @@ public final class Watermark {
     punctual = noneWasLate ? whole : punctual;
     if (noneWasLate) {
       lateHosts.clear();
+      lateSinceNanos = nowNanos;
     }
     if (punctual.ageNanos(nowNanos) >= (noneWasLate ? patienceNanos : OVERDUE_NANOS)) {
       markLate(backlog, nowNanos);
@@ -87,7 +92,12 @@ public final class Watermark {
       }
     }
     overdue = !swamped && punctual.ageNanos(nowNanos) >= OVERDUE_NANOS;
-    stalled = !late.isEmpty() && nowNanos - lateMovedNanos >= patienceNanos;
+    long pauseNanos =
+        lateMovedNanos - lateSinceNanos >= LONG_OUTAGE_NANOS ? LONG_OUTAGE_NANOS : patienceNanos;
+    stalled =
+        !late.isEmpty()
+            && nowNanos - lateMovedNanos >= pauseNanos
+            && backlog.stream().noneMatch(this::isLate);
   }
 
   /** Whether more of the history may yet be read. */
@@ -164,6 +174,10 @@ public final class Watermark {
   /** Whether events that are not ready have waited for longer than history usually takes. */
   public boolean isOverdue() {
     return overdue;
+  }
+
+  public boolean isLate(Timeline history) {
+    return late.get(history.number());
   }
 
   public boolean hasLate() {

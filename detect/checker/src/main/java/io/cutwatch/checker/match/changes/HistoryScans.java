@@ -63,11 +63,15 @@ final class HistoryScans {
   /** Starts to scan each process that has newly raised one of the flags. */
   void addNewProcesses() {
     int known = processes.size();
-    addCursors(shard.run().firstRaises().size());
+    addCursors(shard.run().firstRaises().size(), true);
     processes.subList(known, processes.size()).forEach(process -> scanFrom(process.number(), 0));
   }
 
-  private void addCursors(int firstRaises) {
+  /**
+   * Finding an old first raise decodes a block, which a cursor that is about to be loaded is
+   * spared.
+   */
+  private void addCursors(int firstRaises, boolean atFirstRaise) {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = shard.run().firstRaises().get(firstRaisesSeen++);
       int timeline = first.timeline().number();
@@ -81,7 +85,8 @@ final class HistoryScans {
           Arrays.fill(loggedThrough, length, cursors.length, NO_CURSOR);
         }
         processes.add(first.timeline());
-        cursors[timeline] = EventCursor.after(first.timeline(), first.time() - 1);
+        cursors[timeline] =
+            EventCursor.after(first.timeline(), atFirstRaise ? first.time() - 1 : 0);
         loggedThrough[timeline] = 0;
       }
     }
@@ -233,7 +238,7 @@ final class HistoryScans {
 
   /** Call {@link #scanAll} next. */
   void load(Loader in) {
-    addCursors(in.nextInt());
+    addCursors(in.nextInt(), false);
     processes.forEach(process -> cursors[process.number()].load(in));
   }
 }

@@ -92,7 +92,7 @@ public final class FixedMatcher implements Matcher {
 
   private boolean search(long nowNanos) {
     done = done || (watch.origin().latecomers().areMatched() && watch.isDetected(instance));
-    if (isSettled() || !watch.hasRoom()) {
+    if (isSettled() || !watch.hasRoom() || awaitsLateHistory(nowNanos)) {
       return false;
     }
     if (proof != null && !watch.shouldAwaitEnds(parts)) {
@@ -111,6 +111,15 @@ public final class FixedMatcher implements Matcher {
       return prove(watch.startProof(parts));
     }
     return outcome == Outcome.INTERRUPTED;
+  }
+
+  /** Each try would search the whole outage again, so it gets a hundredth of the time at most. */
+  private boolean awaitsLateHistory(long nowNanos) {
+    Timeline awaited = outcome == Outcome.UNDECIDED ? elimination.awaited() : null;
+    return awaited != null
+        && run.watermark().isLate(awaited)
+        && nowNanos - undecidedNanos < restNanos
+        && !run.facts().finished();
   }
 
   /** Hundreds of clocks take long enough to hold up the other watches. */
@@ -146,13 +155,13 @@ public final class FixedMatcher implements Matcher {
       return Outcome.INTERRUPTED;
     }
     long effortBefore = watch.shard().effort().total();
-    boolean rested = nowNanos - undecidedNanos >= restNanos;
+    boolean rested = nowNanos - undecidedNanos >= Math.min(MAX_REST_NANOS, restNanos);
     boolean hurry = run.facts().finished() || (run.watermark().isOverdue() && rested);
     Outcome reached = elimination.resume(parts, keepUp.through(), hurry);
     if (reached == Outcome.UNDECIDED) {
       undecidedNanos = nowNanos;
       long spent = watch.shard().effort().total() - effortBefore;
-      restNanos = Math.min(MAX_REST_NANOS, REST_NANOS_PER_EFFORT * spent);
+      restNanos = REST_NANOS_PER_EFFORT * spent;
     }
     starved = elimination.starved();
     if (skipAhead != null) {
