@@ -113,4 +113,4 @@ rise the last message that its process had received, which saves the first hop o
 ## From lanes to shares
 
 Once a checker used all of its node's cores, a run needed more nodes only when those were too few. So spreading under way went, with its gauges and the hand-over from the old split, and so did the wide
-lanes. The spread now follows at the start from the roster and the cores. Its rule was first one core for each 1,000 processes. One share of 10,030 fell behind at 6.5M, and six held 9M, so it is now one for 300. Twelve nodes of 2 cores have not been measured against three.
+lanes. The spread now follows at the start from the roster and the cores. Its rule was first one core for each 1,000 processes. One share of 10,030 fell behind at 6.5M, and six held 9M, so it is now one for 300. Twelve nodes of 2 cores have not been measured against three. [Splitting](splitting.md) has since replaced that rule.
