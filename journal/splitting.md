@@ -30,7 +30,7 @@ One run each, on a shared machine at a load average of 130 to 560, so only the s
 | --- | --- | --- |
 | 1.1M | Split in three. Three of four transfers broke off | 8.9 and 4.6 s |
 | 1.7M | Split 31 s after the first node began to join. The move took 30 s, and then the delay fell from 27 s | 13.1 and 15.6 s |
-| 2.2M, with slabs | All six nodes checked and stayed behind. The run was stopped before its verdicts | |
+| 2.2M, with slabs | Split after 23 s, and the move took 12 s. All shares stayed behind on their busy cores, and the run was stopped before its verdicts | |
 
 A move is slow there because an heir's JVM compiles on the one core that it checks on. It now ends when one racer of each heir is as far as the donor, and no longer both.
 
@@ -48,3 +48,4 @@ While nothing is behind, the leader asks each share's first racer for its health
 ## Wrong guesses
 
 - **Any node that does the donor's job can lend.** A third racer, or one that is handing over, ends that job soon after a split, which is the likely cause of the broken transfers. Racers are now asked first, and none broke off in the next run.
+- **A node can always step in for another.** In the third run, nodes that were behind stepped in for each other's shares too. Such a node now does so only for a share that no other can go on with.

@@ -1,5 +1,6 @@
 package io.cutwatch.properties;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Conclusion;
@@ -10,6 +11,7 @@ import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.TrimmingHost.Trimming;
 import java.util.ArrayList;
@@ -106,7 +108,9 @@ class NarrowingTest {
       held[key] = new FlagId(random.nextInt(5) == 0 ? "audit" : "lock", "k" + key);
       add(steps, holders[key], new Step.SetFlag(held[key], true));
     }
-    return new Scenario(steps, List.of());
+    List<Watch.Term> flags = Stream.of("lock", "audit").map(flag -> new Watch.Term(false, false, flag, "k0", "p0")).toList();
+    // A process declares the flags of the scenario's watches as it opens.
+    return new Scenario(steps, List.of(new Watch("declares", flags, null, null)));
   }
 
   private static void add(List<Step> steps, int process, Step.Op op) {

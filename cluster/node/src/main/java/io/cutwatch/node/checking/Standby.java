@@ -196,7 +196,8 @@ public final class Standby {
     if (Collections.frequency(states, NodeState.KEEPING_UP) < JobPlacement.RACERS) {
       states = round.states(job, ahead);
     }
-    boolean needed = JobPlacement.mustCheck(run.spread(), states);
+    boolean goesOn = states.contains(NodeState.KEEPING_UP) || states.contains(NodeState.BEHIND);
+    boolean needed = JobPlacement.mustCheck(run.spread(), states) && !(goesOn && isBehindWithOwn(run, round));
     int up = states.size() - Collections.frequency(states, NodeState.DOWN);
     long stepInNanos = up < JobPlacement.RACERS ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
     if (kept.containsKey(job) && ahead.stream().allMatch(node -> round.of(node) == null)) {
@@ -210,7 +211,7 @@ public final class Standby {
               Role.STEPPED_IN,
               !needed,
               Role.WATCHING,
-              races(run) ? HAND_OVER_NANOS : STEP_OUT_NANOS,
+              ownJobs(run).isEmpty() ? STEP_OUT_NANOS : HAND_OVER_NANOS,
               nowNanos);
       case RACING, HANDING_OVER ->
           move(
@@ -240,10 +241,17 @@ public final class Standby {
     return Math.max(further, level) >= JobPlacement.RACERS;
   }
 
-  /** Whether this node has a share of its own, which any other would slow. */
-  private boolean races(Run run) {
+  /** Those of which this node is a racer, and which any other job would slow. */
+  private List<Job> ownJobs(Run run) {
     Plan plan = plans.of(run);
-    return plan.split().jobs().stream().anyMatch(job -> plan.racers(job).contains(self));
+    return plan.split().jobs().stream().filter(job -> plan.racers(job).contains(self)).toList();
+  }
+
+  /** Overloaded nodes answer late, and would otherwise all step in for each other. */
+  private boolean isBehindWithOwn(Run run, HealthRound round) {
+    return ownJobs(run).stream()
+        .flatMap(job -> round.checkers(job, List.of(self)).values().stream())
+        .anyMatch(NodeHealth.Checking::behind);
   }
 
   /** Moves to the next role once there has been cause for so long. */

@@ -167,6 +167,18 @@ class JobPlacementTest {
   }
 
   @Test
+  void aNodeThatIsBehindWithItsOwnShareStepsInOnlyForOneThatHasNoChecker() {
+    join(1);
+    raise(3);
+    behind = (node, job) -> true;
+    Job share = plan().split().jobs().get(0);
+    down.add(plan().racers(share).get(0));
+    assertThat(checkersAfter(60, share)).containsExactly(0, 1);
+    down.addAll(plan().racers(share));
+    assertThat(checkersAfter(2, share)).contains(2);
+  }
+
+  @Test
   void aClusterInOneZonePlacesAsOneWithNone() {
     nameZones(1);
     assertThat(plan().ranking(WHOLE)).isEqualTo(JobPlacement.ranked(WHOLE, members));
