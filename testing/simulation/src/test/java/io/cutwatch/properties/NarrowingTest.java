@@ -1,6 +1,5 @@
 package io.cutwatch.properties;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Conclusion;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -108,7 +108,10 @@ class NarrowingTest {
       held[key] = new FlagId(random.nextInt(5) == 0 ? "audit" : "lock", "k" + key);
       add(steps, holders[key], new Step.SetFlag(held[key], true));
     }
-    List<Watch.Term> flags = Stream.of("lock", "audit").map(flag -> new Watch.Term(false, false, flag, "k0", "p0")).toList();
+    List<Watch.Term> flags =
+        Stream.of("lock", "audit")
+            .map(flag -> new Watch.Term(false, false, flag, "k0", "p0"))
+            .toList();
     // A process declares the flags of the scenario's watches as it opens.
     return new Scenario(steps, List.of(new Watch("declares", flags, null, null)));
   }

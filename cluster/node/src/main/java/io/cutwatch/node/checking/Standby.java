@@ -197,7 +197,8 @@ public final class Standby {
       states = round.states(job, ahead);
     }
     boolean goesOn = states.contains(NodeState.KEEPING_UP) || states.contains(NodeState.BEHIND);
-    boolean needed = JobPlacement.mustCheck(run.spread(), states) && !(goesOn && isBehindWithOwn(run, round));
+    boolean needed =
+        JobPlacement.mustCheck(run.spread(), states) && !(goesOn && isBehindWithOwn(run, round));
     int up = states.size() - Collections.frequency(states, NodeState.DOWN);
     long stepInNanos = up < JobPlacement.RACERS ? STEP_IN_NANOS : STEP_IN_FOR_LAG_NANOS;
     if (kept.containsKey(job) && ahead.stream().allMatch(node -> round.of(node) == null)) {
