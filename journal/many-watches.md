@@ -55,10 +55,20 @@ With a retention, finding what can be trimmed cost more than checking: 873 ns a 
 | One search for all parts of a watch, and one pivot for a pool's members | Still 873. The shared pivot seemed to know too little, so each member fell back on its own |
 | A narrow watch goes by a wide one's finished search, if that knows its processes well | Still 873 |
 | Print what the searches find | The common past was at time 5,193 of 41,410, for every watch. A search stopped at the first time after the floor, however old. So a base freed an eighth of what it could, with twenty watches too |
-| Ask first for a time in the last eighth | 37,659 of 41,410, and narrow watches can go by it. |
+| Ask first for a time in the last eighth | 37,659 of 41,410, and 664 ns |
+| Ask pools first. The width of one had been taken from the narrowest of its globs | 385 in the first minute, and 258 in the second |
+
+Two minutes of the recording in a loop, with snapshots and a retention of one minute, then gave this. Each pair is the first minute and the second. The heap includes the recording.
+
+| watches | checking, ns | trimming, ns | heap, MiB | scratch, MiB | bases written, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 392; 296 | 215; 114 | 1,149 | 184; 409 | 137; 185 |
+| 1,057 | 532; 394 | 385; 258 | 1,280 | 239; 485 | 132; 203 |
 
 ## Left
 
+- **The live fleet's targets were not shown.** Both tries, on six nodes, fell behind on a machine with a load of over 100. By the replay, two racers need about two cores for checking and trimming, before stores and ledger.
+  A burst's second takes some 3 s of checking, so a p99 of 100 ms needs it spread evenly over four threads or more. Most of it is searches, in `ChainCover`, `Turns` and `Readers`.
 - `ALL` and `AT LEAST` watches share nothing. On different processes they need not, but many on the same ones each index those.
 - Kin that name few of their possible pairs stay apart. 700 random pairs of named processes took 487 ns and 180 MiB of scratch.
 - A member with over 16 doubtful matches leaves its pool, since only its own matcher can skip what doubts hide. Where stamps are often missing, the cost is again by watch.

@@ -11,8 +11,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -46,7 +44,7 @@ final class ShardTask implements Runnable {
   private static final long NAP_NANOS = 250_000_000;
 
   private final class Turn {
-    final AtomicBoolean asleep = new AtomicBoolean();
+    boolean asleep;
     final WatchChecker share;
     boolean naps;
     long levelAtRecords;
@@ -61,8 +59,11 @@ final class ShardTask implements Runnable {
     }
 
     void wake() {
-      if (asleep.get() && asleep.getAndSet(false)) {
-        woken.add(this);
+      synchronized (woken) {
+        if (asleep) {
+          asleep = false;
+          woken.add(this);
+        }
       }
     }
   }
@@ -74,7 +75,7 @@ final class ShardTask implements Runnable {
   private final List<Turn> turns = new ArrayList<>();
 
   // A turn that is not asleep is in one of these.
-  private final Queue<Turn> woken = new ConcurrentLinkedQueue<>();
+  private final Queue<Turn> woken = new ArrayDeque<>();
   private final Queue<Turn> level = new ArrayDeque<>();
   private final Queue<Turn> behind = new ArrayDeque<>();
 
@@ -104,7 +105,7 @@ final class ShardTask implements Runnable {
 
   void remove(WatchChecker share) {
     Turn removed = turns.stream().filter(turn -> turn.share == share).findAny().orElseThrow();
-    removed.asleep.set(false);
+    removed.asleep = false;
     List.of(turns, woken, level, behind).forEach(each -> each.remove(removed));
     share.close();
   }
@@ -171,7 +172,7 @@ final class ShardTask implements Runnable {
     turn.effortSinceLevel += effort.total() - before;
     if (!more && turn.share.maySleep()) {
       turn.naps = turn.share.needsTurnsWhileAsleep();
-      turn.asleep.set(true);
+      turn.asleep = true;
     } else {
       (more ? behind : level).add(turn);
     }

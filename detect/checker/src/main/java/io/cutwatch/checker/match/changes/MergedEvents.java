@@ -8,7 +8,6 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
-import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
@@ -35,14 +34,14 @@ public final class MergedEvents {
   private long followedVersion = -1;
   private long readinessVersion = -1;
 
-  public MergedEvents(Shard shard, Pattern pattern, Share share, EventOrder order) {
+  public MergedEvents(
+      Shard shard, List<Interest> interests, Interest splits, Share share, EventOrder order) {
     this.share = share;
     run = shard.run();
     this.order = order;
     pending = new PendingChanges(order, run.forPending().newLease());
-    List<Interest> interests = pattern.interests();
     scans = new HistoryScans(shard, interests, share, order);
-    subscribe(pattern.interestInSplits(), shard.wake());
+    subscribe(splits, shard.wake());
     interests.forEach(interest -> subscribe(interest, shard.wake()));
   }
 

@@ -112,7 +112,10 @@ public final class VariableMatcher implements Matcher {
     needsRoster =
         pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof Glob);
     order = new EventOrder(shard, watch.limits().hasSlack());
-    changes = new ChangeQueue(shard, new MergedEvents(shard, pattern, share, order));
+    changes =
+        new ChangeQueue(
+            shard,
+            new MergedEvents(shard, pattern.interests(), pattern.interestInSplits(), share, order));
     List<List<Atom>> gated = Gate.atomsFor(pattern);
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
