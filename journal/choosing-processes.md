@@ -57,6 +57,6 @@ start-up. The last opening among the processes is not monotone, since a real sta
 
 ## What is still slow
 
-- Groups that never talk, under a count that needs several of them: each start looks at all of the other groups' intervals, which is quadratic.
+- Groups that never talk, under a count that needs several of them: each start looks at all of the other groups' intervals, which is quadratic. A cover of the sweep's prefix has since ended that, up to where the count is first met.
   Garg's merging of `n` chains into `n - 1` is linear, but needs each process's next interval before it can go on.
 - Several `AT LEAST` terms, or one with other terms, can backtrack. Like all work, that is done in slices.

@@ -50,6 +50,6 @@ The last row is another change: the join no longer counts the holders of an inst
 
 ## What is left
 
-- A watch with `WITHIN`, with several key variables, or with terms that share no variable has tracks alone.
+- A watch with `WITHIN`, with several key variables, or with terms that share no variable had tracks alone, until [deadlines](deadlines.md).
 - An overlap enters up to 8,192 holds of its key in the tracks, though the match needs only a few processes' intervals.
 - Each watch has its own log of the same flag.

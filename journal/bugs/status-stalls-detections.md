@@ -14,7 +14,7 @@ raised, none came for 13 s. `AT LEAST` beside 20,000 other terms stopped the oth
 **Fix.** `RunGaps` works out once what watches ask of the gaps. `RunIndex.wasRaised` and `Timeline.totalChanges` take constant time, and a `Tally` finds named
 processes by their names. One request has a budget of `Suggestions`. `Join` keeps the one instance of a watch with no variables, and effort is spent for each term.
 
-**Cost.** With very many flags and misspelt watches, some suggestions come only with a later report. `AT LEAST` beside thousands of terms still takes time quadratic in them,
-now in turns.
+**Cost.** With very many flags and misspelt watches, some suggestions come only with a later report. `AT LEAST` beside thousands of terms still took time quadratic in them, since each rise first checked every part for an interval.
+A part of over 16 terms is now left to the sweep, which runs once a step: 287,000 of effort for 2,000 terms, against 41 million.
 
-**Tests.** `RunGapsTest`, and in `LargeRunsTest` the tests of suggestions and of the long watch. `SlowWatchesTest.soDoTheyBesideACount` counts the quadratic work, and is expected to fail.
+**Tests.** `RunGapsTest`, and in `LargeRunsTest` the tests of suggestions and of the long watch. `SlowWatchesTest.soDoTheyBesideACount` counts that work.
