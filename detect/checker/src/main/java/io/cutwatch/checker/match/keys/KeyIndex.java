@@ -81,7 +81,7 @@ public final class KeyIndex {
     needsShelves = plan.choosesKeys();
     tracks = new Tracks(shard, spaces, groups, this::shelvesLowered);
     lastMiss = new LastMiss(shard.run(), groups);
-    newcomer = new Newcomer(watch, tracks, lastMiss);
+    newcomer = new Newcomer(watch, tracks, lastMiss, shard.absentees());
     deadlines = new Deadlines(shard.scratch(), watch.limits(), newcomer);
     clearings = new Clearings(shard.run());
     succession = new Succession(shard.scratch(), groups, tracks, deadlines, newcomer);

@@ -24,14 +24,16 @@ public final class Newcomer {
   private long start;
   private long wall;
 
-  public Newcomer(WatchContext watch, Tracks tracks, LastMiss lastMiss) {
+  /** What the unread records of any {@code absentees} may have carried counts as heard. */
+  public Newcomer(
+      WatchContext watch, Tracks tracks, LastMiss lastMiss, @Nullable Absentees absentees) {
     this.lastMiss = lastMiss;
     this.tracks = tracks;
     run = watch.run();
     limits = watch.limits();
     handoffs = watch.handoffs();
     doubts = watch.doubtGaps();
-    absentees = watch.shard().absentees();
+    this.absentees = absentees;
   }
 
   public void arrive(Timeline timeline, long time) {

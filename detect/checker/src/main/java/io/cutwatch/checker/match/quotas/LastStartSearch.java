@@ -65,7 +65,8 @@ final class LastStartSearch {
     Tools(Join.Context context) {
       watch = context.watch();
       heap = watch.run().forSearches().newLease();
-      member = new Newcomer(watch, context.index().tracks(), context.index().lastMiss());
+      // Even a scout's sweep must pass over nothing, or it would go on to a later match.
+      member = new Newcomer(watch, context.index().tracks(), context.index().lastMiss(), null);
       elimination = new Elimination(watch);
     }
   }
