@@ -83,13 +83,6 @@ Its snapshot needs no new rule: one that cannot read its history for a minute is
 - A host that retires gives a list and no report, so it stopped being awaited with nothing verified again. Such a list now begins a round.
 - The simulation found that a late repeat of a list could make a delivered history undelivered again, which stalled every later leave of a dead node.
 
-## Room for zones and stand-ins
+## Zones and stand-ins
 
-The ledger's format 7 and the wire's version 6 are meant to serve these too:
-
-| next | what is there |
-| --- | --- |
-| zones | a member has a `zone`, in the ledger and in the view, which is empty so far. Placement is a function of the view's members, and every change of those that stay is an epoch. A change of zone goes through `PutMembers`, and so is one too |
-| stand-in stores | a record names no holder, so a stand-in records like any store. An owner that is short of a recorded length knows that someone has the bytes, and each store already tells each owner of its groups. The stand-in's copy is then surplus, and goes once the owners have read it back. Stores must learn to offer bytes behind a hole, since a stand-in has no start |
-| copies that return to three | a node that stays dead is taken out of placement by a new epoch, as a leaver is, but stays a member. The same rounds then say when its groups are whole again, and nothing is given up |
-| quorums by zone | `Verified` carries the groups and the node, so `Handover.unverifiedGroups` can count zones with no new command |
+A record names no holder, and every change of placement is an epoch. That left room for [zones, stand-ins and absent nodes](stand-ins.md), which needed no change to the records or the rounds.

@@ -107,8 +107,14 @@ class ShipperTest {
       await("a synced copy", () -> cluster.store(0).status().diskBytes() > 50_000);
       awaitCopies(cluster, expected, 0, 1, 2);
       cluster.store(0).close();
+      // Sightings keep coming, so a new log may follow at once.
+      List<Path> logs = files(cluster.directory(0), "pages-.*");
       cluster.restart(0);
-      await("the log to be filed", () -> files(cluster.directory(0), "pages-.*").isEmpty());
+      await(
+          "the log to be filed",
+          () ->
+              logs.stream().noneMatch(Files::exists)
+                  && !files(cluster.directory(0), "segment-.*[0-9]").isEmpty());
       Path file = files(cluster.directory(0), "segment-.*[0-9]").get(0);
       try (RandomAccessFile damaged = new RandomAccessFile(file.toFile(), "rw")) {
         damaged.seek(10_000);
