@@ -65,6 +65,8 @@ Two minutes of the recording in a loop, with snapshots and a retention of one mi
 | 20 | 392; 296 | 215; 114 | 1,149 | 184; 409 | 137; 185 |
 | 1,057 | 532; 394 | 385; 258 | 1,280 | 239; 485 | 132; 203 |
 
+A live fleet with all 1,000 watches and a retention, but at 200,000 messages a second on one node and two shippers, got all 1,440 answers right. The node took 1.1 cores, with a p50 of 37 and a p99 of 199 ms.
+
 ## Left
 
 - **The live fleet's targets were not shown.** Both tries, on six nodes, fell behind on a machine with a load of over 100. By the replay, two racers need about two cores for checking and trimming, before stores and ledger.
