@@ -24,13 +24,16 @@ A survey for a base now says which share it is of. A node that had not heard of 
 
 ## Measured
 
-One run each, on a shared machine at a load average of 130 to 560, so only the shape holds. Three nodes of one core have 2,000 watches, and three more join.
+One run each, on a shared machine at a load average of 90 to 600, so only the shape holds. Three nodes of one core have 2,000 watches, and three more join.
 
 | rate | what happened | median delay before, and in the last 30 s |
 | --- | --- | --- |
 | 1.1M | Split in three. Three of four transfers broke off | 8.9 and 4.6 s |
 | 1.7M | Split 31 s after the first node began to join. The move took 30 s, and then the delay fell from 27 s | 13.1 and 15.6 s |
 | 2.2M, with slabs | Split after 23 s, and the move took 12 s. All shares stayed behind on their busy cores, and the run was stopped before its verdicts | |
+| 1.1M, with slabs, three runs | Split in three, with moves of 15 and 13 s in the two that were logged. The backlog rose, fell a little, and stood still. Two were stopped before their verdicts | 66 and 130 s in the first |
+
+So with slabs, three shares are not enough for that load. Its backlog before the join was 53 to 67 MB, against 8 and 22 before slabs. Most stack samples were of narrow watches, each scanning its processes' events again.
 
 A move is slow there because an heir's JVM compiles on the one core that it checks on. It now ends when one racer of each heir is as far as the donor, and no longer both.
 
