@@ -1,5 +1,7 @@
 # The index: windows of recent history
 
+[Slabs](slabs.md) have since replaced the rings.
+
 **Problem.** The index kept each history as decoded blocks in a shared cache. Each lane built its own, each watch with variables walked every
 history's events, and a block could be decoded on any read, so no two threads could share it. This replaces the index of [checker-cost](checker-cost.md).
 

@@ -32,9 +32,10 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Times one checker on a recorded run, and checks its answers. Arguments: the directory; {@code
- * live} (page by page), {@code scattered} (each page in parts, as from many hosts), {@code
- * backlog} (all at once), {@code afterwards} (the same, and the watches only then) or {@code late-N} (one process in N ships nothing in the middle half of
- * the run); threads; memory in MiB; and a pattern for the names of the watches to check.
+ * live} (page by page), {@code scattered} (each page in parts, as from many hosts), {@code backlog}
+ * (all at once), {@code afterwards} (the same, and the watches only then) or {@code late-N} (one
+ * process in N ships nothing in the middle half of the run); threads; memory in MiB; and a pattern
+ * for the names of the watches to check.
  */
 public final class ReplayRun implements Findings {
   private static final int SCATTERED_HOSTS = 30;
@@ -68,7 +69,9 @@ public final class ReplayRun implements Findings {
   public static void main(String[] args) throws IOException, ClassNotFoundException {
     ReplayRun replay = new ReplayRun(Path.of(args[0]), Pattern.compile(args[4]));
     var pool = Executors.newCachedThreadPool(Daemons.named("tasks"));
-    int hosts = Map.of("backlog", 0, "afterwards", 0, "scattered", SCATTERED_HOSTS).getOrDefault(args[1], 1);
+    int hosts =
+        Map.of("backlog", 0, "afterwards", 0, "scattered", SCATTERED_HOSTS)
+            .getOrDefault(args[1], 1);
     Urgency urgency = hosts > 0 ? Urgency.FIRST : Urgency.BEHIND;
     var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency);
     long memoryBytes = Long.parseLong(args[3]) << 20;
@@ -78,7 +81,10 @@ public final class ReplayRun implements Findings {
       var resources = new Checker.Resources(replay::read, file, memoryBytes, replay.timed(runner));
       Checker checker = Checker.at(Base.START, resources, replay);
       replay.play(
-          checker, hosts, args[1].equals("afterwards"), args[1].startsWith("late-") ? Integer.parseInt(args[1].substring(5)) : 0);
+          checker,
+          hosts,
+          args[1].equals("afterwards"),
+          args[1].startsWith("late-") ? Integer.parseInt(args[1].substring(5)) : 0);
       replay.print(
           checker,
           cpuNanos() - before - replay.pagingNanos,
