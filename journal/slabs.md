@@ -64,6 +64,9 @@ Other changes to the shards lie between the two versions, so the last columns ar
 or two misses. The directory takes up to six that wait for each other, and a process's rows lie apart. Counted effort did not rise (8.2 to 7.9 on `brokered`). On the recordings of 600 processes, runs at
 different times had the shards at 1.15 to 1.45 times their old cost, which takes back all that the index gains there. Slabs were kept since the index is what each node repeats, and searches are divided.
 
+**Many narrow watches that are behind got dearer too.** Each copies its processes' events for itself, where all used to read one ring. With 2,000 watches on nodes of one core, an overloaded run was
+53 to 67 MB behind, against 8 to 22 MB before, and 17 of 24 stack samples were in those scans. One copy for each process, which all cursors share, has not been tried.
+
 | tried | result |
 | --- | --- |
 | A cursor copies one row of events at a time | two misses for each row: the shards took 298 against 228 |
@@ -83,6 +86,8 @@ the index builds slabs again from there, two passes ahead of the scan. It stops 
 
 **What is left.** There is one such stretch at a time. After a late host's return, several scans start at different moments, and one below the stretch crawls through blocks until the stretch ends: for 17 s, and then 4 s for its whole walk.
 Starting again from the lowest scan, and having those far ahead wait, decoded 455, 953 and 1,105 MB again in three runs, against 547 to 566. New scans kept appearing at the bottom. It was not kept.
+A stretch takes two thirds of the slabs' memory. At 10,030 processes one began in a live replay that kept up, so scans of a few dozen events no longer count as walks; that was not timed again.
+One backlog of that size decoded 4,297 MB again, and another, with 1 GiB of memory, 7 MB.
 Watches without variables do not wait for the stretch, and read their events from blocks.
 
 ## Each shortcut switched off

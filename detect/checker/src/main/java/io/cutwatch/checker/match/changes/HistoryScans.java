@@ -26,6 +26,9 @@ final class HistoryScans {
   /** A scan rests on an event of no interest after skipping this many, to let others work. */
   private static final int MAX_SKIPS = 1024;
 
+  /** A scan with no more left is no walk through old history, however slow its Lamport clock. */
+  private static final int SHORT_SCAN_EVENTS = 64;
+
   // In place of a logged position.
   private static final long NO_CURSOR = -2;
   private static final long SCANNING = -1;
@@ -183,7 +186,9 @@ final class HistoryScans {
   @Nullable Change take() {
     int timeline = ready.removeTop();
     EventCursor cursor = cursors[timeline];
-    keepBehindSlabs(cursor.time());
+    if (shard.run().numbered(timeline).position() - cursor.position() > SHORT_SCAN_EVENTS) {
+      keepBehindSlabs(cursor.time());
+    }
     Change change =
         isOfInterest(timeline, cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;
     cursor.skip();
