@@ -36,3 +36,31 @@ Wrong guesses:
 - The absentees were first only those that one round had waited for. A quiet process of the same host joins them later, so now any late history does that has not grown since the outset.
 
 If one absentee comes back and another does not, a pair that was passed over may have become provable. The scout then starts again from the watch.
+At first a host that merely paused while it returned looked the same, and the replay sent out five scouts in a row, each for a pass over the outage. Now none starts while late bytes wait to be read, nor within 5 s of the last bytes of a long outage.
+
+## What each change gained
+
+The standard load, 51M messages, with one process in three late for 17 s. Effort is the checker's own count of matching work for each message, and is 4.3 when all is punctual.
+All figures are single runs on a shared machine, whose load average was 100 to 500 on 32 cores. So the effort counts for more than the seconds.
+
+| after | effort | catching up |
+| --- | --- | --- |
+| before | | not in 100 s |
+| scouts | 26.0 | 17 s on one thread |
+| slabs built again ahead of the walk | 13.5 | 17 s |
+| no new scout while the host returns | 8.9 | 13 s; 7.9 s on four threads |
+
+The roofline is one more pass: 25M messages at the punctual 180 ns are 4.6 s on four threads, or 8 s for an outage of 30 s. So 5 s needs a cheaper or more parallel pass, whatever is done about lateness.
+
+On three real nodes at 300,000 messages a second, a pause of 15 s now costs 2.9 s, for one shipper as for all three. It had cost 30 s for one.
+At 1.5M, a pause of 30 s cost 38 s, with the nodes and the load on four cores, and every answer was right. The third node steps in meanwhile, and takes its part of those cores for nothing.
+
+With 10,000 processes, looking at each waiting cursor at every step took 43% of the CPU during an outage. A held watch now looks only when the watermark has moved, and that is gone from the profile.
+
+## What is left
+
+- Watches without variables have no scout, and ask their questions without the late records. With 200 of them over 10,030 processes, that took 88% of the CPU during an outage.
+  Resting an undecided one for a hundred times its last search left 59%. Those searches are still bounded only by the outage.
+- That recording as a backlog takes an effort of 22.9, against 10.3 live. The likely cause is that matching falls out of the latest slabs.
+- `brokered` took an effort of 21 and 38 in two runs with a late host.
+- The scout of a shared matcher is in no snapshot, and starts again when a watch joins or leaves that matcher.
