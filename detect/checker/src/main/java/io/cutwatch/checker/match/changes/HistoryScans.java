@@ -70,10 +70,7 @@ final class HistoryScans {
     processes.subList(known, processes.size()).forEach(process -> scanFrom(process.number(), 0));
   }
 
-  /**
-   * Finding an old first raise decodes a block, which a cursor that is about to be loaded is
-   * spared.
-   */
+  /** Finding an old first raise decodes a block, which a scout is spared. */
   private void addCursors(int firstRaises, boolean atFirstRaise) {
     while (firstRaisesSeen < firstRaises) {
       FirstRaise first = shard.run().firstRaises().get(firstRaisesSeen++);
@@ -243,7 +240,7 @@ final class HistoryScans {
 
   /** Call {@link #scanAll} next. */
   void load(Loader in) {
-    addCursors(in.nextInt(), false);
+    addCursors(in.nextInt(), shard.absentees() == null);
     processes.forEach(process -> cursors[process.number()].load(in));
   }
 }

@@ -204,8 +204,11 @@ public final class QuotaDecider implements Decisions {
       suspend(pendingInstance, Objects.requireNonNullElse(rest, placeOf(pendingInstance)), false);
       retries.makeReady(pendingInstance);
       unfinished = pendingInstance;
-    } else if (rest == null || watch.isDetected(instance) || outset.leavesToWatch(own.awaited())) {
+    } else if (rest == null || watch.isDetected(instance)) {
       pendingInstances.close(pendingInstance);
+    } else if (outset.leavesToWatch(own.awaited())) {
+      // It is not tried again, but its place may be from before the outset.
+      suspend(pendingInstance, rest, false);
     } else {
       suspend(pendingInstance, rest, own.awaitsOthers());
       retries.park(pendingInstance);

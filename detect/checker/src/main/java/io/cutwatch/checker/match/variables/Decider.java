@@ -187,9 +187,11 @@ final class Decider implements Decisions {
     if (outcome == Outcome.STARVED && parts.size() > 1) {
       index.lastMiss().starved(instance, index.newcomer().start());
     }
+    boolean leftToWatch =
+        outcome == Outcome.UNDECIDED && outset.leavesToWatch(elimination.awaited());
     // Another cast of the watch can give the same instance.
     if (awaitsRise(outcome, instance, parts)
-        || (outcome == Outcome.UNDECIDED && outset.leavesToWatch(elimination.awaited()))
+        || (leftToWatch && known == NULL)
         || watch.isDetected(instance)
         || watch.endedBefore(parts)) {
       pendingInstances.close(known);
@@ -215,6 +217,9 @@ final class Decider implements Decisions {
       retries.renew(pendingInstance);
     }
     pendingInstances.suspend(pendingInstance, parts);
+    if (leftToWatch) {
+      return; // It is not tried again, but its places may be from before the outset.
+    }
     if (outcome == Outcome.INTERRUPTED) {
       retries.makeReady(pendingInstance);
     } else if (elimination.starved() instanceof TrackedIntervals part && part.lack() == Lack.FALL) {
