@@ -72,6 +72,13 @@ A wrong turn: the first way to find the server's doubt was a binary search for t
 
 Asking no question while the cover may have another chain gave 12.6 for 12.7, and was left out.
 
+## The whole fleet
+
+With its 20 watches, the recording's effort fell from 18.7 to 11.4 a message, and the shards' time from 692 to 479 ns side by side. Both include the other changes to the checker of the same time.
+
+One live run, `soak --shape fleet --shippers 30 --watch-count 20 --pairs 0 --seconds 20 --warm-up 20 --seed 7`, was level at its end with every answer right, on 5.5 cores. Its p50 was 180 ms, but its p99 was 6.4 s.
+The machine's load was about 50, and that tail was not profiled. An earlier run, at a load of 574, found nothing in its window and was stopped.
+
 ## What is left
 
 - Where joins need shelves, a key that was crowded once stays in tracks. With skewed clocks, the rises before the order changes crowd many: `AT LEAST 3` beside `busy@p0` under `WITHIN` then costs 851 among 40 clients, and over 83 µs among 300.
