@@ -1,0 +1,31 @@
+# A base forgets the counts of keys that have rested
+
+## The problem
+
+So that interval numbers go on, a base keeps a count for each key that each process has held. With keys that never repeat, that grew without end under any retention:
+the ledger reached 1 GiB at 21 million keys. The fleet makes 37,500 new keys a second, which is 10 billion in 72 hours.
+
+No bounded state can give exact numbers there, since a key may come back at any time. So a rested key's number may be a marked lower bound. Cuts and verdicts do not use the counts.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Drop whole layers once they are old | A busy key's early counts are in those layers too, so every number would become a bound |
+| A time in each entry, and drop old entries at a merge | An entry is of one process. A key that passes among 600 holders rests on each of them, though it is never at rest |
+| Sort by key in place of table and key, so that a merge sees a key whole | A new format, and a look-up reads the entries of all the key's holders |
+| **Two ages of layers, and a filter of the young layers' keys** | Chosen. Entries keep their format |
+
+Young layers are not merged with old ones. Once they span a retention, all become old. If the old ones had over 16 MiB, that merge keeps only the keys of the young ones.
+The filter is a bitmap with one hash and at most 32 MiB. A wrong yes only keeps a key until the next time, when the seed differs.
+
+- **A long lease gets no new count**, and would look rested. So the first young base notes the keys that are up in its parent's preludes.
+- **A new key cannot be told from a forgotten one**, so both are marked. To spare the busy keys that mark, the first forgetting lists those that it keeps, and later ones thin that list by the same filter.
+- **A key that a part has only under `NOT` is never forgotten.** Its count is a negative difference, so without it a number would be too high.
+- The 16 MiB keep small runs exact. An allowance in step with the history was tried on paper: it gave the fleet's ledger a sawtooth as large as its whole kept history.
+
+`ForgettingTest` holds each number to be exact or a marked bound, and only a rest to make it one. `BaseGrowthTest` was expected to fail, and now passes with no allowance and a clock that moves.
+
+## What is left
+
+Preludes still grow with the processes that a run has had, and with keys under `NOT`.
