@@ -1,7 +1,7 @@
 package io.cutwatch.os;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -50,7 +50,8 @@ public final class Directories {
 
   /** Makes a file's content, or a directory's list of names, survive a loss of power. */
   public static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+    // An interrupt would close a FileChannel, and the caller would take that for a failed disk.
+    try (var channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
   }

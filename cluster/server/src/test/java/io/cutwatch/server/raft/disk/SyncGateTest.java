@@ -2,6 +2,7 @@ package io.cutwatch.server.raft.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.cutwatch.server.raft.log.Position;
 import java.io.IOException;
@@ -20,6 +21,22 @@ class SyncGateTest {
     new Ballot(7, "self").write(root);
 
     assertThat(Ballot.read(root)).contains(new Ballot(8, "other"));
+  }
+
+  /** Ratis interrupts its threads at each change of role. */
+  @Test
+  void anInterruptIsNoFailureOfTheDisk(@TempDir Path root) throws IOException {
+    new Ballot(8, "self").write(root);
+    var gate = new SyncGate(root, new MemoryMark(root), Position.NONE);
+
+    Thread.currentThread().interrupt();
+    try {
+      assertThatNoException().isThrownBy(() -> gate.requireCommitted(8, 1));
+    } finally {
+      assertThat(Thread.interrupted()).as("the interrupt is kept").isTrue();
+    }
+
+    assertThatNoException().isThrownBy(gate::throwIfFailed);
   }
 
   @Test
