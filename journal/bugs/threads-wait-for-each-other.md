@@ -20,3 +20,17 @@ That is within the promise, but not by much.
 **Test.** `RightOfWayTest`, and `RacingTest` for a stalled thread. The build has none for the delay, which is a matter of time: `measuring/benchmarks/run crowd` measures it. Expected to fail: `LockedWriterTest`.
 
 **Still open.** On another idle machine of 32 cores the case failed in all five plays, with 3.0 to 3.7 calls in 1,000 over 1 ms, at `e94c7925` and at `8fcfad48`. Why the machines differ is not known.
+
+**Tried, and taken back: one call next in line.** Each waiter's look takes the holder's cache line, and can break into its burst. So only one waiter watched the holder, and let a short burst end first
+(`measuring/experiments/next-in-line`). On 32 idle cores, three runs each, in calls of 1,000 that took over 1 ms at two million a second:
+
+| design | slow calls |
+| --- | --- |
+| as it is | 0.3-1.4 |
+| looks five times as often; a quarter as often | 4.4-4.8; 1.1-1.3 |
+| a queue in order of arrival | 1.1-1.6 |
+| next in line, looking every 10 spins; every 30 | 1.1-1.7; 0.4-0.5 |
+
+That looked like a win, and did not repeat. On the next machine the last design had 0.4 to 1.0, against 0.3 to 1.0. In `measuring/benchmarks/run paced` its p99.9 was 150 to 190 µs at light loads, against 165 to 245,
+and 0.9 to 1.1 ms at two million, against 0.8 to 0.9. The median call of threads that wake together rose from 2 to 18 µs.
+A burst seems to cost about as much in cache misses as the rate leaves for it, so no order of waiting helps. A buffer for each thread would, at the price of a new spool format.

@@ -115,7 +115,7 @@ final class Sequencer {
       return false;
     }
     if (!way.isHeldWith(proposal.ticket)) {
-      proposal.ticket = way.take(proposal.index);
+      proposal.ticket = way.take();
     }
     proposal.turn = freeTurn();
     if (proposal.turn == NEVER_FREE) {

@@ -9,8 +9,8 @@ class RightOfWayTest {
 
   @Test
   void itIsTakenFromAHolderThatNeverLeaves() {
-    long stalled = way.take(1);
-    long next = way.take(2);
+    long stalled = way.take();
+    long next = way.take();
 
     assertThat(way.isHeldWith(stalled)).isFalse();
     assertThat(way.isHeldWith(next)).isTrue();
@@ -19,8 +19,8 @@ class RightOfWayTest {
   @Test
   void onlyItsPresentHolderCanLeaveIt() {
     way.leave(RightOfWay.NO_TICKET);
-    long stalled = way.take(1);
-    long next = way.take(2);
+    long stalled = way.take();
+    long next = way.take();
 
     way.leave(stalled);
     assertThat(way.isHeldWith(next)).isTrue();
