@@ -15,6 +15,8 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [racing-calls](racing-calls.md) | calls that wait for no other thread | |
 | | [second-threads](second-threads.md) | a count and a hint when two threads raise one flag | |
 | | [stamp-board](stamp-board.md) | processes of one host pass stamps beside their messages | |
+| | [go-probe](go-probe.md) | a probe for Go | |
+| | [python-calls](python-calls.md) | why Python's calls had become slow, and what halved them | |
 | adapters | [adapter-timing](adapter-timing.md), [grpc-stamps](grpc-stamps.md) | when an adapter stamps and accepts, and where a gRPC stamp travels | |
 | | [ownership](ownership.md) | where the stamp of a Kafka or Curator handover is kept | |
 | | [kafka-hand-out](kafka-hand-out.md) | when a Kafka record is received, and why no guess can be right | |
@@ -22,6 +24,7 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [grpc-without-notices](grpc-without-notices.md) | gRPC with no calls of the adapter's own | |
 | | [http-stamps](http-stamps.md) | the board for later pieces of a body, and how long headers wait | |
 | | [unseen-signals](unseen-signals.md) | doubts for what OpenTelemetry never shows | |
+| | [database-locks](database-locks.md) | a claim shows that a lock's stamp is missing | |
 | shipper and store | [pages](pages.md) | one page a tick for a whole host, in streams | |
 | | [tick-cost](tick-cost.md) | what a tick costs a store and a shipper, and how long it is | |
 | | [data-path](data-path.md) | stores count the copies themselves, and share one log between histories | its files, by [pages](pages.md) |
@@ -29,6 +32,8 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [retention](retention.md) | trimming behind a base | its restarts and count tables, by [resuming](resuming.md) |
 | | [recorded-lengths](recorded-lengths.md) | the ledger records what was confirmed, and a leave verifies it | |
 | | [checking-clocks](checking-clocks.md) | what a host's clock is compared with, and what counts as a breach | |
+| | [stand-ins](stand-ins.md) | zones, stand-in stores and absent nodes | |
+| | [fixed-costs](fixed-costs.md) | what ticks and commits cost at any rate | |
 | checker | [checking](checking.md) | Garg and Waldecker's elimination, with a track for each process and key | |
 | | [choosing-processes](choosing-processes.md) | semaphores, `AT LEAST` and shared names, without trying every choice | |
 | | [completing-clocks](completing-clocks.md) | a backward search, out of six ways | its guess at hand-offs, by [searching-from-both-ends](searching-from-both-ends.md) |
@@ -48,6 +53,11 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [outages](outages.md) | intervals keep their numbers, and only stretch on the wall clock | |
 | | [clock-tolerance](clock-tolerance.md) | prune by the widest margin, and judge pair by pair | |
 | | [explaining](explaining.md) | explanations come from the checker's index | |
+| | [slabs](slabs.md) | the index laid out by step: what it gained, and what it cost searches | |
+| | [scouts](scouts.md) | staying on time while a host is late, and catching up in one pass | |
+| | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |
+| | [deadlines](deadlines.md), [key-table](key-table.md) | every clause on the path of turns, and rows against a flat table | |
+| | [forgetting-counts](forgetting-counts.md) | a base forgets the keys that have rested | |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |
 | | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token | lanes within a node, by [shards](shards.md); wide lanes and spreading under way, by [shares](spreading.md#from-lanes-to-shares) |
 | | [node-loop](node-loop.md) | checking as a state machine, a second checker that trails, one memory account, and G1 | |
@@ -55,12 +65,14 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [access](access.md) | one credential for a cluster | |
 | | [tuning](tuning.md) | a node's compilers and heap | its heap, by [node-loop](node-loop.md) |
 | | [jvm](jvm.md) | the JVM's flags, tried one by one | |
+| | [keepers](keepers.md), [splitting](splitting.md) | a third node's copy of each snapshot, and splitting a live share | |
 | ledger | [ledger](ledger.md), [ledger-transport](ledger-transport.md) | Ratis, made safe against lost disks, on blocking sockets | |
 | | [commits](commits.md) | batches, packed detections, early elections, and a budget for requests | |
 | | [forcing](forcing.md) | a command, not a file, says that a ledger is current | |
 | | [fault-model](fault-model.md) | the losses that stay, and what is tested in their place | |
 | | [ratis-races](ratis-races.md) | two races in Ratis, and the guards | |
 | | [many-detections](many-detections.md), [many-hosts](many-hosts.md) | a million detections, and a thousand hosts | |
+| | [slow-nodes](slow-nodes.md) | moving the lead off a slow node, and voters by zone | |
 | command | [launcher](launcher.md) | building on demand, exit statuses and JVM flags | |
 | | [reading-traces](reading-traces.md), [javascript-expressions](javascript-expressions.md) | reading traces and ShiViz logs | |
 | | [unread-text](unread-text.md) | an unread line of a log that has a clock is a gap | |
@@ -73,4 +85,6 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [simulating-leaves](simulating-leaves.md), [trying-leaves](trying-leaves.md) | the invariant on confirmed bytes, and what it and real nodes found | |
 | | [layout](layout.md) | which folder may use which | |
 | | [cost-of-the-rules](cost-of-the-rules.md) | what recorded lengths, doubts and clock checks cost the standard load | |
+| | [auditing-moves](auditing-moves.md) | the audit's scenarios for copies and work that move | |
+| | [jet](jet.md) | the race against Hazelcast Jet | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
