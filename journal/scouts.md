@@ -57,6 +57,19 @@ At 1.5M, a pause of 30 s cost 38 s, with the nodes and the load on four cores, a
 
 With 10,000 processes, looking at each waiting cursor at every step took 43% of the CPU during an outage. A held watch now looks only when the watermark has moved, and that is gone from the profile.
 
+## Checking it
+
+`ScoutsTest` holds hosts back for random stretches, with crashes, doubts, losses, trimming and split shares. It compares with the oracle and with a checker that has everything from the start.
+The usual generated runs hardly reach a scout: 150 of them gave 23 of its detections, and one under `AT LEAST`. Locks that go by way of busy go-betweens give about two a run, and so the test has its own generator.
+It fails if a scout does not go back to its outset for an instance without a count, or forgets the places of one that it inherited.
+
+Two more wrong answers came to light.
+
+- **A count reported a later match.** It waited at that match for a slow process, whose earlier start the scout then passed over. Only a proposal sent the sweep back to the outset, and there was none. Now every sweep of a scout begins there, unless it only resumes.
+  This was found by reading. 1,500 generated runs missed it, so it has a scripted test.
+- **A watch lacked a gap that its detection named.** The watch was to meet the gap when it caught up. But under `AT LEAST`, or after a base, it skips an instance that is reported.
+  Deciding it again would not help a checker that takes over from a base meanwhile. So the scout hands such gaps to its watch as it reports.
+
 ## What is left
 
 - Watches without variables have no scout, and ask their questions without the late records. With 200 of them over 10,030 processes, that took 88% of the CPU during an outage.

@@ -111,6 +111,39 @@ class LateHostTest {
     assertThat(run.detections).hasSize(3);
   }
 
+  /** A count waits at a later match for p1, whose hold the scout then passes over. */
+  @Test
+  void aCountThatWasPendingStillReportsItsFirstMatch() {
+    var run = new ScriptedRun(1 << 20, "AT LEAST 2 lock[$k]@p*");
+    ScriptedProbe[] p =
+        IntStream.range(0, 4).mapToObj(i -> run.openLive("p" + i)).toArray(ScriptedProbe[]::new);
+    ScriptedProbe late = run.openLive("late");
+    run.goBy(Clocks.EXACT);
+    run.ship(p[1], late);
+    IntStream.range(0, 100).forEach(i -> late.probe().flag("busy").set(i % 2 == 0));
+    ScriptedRun.send(late, p[1]);
+    for (int i = 0; i < p.length; i++) {
+      p[i].setWall(10L * (i + 1));
+      if (i >= 2) {
+        ScriptedRun.send(p[0], p[i]);
+      }
+      hold(p[i], "k");
+    }
+    run.sight(100, p[0], p[2], p[3]);
+    run.sight(100, p[1]);
+
+    run.sight(100, late);
+
+    assertThat(run.detections)
+        .flatMap(found -> found.cut().stream().map(CutEntry::process).toList())
+        .containsExactly("p0", "p1");
+  }
+
+  private static void hold(ScriptedProbe holder, String key) {
+    holder.probe().keyedFlag("lock").set(key, true);
+    holder.probe().keyedFlag("lock").set(key, false);
+  }
+
   @Nested
   class WhileAHistoryIsLate {
     private final ScriptedRun run = new ScriptedRun(1 << 20, PAIR);
@@ -195,11 +228,6 @@ class LateHostTest {
       }
       ScriptedRun.send(between, b);
       hold(b, key);
-    }
-
-    private void hold(ScriptedProbe holder, String key) {
-      holder.probe().keyedFlag("lock").set(key, true);
-      holder.probe().keyedFlag("lock").set(key, false);
     }
 
     private void overlap() {

@@ -116,6 +116,23 @@ final class Host implements Findings {
     settle();
   }
 
+  /** Confirms these lengths of the histories, round by round, and mostly waits after each. */
+  void playRounds(List<WatchSpec> specs, List<Map<Long, Long>> rounds) {
+    specs.forEach(this::addWatch);
+    for (Map<Long, Long> lengths : rounds) {
+      lengths.forEach((history, length) -> confirmed.put(history, length.intValue()));
+      confirmed.forEach(this::announce);
+      room = random.nextInt(8) > 0;
+      for (int left = random.nextInt(40); left > 0; left--) {
+        step();
+      }
+      while (random.nextInt(3) == 0) {
+        upset();
+      }
+    }
+    room = true;
+  }
+
   /** Steps until the checker has stayed idle for a while. */
   void settle() {
     int idle = 0;

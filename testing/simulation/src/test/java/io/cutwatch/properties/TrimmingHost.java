@@ -76,6 +76,7 @@ final class TrimmingHost implements Findings {
   private int cutsThatWentBack;
   private boolean hasManyNamesakes;
   private boolean splits;
+  private boolean makingABase;
   private final List<RunFacts> factsTold = new ArrayList<>();
   private final Set<List<String>> committedAtBase = new HashSet<>();
   private final Map<List<String>, List<List<Long>>> cuts = new HashMap<>();
@@ -183,15 +184,29 @@ final class TrimmingHost implements Findings {
           confirmed.merge(history.id(), late ? random.nextLong(length) : length, Math::max);
         }
       }
-      tellAll();
-      room = round == rounds || random.nextInt(8) > 0;
-      step(round < rounds && random.nextInt(4) == 0 ? 1 : 30);
-      makeBase();
-      if (splits && shares.size() < MAX_SHARES && random.nextInt(4) == 0) {
-        split(random.nextInt(shares.size()));
-      }
-      room = true;
+      endRound(round == rounds);
     }
+  }
+
+  /** Confirms these lengths of the histories, with a base after each round. */
+  void playRounds(List<Map<Long, Long>> rounds) {
+    for (Map<Long, Long> lengths : rounds) {
+      confirmed.putAll(lengths);
+      endRound(false);
+    }
+  }
+
+  private void endRound(boolean last) {
+    tellAll();
+    room = last || random.nextInt(8) > 0;
+    step(!last && random.nextInt(4) == 0 ? 1 : 30);
+    makingABase = true;
+    makeBase();
+    makingABase = false;
+    if (splits && shares.size() < MAX_SHARES && random.nextInt(4) == 0) {
+      split(random.nextInt(shares.size()));
+    }
+    room = true;
   }
 
   /** Confirms all that is left, and ends the run with these facts. */
@@ -278,6 +293,11 @@ final class TrimmingHost implements Findings {
 
   Base base() {
     return base;
+  }
+
+  /** What a checker finds meanwhile may be in no base when the next one takes over. */
+  boolean isMakingABase() {
+    return makingABase;
   }
 
   int cutsThatWentBack() {

@@ -8,6 +8,7 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base keeps little of the doubts in its cut, and they still raise no false alarm. */
 class TrimmedDoubtsTest extends ScriptedBases {
@@ -17,6 +18,7 @@ class TrimmedDoubtsTest extends ScriptedBases {
   private final ScriptedProbe b = openLive("b");
   private final ScriptedProbe server = openLive("server");
   private long now;
+  private boolean committed;
 
   @BeforeEach
   void addTheWatch() {
@@ -81,6 +83,34 @@ class TrimmedDoubtsTest extends ScriptedBases {
     assertThat(detections).hasSize(1);
     assertThat(detections.get(0).afterGaps()).singleElement().matches(Gap::hasADoubt);
     assertThat(checker.progress("w").gaps()).containsAll(detections.get(0).afterGaps());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A checker cannot tell whether a stored match lies before its base or after",
+      withExceptions = AssertionError.class)
+  void aGapBetweenTheBaseAndAStoredMatchOutlivesItsChecker() {
+    missStamps(1);
+    Base base = resumeAtABase();
+    hold(a);
+    missStamps(1);
+    hold(b);
+    at(a).accept(b.probe().stamp());
+    hold(a);
+    hold(b);
+    catchUp();
+    committed = true;
+
+    checker = checkerAt(base);
+    checker.addWatch(WATCH);
+    catchUp();
+
+    assertThat(detections.get(0).afterGaps()).isSubsetOf(checker.progress("w").gaps());
+  }
+
+  @Override
+  public boolean isCommitted(String watch, String instance) {
+    return committed;
   }
 
   private void missStamps(int count) {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,16 +78,33 @@ public final class DoubtGaps {
       return;
     }
     overflowed = ++passed > MAX_PASSED;
-    if (named.stream().anyMatch(each -> each.instance == instance.idHigh())) {
-      return;
+    if (!hasNamed(instance.idHigh())) {
+      name(() -> new Named(instance.idHigh(), flagsOf(parts), gapOf(head, parts, doubt)));
     }
+  }
+
+  private boolean hasNamed(long instance) {
+    return named.stream().anyMatch(each -> each.instance == instance);
+  }
+
+  private void name(Supplier<Named> gap) {
     // The gaps of earlier checkers count, or each that starts at a base would add as many again.
     Stream<Gap> inherited = watch.origin().gaps().stream().filter(Gap::hasADoubt);
     if (Stream.concat(inherited, named.stream().map(Named::gap)).distinct().count() >= MAX_NAMED) {
       overflowed = true;
     } else {
-      named.add(new Named(instance.idHigh(), flagsOf(parts), gapOf(head, parts, doubt)));
+      named.add(gap.get());
     }
+  }
+
+  /** Takes over those of a scout's gaps that one of its detections names. */
+  void adopt(DoubtGaps scouted, List<Gap> reported) {
+    for (Named gap : scouted.named) {
+      if (reported.contains(gap.gap) && !hasNamed(gap.instance)) {
+        name(() -> gap);
+      }
+    }
+    overflowed |= scouted.overflowed;
   }
 
   private void noteFollowers(List<? extends Intervals> parts, TimedPoint doubt) {

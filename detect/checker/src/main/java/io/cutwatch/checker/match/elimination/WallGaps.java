@@ -31,7 +31,11 @@ public final class WallGaps {
   }
 
   /** A gap, and the end of the first head that it left undecided. */
-  private record Named(Gap gap, long end) {}
+  private record Named(Gap gap, long end) {
+    Named earlier(Named other) {
+      return other.end < end ? other : this;
+    }
+  }
 
   private final RunIndex run;
   private final Map<Cause, Named> named = new LinkedHashMap<>();
@@ -68,7 +72,17 @@ public final class WallGaps {
 
   /** The heads would match, but for this one. */
   void add(Intervals head, Gap gap) {
-    named.putIfAbsent(Cause.of(head.timeline(), gap), new Named(gap, head.end()));
+    named.merge(Cause.of(head.timeline(), gap), new Named(gap, head.end()), Named::earlier);
+  }
+
+  /** Takes over those of a scout's gaps that one of its detections names. */
+  void adopt(WallGaps scouted, List<Gap> reported) {
+    scouted.named.forEach(
+        (cause, first) -> {
+          if (reported.contains(first.gap)) {
+            named.merge(cause, first, Named::earlier);
+          }
+        });
   }
 
   boolean has(Intervals head, Gap gap) {

@@ -54,9 +54,7 @@ public final class WatchContext {
   private final DoubtGaps doubtGaps;
   private HashIndex detected;
 
-  /**
-   * The instances that its scouts have reported. It still decides them, for the sake of their gaps.
-   */
+  /** The instances that its scouts have reported. */
   private HashIndex scouted;
 
   /** For a scout, its watch. */
@@ -305,6 +303,9 @@ public final class WatchContext {
       findings.detected(assignment.key(), stored);
       if (original != null) {
         original.scouted.add(instance.idHigh(), instance.idLow());
+        // The watch may never decide it now, and so not meet the gaps before its match.
+        original.doubtGaps.adopt(doubtGaps, found.afterGaps());
+        original.wallGaps.adopt(wallGaps, found.afterGaps());
       }
     }
     beginTurn();

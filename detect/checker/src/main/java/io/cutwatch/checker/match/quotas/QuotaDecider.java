@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,9 @@ public final class QuotaDecider implements Decisions {
 
   /** The pending instance that was left when the effort ran out, with its work so far. */
   private long unfinished = NULL;
+
+  /** A scout's instances whose sweep the effort cut short. No change is taken before they go on. */
+  private final LongHashSet interrupted = new LongHashSet();
 
   private @Nullable Sweep sweep;
   private @Nullable Proof proof;
@@ -104,10 +108,7 @@ public final class QuotaDecider implements Decisions {
           pendingInstance == NULL
               ? pendingInstances.create(instance, binding, WORDS)
               : pendingInstance;
-      suspend(
-          pendingInstance,
-          outset.isOfAScout() ? firstSinceOutset(instance, start) : start,
-          pending && hasMatch(pendingInstance));
+      suspend(pendingInstance, start, pending && hasMatch(pendingInstance));
     }
     retries.renew(pendingInstance);
     retries.makeReady(pendingInstance);
@@ -186,6 +187,7 @@ public final class QuotaDecider implements Decisions {
   }
 
   private void decide(long pendingInstance) {
+    boolean resumed = interrupted.remove(pendingInstance);
     Binding binding = pendingInstances.binding(pendingInstance);
     var instance = new Instance(pattern, binding);
     if (!share.owns(instance, binding)) {
@@ -193,13 +195,16 @@ public final class QuotaDecider implements Decisions {
       pendingInstances.close(pendingInstance);
       return;
     }
-    Sweep own = pendingInstance == unfinished ? sweep : begin(pendingInstance, instance);
+    Sweep own = pendingInstance == unfinished ? sweep : begin(pendingInstance, instance, resumed);
     unfinished = NULL;
     if (own == null) {
       return;
     }
     boolean done = own.advance() && report(own, instance, binding);
     SweepPosition rest = own.rest();
+    if (outset.isOfAScout() && !done) {
+      interrupted.add(pendingInstance);
+    }
     if (!done) {
       suspend(pendingInstance, Objects.requireNonNullElse(rest, placeOf(pendingInstance)), false);
       retries.makeReady(pendingInstance);
@@ -223,7 +228,7 @@ public final class QuotaDecider implements Decisions {
   }
 
   /** Null if there is nothing to do now. */
-  private @Nullable Sweep begin(long pendingInstance, Instance instance) {
+  private @Nullable Sweep begin(long pendingInstance, Instance instance, boolean resumed) {
     proof = null;
     if (watch.isDetected(instance) || watch.yieldsToRival(instance) || yieldsToTwin(instance)) {
       pendingInstances.close(pendingInstance);
@@ -235,6 +240,10 @@ public final class QuotaDecider implements Decisions {
       retries.park(pendingInstance);
       waitingFor = candidateSources.awaitedFor(from.wall());
       return null;
+    }
+    // While the instance waited, a scout may have passed over a start before its place.
+    if (outset.isOfAScout() && !resumed) {
+      from = firstSinceOutset(instance, from);
     }
     return new Sweep(tools, candidateSources, from, counts, positive);
   }
