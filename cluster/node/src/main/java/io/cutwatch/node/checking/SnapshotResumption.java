@@ -383,8 +383,11 @@ final class SnapshotResumption implements Resumption {
 
   @Override
   public void failed(Throwable cause) {
-    if (cause instanceof HistoryUnreadable) {
-      unreadableTries = unreadableTries % SUSPECT_UNREADABLE_TRIES + 1;
+    if (cause instanceof HistoryUnreadable unreadable) {
+      unreadableTries =
+          unreadable.isLoss(ledger, job.run())
+              ? SUSPECT_UNREADABLE_TRIES
+              : unreadableTries % SUSPECT_UNREADABLE_TRIES + 1;
     } else if ((cause instanceof DamagedSnapshotException
             || cause instanceof TrimmedUnreadException)
         && pagesNumber == storedPages) {

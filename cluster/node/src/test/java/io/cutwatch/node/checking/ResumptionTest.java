@@ -12,6 +12,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.histories.Bases;
@@ -331,6 +332,28 @@ class ResumptionTest {
     heir.checks = true;
     time.pass(Duration.ofSeconds(1));
     assertThat(run().watch("w").detections()).isEqualTo(100);
+  }
+
+  @Test
+  void aSnapshotThatNeedsMissingBytesIsLeftOnceTheyAreLost() {
+    var node = new Node("n", Lenders.NONE);
+    probes.get(0).probe().flag("f").set(true);
+    takeTurns(100);
+    node.checks = false;
+    time.pass(Duration.ofSeconds(1));
+    histories.delete("r");
+    node.unreadable = offset -> true;
+    node.checks = true;
+    submit(new Command.AddWatches("r", List.of(new WatchSpec("late", "f@a", null))));
+    time.pass(Duration.ofSeconds(5));
+    assertThat(node.health().problem()).startsWith("waiting for the store");
+
+    submit(new Command.Lose("r", new RunFacts.Loss(1L, "a", "given up")));
+    submit(new Command.Lose("r", new RunFacts.Loss(2L, "b", "given up")));
+    time.pass(Duration.ofSeconds(1));
+
+    assertThat(node.health().problem()).isNull();
+    assertThat(node.health().behind()).isFalse();
   }
 
   @Test
