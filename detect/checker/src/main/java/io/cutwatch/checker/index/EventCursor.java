@@ -10,6 +10,7 @@ public final class EventCursor {
   private static final EventRow NO_ROW = new EventRow(new long[0], 0, 0);
 
   private final Timeline timeline;
+  private final FlagFilter filter;
 
   /** The position of the last event that has been passed. */
   private long passed;
@@ -19,7 +20,13 @@ public final class EventCursor {
 
   /** Starts after so many events. If the next ones were lost, it starts with the first known. */
   public EventCursor(Timeline timeline, long position) {
+    this(timeline, position, FlagFilter.ALL);
+  }
+
+  /** The same, but it may pass over any change that the filter does not admit. */
+  public EventCursor(Timeline timeline, long position, FlagFilter filter) {
     this.timeline = timeline;
+    this.filter = filter;
     passed = position;
   }
 
@@ -40,7 +47,7 @@ public final class EventCursor {
 
   private boolean findNext() {
     while (passed < timeline.position()) {
-      row = timeline.copyEventsBeyond(passed);
+      row = timeline.copyEventsBeyond(passed, filter);
       if (row.type() != HistoryFormat.SKIP) {
         return true;
       }

@@ -49,6 +49,22 @@ sealed class EventRow permits EventRowDraft {
     return new EventRow(Arrays.copyOfRange(words, at, end), 0, end - at);
   }
 
+  /**
+   * Appends the entries that the filter admits to so many words, and returns how many there are
+   * then. It moves past the last entry.
+   */
+  final int copyAdmitted(FlagFilter filter, long[] to, int length, boolean lastToo) {
+    int filled = length;
+    for (int next; at < end; at = next) {
+      next = following();
+      if (filter.admits(flag()) || (lastToo && next == end)) {
+        System.arraycopy(words, at, to, filled, next - at);
+        filled += next - at;
+      }
+    }
+    return filled;
+  }
+
   private int following() {
     return at + TEXT + ((words[at + KIND] & TEXT_KEY) == 0 ? 0 : (int) words[at + DETAIL]);
   }

@@ -1,11 +1,17 @@
 package io.cutwatch.checker.index;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds events in some {@link Slabs}. Its methods return null if the slabs lack what is sought. */
 final class EventRows {
   /** Thousands of resting cursors may each hold a copy of events. */
   private static final int COPIED_WORDS = 16 * EventRow.TEXT;
+
+  /** Bounds the work of one copy, of which its reader counts only the events that it gets. */
+  private static final int MOST_ROWS = 32;
+
+  private static final long[] NO_WORDS = {};
 
   final Directory directory;
   private final ChunkRing ring;
@@ -37,38 +43,50 @@ final class EventRows {
   /** It fills in the row's entry even if the row is gone. */
   private @Nullable EventRow find(int timeline, long row, Directory.Entry entry) {
     directory.find(timeline, row, entry);
-    int start = ChunkRing.start(entry.place);
-    return ring.has(entry.place)
-        ? new EventRow(ring.chunk(entry.place), start, start + ChunkRing.shape(entry.place))
-        : null;
+    return ring.has(entry.place) ? at(entry.place) : null;
   }
 
-  /** A copy of a few of a history's events, at the first entry beyond this position. */
-  @Nullable EventRow copyBeyond(int timeline, long position) {
-    long first = directory.firstAbove(timeline, Directory.POSITION, position);
-    if (first == directory.rows(timeline)) {
+  private EventRow at(long place) {
+    int start = ChunkRing.start(place);
+    return new EventRow(ring.chunk(place), start, start + ChunkRing.shape(place));
+  }
+
+  /**
+   * A copy of a few of a history's entries beyond this position. Of the changes that the filter
+   * does not admit, it may have only the last that was looked at.
+   */
+  @Nullable EventRow copyBeyond(int timeline, long position, FlagFilter filter) {
+    long row = directory.firstAbove(timeline, Directory.POSITION, position);
+    long end = Math.min(directory.rows(timeline), row + MOST_ROWS);
+    if (row == end) {
       return null;
     }
-    long[] places =
-        new long[(int) Math.min(COPIED_WORDS / EventRow.TEXT, directory.rows(timeline) - first)];
+    long[] places = new long[(int) Math.min(COPIED_WORDS / EventRow.TEXT, end - row)];
     var entry = new Directory.Entry();
-    int rows = 0;
-    int words = 0;
-    for (; rows < places.length && words < COPIED_WORDS; rows++) {
-      directory.find(timeline, first + rows, entry);
-      if (!ring.has(entry.place)) {
-        return null;
+    long[] copy = NO_WORDS;
+    int copied = 0;
+    for (boolean more = true; more; ) {
+      int rows = 0;
+      int words = 0;
+      for (; row < end && words < COPIED_WORDS; row++) {
+        directory.find(timeline, row, entry);
+        if (!ring.has(entry.place)) {
+          return null;
+        }
+        places[rows++] = entry.place;
+        words += ChunkRing.shape(entry.place);
       }
-      places[rows] = entry.place;
-      words += ChunkRing.shape(entry.place);
+      if (copied + words > copy.length) {
+        copy = Arrays.copyOf(copy, copy.length == 0 ? words : COPIED_WORDS + words);
+      }
+      // It is overwritten or unused, but the compiler keeps the loads, whose cache misses overlap.
+      copy[copied] = ring.touch(places, rows, Integer.MAX_VALUE);
+      for (int i = 0; i < rows; i++) {
+        boolean last = row == end && i == rows - 1;
+        copied = at(places[i]).toFirstBeyond(position).copyAdmitted(filter, copy, copied, last);
+      }
+      more = row < end && 2 * copied < COPIED_WORDS;
     }
-    long[] copy = new long[words];
-    // It is overwritten, but the compiler keeps the loads, whose cache misses overlap.
-    copy[0] = ring.touch(places, rows, Integer.MAX_VALUE);
-    for (int row = 0, at = 0; row < rows; at += ChunkRing.shape(places[row++])) {
-      long place = places[row];
-      System.arraycopy(ring.chunk(place), ChunkRing.start(place), copy, at, ChunkRing.shape(place));
-    }
-    return new EventRow(copy, 0, words).toFirstBeyond(position);
+    return new EventRow(copy, 0, copied);
   }
 }

@@ -183,11 +183,12 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
 
   /**
    * A few entries, from the first event or SKIP that goes beyond this position. There must be one.
+   * It may leave out changes that the filter does not admit.
    */
-  EventRow copyEventsBeyond(long passed) {
-    EventRow found = run.revisit().copyEventsBeyond(number(), passed);
+  EventRow copyEventsBeyond(long passed, FlagFilter filter) {
+    EventRow found = run.revisit().copyEventsBeyond(number(), passed, filter);
     if (found == null && passed >= blocksPosition) {
-      found = run.slabs().events.copyBeyond(number(), passed);
+      found = run.slabs().events.copyBeyond(number(), passed, filter);
     }
     return found != null ? found : blocks.after(passed).eventBeyond(passed).copyRest();
   }
@@ -208,13 +209,13 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     if (passed >= position()) {
       return known() + 1;
     }
-    EventRow next = copyEventsBeyond(passed);
+    EventRow next = copyEventsBeyond(passed, FlagFilter.ALL);
     return next.type() == SKIP ? timeBeforeSkip(passed, next.time()) + 1 : next.time();
   }
 
   /** That of the last entry up to this position, given that of the SKIP which goes beyond it. */
   private long timeBeforeSkip(long passed, long skipTime) {
-    EventRow reaching = passed == 0 ? null : copyEventsBeyond(passed - 1);
+    EventRow reaching = passed == 0 ? null : copyEventsBeyond(passed - 1, FlagFilter.ALL);
     long reachedAt = reaching != null && reaching.position() == passed ? reaching.time() : 0;
     return Math.max(reachedAt, stateBy(skipTime - 1).time());
   }

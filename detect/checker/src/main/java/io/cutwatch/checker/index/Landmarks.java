@@ -29,6 +29,11 @@ public final class Landmarks {
     older = new Landmark(run, slabs);
   }
 
+  /** The fewest records between two landmarks, with so many live processes. */
+  static long spacing(int live) {
+    return (long) RECORDS_PER_PROCESS * live;
+  }
+
   /** True only if the point follows the target's time, which must be above 0. */
   public boolean show(int from, long time, int target, long least) {
     return newest.isBetween(target, least, from, time)
@@ -54,9 +59,7 @@ public final class Landmarks {
     recordsSinceReview += records;
     int sender = PackedPoint.timeline(heard);
     long time = heard == 0 ? 0 : Math.min(PackedPoint.time(heard), frontier.known(sender));
-    if (recordsSinceReview >= (long) RECORDS_PER_PROCESS * live
-        && time > 0
-        && frontier.isDirect(sender)) {
+    if (recordsSinceReview >= spacing(live) && time > 0 && frontier.isDirect(sender)) {
       recordsSinceReview = 0;
       int before = followers;
       followers = newest.countFollowers();

@@ -137,9 +137,9 @@ public final class Revisit {
     return rereading != null && rereading.hasReadAll(time) ? rereading.slabs : run.slabs();
   }
 
-  @Nullable EventRow copyEventsBeyond(int timeline, long position) {
+  @Nullable EventRow copyEventsBeyond(int timeline, long position, FlagFilter filter) {
     EventRow found =
-        rereading == null ? null : rereading.slabs.events.copyBeyond(timeline, position);
+        rereading == null ? null : rereading.slabs.events.copyBeyond(timeline, position, filter);
     if (found != null) {
       noteUse(timeline);
     }

@@ -70,6 +70,7 @@ public final class RunIndex {
   private final List<FirstRaise> firstRaises = new ArrayList<>();
   private final Trimming trimming;
   private final Attendance attendance = new Attendance(this);
+  private final ReadingClock readingClock = new ReadingClock();
 
   private final BitSet raisedFlags = new BitSet();
   private final BitSet raisedInTrimmed = new BitSet();
@@ -176,12 +177,17 @@ public final class RunIndex {
     ageNanos +=
         lastStepNanos == NOT_STEPPED ? 0 : Math.min(MAX_STEP_NANOS, nowNanos - lastStepNanos);
     lastStepNanos = nowNanos;
+    readingClock.step(nowNanos, this);
     if (reviewedVersion != version) {
       reviewedVersion = version;
       wholeThrough = Math.min(firstHole, frontier.review());
     }
     intake.updateWatermark(nowNanos);
     trimming.freeSome();
+  }
+
+  public ReadingClock readingClock() {
+    return readingClock;
   }
 
   /** A step has a cost for each history, so in a large run it must do so many times the work. */

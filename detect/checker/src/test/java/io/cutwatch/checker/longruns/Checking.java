@@ -15,12 +15,12 @@ import java.util.List;
 
 /** A checker that is fed by a {@link Shipping}, and what it has found. */
 final class Checking implements Findings {
-  private static final long STEP_NANOS = 10_000_000;
   private static final int MAX_STEPS = 100_000;
 
   final List<Detection> detections = new ArrayList<>();
   final List<Conclusion> conclusions = new ArrayList<>();
   Checker checker;
+  long stepNanos = 10_000_000;
 
   private final Shipping shipping;
   private final Checker.Resources resources;
@@ -47,7 +47,7 @@ final class Checking implements Findings {
   }
 
   boolean step() {
-    nowNanos += STEP_NANOS;
+    nowNanos += stepNanos;
     return checker.step(nowNanos);
   }
 

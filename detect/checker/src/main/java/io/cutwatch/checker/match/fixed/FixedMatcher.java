@@ -101,7 +101,7 @@ public final class FixedMatcher implements Matcher {
     proof = null;
     checkedVersion = run.version();
     Intervals lacking = starvedAtOnce();
-    keepUp.advance(nowNanos, lacking);
+    keepUp.advance(lacking);
     outcome = lacking != null && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos);
     if (watch.endedBefore(parts)) {
       done = true;

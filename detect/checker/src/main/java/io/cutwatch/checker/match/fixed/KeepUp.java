@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.fixed;
 
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.ReadingClock;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Intervals;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The older a head is, the more it is worth. A <em>round</em> first drops the heads that are
  * known with no search to have ended too soon. One that has outlived a round gets a short search.
  * Only one that has outlived several goes to the elimination, which may search every process.
+ *
+ * <p>In a backlog, each new landmark also gets a round that makes no short search and ages no head.
+ * The parts so take their events before those leave the slabs.
  */
 final class KeepUp {
   /** Watches differ in their rest between rounds, so that their rounds do not come together. */
@@ -33,7 +37,9 @@ final class KeepUp {
   private final Elimination elimination;
   private final Effort effort;
   private final Handoffs handoffs;
+  private final ReadingClock clock;
   private final long restNanos;
+  private long lastTick;
   private long lastRoundNanos;
 
   /** The latest start as of this round, and of those before. */
@@ -46,23 +52,29 @@ final class KeepUp {
   KeepUp(Shard shard, List<StreamedIntervals> parts, Elimination elimination, long hash) {
     effort = shard.effort();
     handoffs = shard.handoffs();
+    clock = shard.run().readingClock();
     this.parts = parts;
     this.elimination = elimination;
     restNanos = LEAST_REST_NANOS + Math.floorMod(hash, LEAST_REST_NANOS / 2);
   }
 
   /** Begins a round if it is time, and goes on with it until the allowed effort is spent. */
-  void advance(long nowNanos, @Nullable Intervals starved) {
-    if (!due && Math.abs(nowNanos - lastRoundNanos) >= restNanos) {
+  void advance(@Nullable Intervals starved) {
+    boolean rested = Math.abs(clock.nanos() - lastRoundNanos) >= restNanos;
+    if (!due && (rested || clock.ticks() != lastTick)) {
       if (starved != null) {
         // The starved part's next start will follow all that has been read of it, which makes a
         // late start.
         elimination.findHead(starved);
       }
-      lastRoundNanos = nowNanos;
-      System.arraycopy(latestStarts, 0, latestStarts, 1, ROUNDS_TO_ELIMINATION);
-      latestStarts[0] = elimination.latestStart();
-      failuresLeft = 1 + parts.size() / PARTS_PER_FAILURE;
+      lastTick = clock.ticks();
+      failuresLeft = 0;
+      if (rested) {
+        lastRoundNanos = clock.nanos();
+        System.arraycopy(latestStarts, 0, latestStarts, 1, ROUNDS_TO_ELIMINATION);
+        latestStarts[0] = elimination.latestStart();
+        failuresLeft = 1 + parts.size() / PARTS_PER_FAILURE;
+      }
       due = true;
       nextPart = 0;
     }

@@ -4,6 +4,7 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagFilter;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
@@ -67,7 +68,8 @@ public final class StreamedIntervals implements Intervals {
     literals = part.toArray(Literal[]::new);
     keys = part.stream().map(literal -> Key.of(literal.key())).toArray(Key[]::new);
     timeline = literals[0].process();
-    cursor = new EventCursor(timeline, 0);
+    int[] flags = part.stream().mapToInt(Literal::flag).toArray();
+    cursor = new EventCursor(timeline, 0, FlagFilter.of(flags));
     raised = new boolean[literals.length];
     falls = new Falls(part);
     inGap = timeline.breaks().isForked();
