@@ -65,7 +65,7 @@ or two misses. The directory takes up to six that wait for each other, and a pro
 different times had the shards at 1.15 to 1.45 times their old cost, which takes back all that the index gains there. Slabs were kept since the index is what each node repeats, and searches are divided.
 
 **Many narrow watches that are behind got dearer too.** Each copies its processes' events for itself, where all used to read one ring. With 2,000 watches on nodes of one core, an overloaded run was
-53 to 67 MB behind, against 8 to 22 MB before, and 17 of 24 stack samples were in those scans. One copy for each process, which all cursors share, has not been tried.
+53 to 67 MB behind, against 8 to 22 MB before, and 17 of 24 stack samples were in those scans. [A filter](#a-checker-that-is-behind) has since halved their cost.
 
 | tried | result |
 | --- | --- |
@@ -89,6 +89,40 @@ Starting again from the lowest scan, and having those far ahead wait, decoded 45
 A stretch takes two thirds of the slabs' memory. At 10,030 processes one began in a live replay that kept up, so scans of a few dozen events no longer count as walks; that was not timed again.
 One backlog of that size decoded 4,297 MB again, and another, with 1 GiB of memory, 7 MB.
 Watches without variables do not wait for the stretch, and read their events from blocks.
+
+## A checker that is behind
+
+A checker that was behind still got slower. The first guess was that reading ran ahead of the watches. It did not: in samples of a backlog of 10,030 processes, no watch was over two passes behind. There were two other causes.
+
+**Rounds went by the checker's own time.** A watch without variables drops its old heads in rounds. A head that a landmark covers goes for nothing, and one that outlives a round is searched for.
+But landmarks go by the records read. So a slow checker searched for heads that the next landmark would have covered, which made it slower, and a quick one let their events leave the slabs.
+An `ALL` over every process is one task, for which the whole step waits. In a backlog, rounds now go by the records read.
+
+**Narrow watches copied every event of their processes.** A cursor now passes over other flags' changes where they lie, in up to 32 rows for one search of the directory.
+
+These are single runs of backlogs on a shared machine. Seconds are the CPU time of the watches named. Events that the filter passes over count as no effort, so it is judged by time.
+
+| change | recording, and watches | before | after |
+| --- | --- | --- | --- |
+| the filter alone | 2,000 narrow watches, 20M messages | 10.0 s | 5.3 s |
+| both | the same | 10.9 s | 6.2 s |
+| the filter alone | 10,030 processes, 66M messages: `ALL` | 4.7 s; effort 220M | 4.7 s; 214M |
+| both, so the rounds | 122M messages of the same, in 1 GiB | 9.5 s; effort 252M; 46 MB read again | 5.6 s; 44M; 17 MB |
+| | the same in 512 MiB | 14.4 s; effort 281M; 540 MB read again | 10.1 s; 42M; 443 MB |
+| | standard: `ALL` | 0.9 s; effort 13M | 1.2 s; 26M |
+
+Three overloaded nodes of one core with 2,000 watches had a median delay of 45.5 s, and of 51.0 s a minute after three more joined. With both changes it was 11.0 s, and then 1.4 s.
+The whole checker gains only 7 to 8% at 10,030 processes, where the lock watches cost most. The standard backlog loses a little, since its rounds now come sooner.
+
+| tried | result |
+| --- | --- |
+| Ageing the heads at every second landmark, and not every third | three times the effort for `ALL` on the standard load |
+| No rounds between those that age the heads | 182 MB read again against 17, and 740 against 443 |
+| Passes of 160 bytes for each history, and not 512 | 520 ns against 637 in 512 MiB, but 608 against 562 in 1 GiB. Not kept; a pass could go by the ring's size |
+
+**What is left.** The lock watches take about 1.8 times their live CPU in such a backlog, probably since rows are longer and a pass outgrows the caches. The index is cheaper there by about as much.
+Watches without variables that are added afterwards still walk through blocks, each for itself: 2,000 of them had not finished 20M messages in 35 s. Their searches during a host's outage are as they were.
+In thread dumps of a busy node, decode tasks waited for the scratch's lock in `Blocks.start`.
 
 ## Each shortcut switched off
 
