@@ -54,14 +54,21 @@ class SilentStoresTest {
   void standInsCarryARunWhileAllItsHoldersAreDownAndHandItOverAfterARestart() throws Exception {
     begin(TestCluster.inZones(root, 7, 0));
     List<String> holders = group().holders();
+    boolean allHoldersVote =
+        cluster.client.status().nodes().stream()
+            .filter(node -> holders.contains(node.address()))
+            .allMatch(Status.Node::voter);
     holders.subList(0, 2).forEach(holder -> cluster.stop(node(holder)));
     plant();
+    eventually("two stand in", () -> group().standIns().size() >= 2);
     // The ledger may lose its majority with the third, but confirming needs none.
     cluster.stop(node(holders.get(2)));
     breakALock();
     cluster.awaitFreedSpools();
     cluster.stopShipper();
-    eventually("three stand in", () -> group().standIns().size() >= 3);
+    if (!allHoldersVote) { // With no majority there is no status.
+      eventually("three stand in", () -> group().standIns().size() >= 3);
+    }
 
     for (int node = 0; node < 7; node++) {
       if (!holders.contains(cluster.addresses.get(node).toString())) {

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.RangeAssignor;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
@@ -122,6 +123,11 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
           System.out.println("owns " + member.assigned.size());
         }
       }
+    } catch (UnknownMemberIdException expelled) {
+      if (!input.isDone()) {
+        throw expelled;
+      }
+      System.out.println("expelled"); // Kafka may say so to one that wakes and leaves at once.
     }
   }
 }
