@@ -146,8 +146,8 @@ public final class TestCluster implements AutoCloseable {
         () -> {
           try {
             var spool = new Spool(root.resolve("spool"));
-            for (var run : client.runs()) {
-              for (SpoolEntry history : spool.run(run.name()).histories()) {
+            for (var run : spool.runs()) {
+              for (SpoolEntry history : run.histories()) {
                 try (SpoolReader reader = history.open()) {
                   if (reader.released() < reader.length()) {
                     return false;

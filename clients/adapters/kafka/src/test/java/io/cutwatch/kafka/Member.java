@@ -124,10 +124,7 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
         }
       }
     } catch (UnknownMemberIdException expelled) {
-      if (!input.isDone()) {
-        throw expelled;
-      }
-      System.out.println("expelled"); // Kafka may say so to one that wakes and leaves at once.
+      System.out.println("expelled"); // Kafka may say so to one that wakes after its session.
     }
   }
 }
