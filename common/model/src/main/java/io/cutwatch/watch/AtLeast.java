@@ -1,7 +1,28 @@
 package io.cutwatch.watch;
 
-/** The processes of an AT LEAST term: any so many different ones whose names match. */
-public record AtLeast(int count, Glob glob) implements Operand {
+/** What an AT LEAST or TWICE term needs: so many, on any processes whose names match. */
+public record AtLeast(int count, Glob glob, Counted counted) implements Operand {
+  public enum Counted {
+    PROCESSES,
+    /** {@code AT LEAST n HOLDS}. */
+    HOLDS,
+    /** {@code TWICE}: holds that are taken never to end. */
+    HOLDS_BEGUN
+  }
+
+  public AtLeast(int count, Glob glob) {
+    this(count, glob, Counted.PROCESSES);
+  }
+
+  /** What a watch writes before the flag. */
+  String quantifier() {
+    return switch (counted) {
+      case PROCESSES -> "AT LEAST " + count + " ";
+      case HOLDS -> "AT LEAST " + count + " HOLDS ";
+      case HOLDS_BEGUN -> "TWICE ";
+    };
+  }
+
   @Override
   public String toString() {
     return glob.toString();

@@ -9,12 +9,29 @@ public record Condition(
     List<Term> terms,
     List<Difference> differences,
     List<Restriction> restrictions,
+    List<Exclusion> exclusions,
+    List<Order> orders,
     @Nullable Long withinMicros,
     @Nullable Long forMicros,
     boolean whileAlive) {
 
   /** {@code $one != $other}. */
   public record Difference(Variable one, Variable other) {}
+
+  /** {@code $variable != text}. */
+  public record Exclusion(Variable variable, String text) {}
+
+  /** {@code $left < $right + constant} and the like, on keys that are whole numbers. */
+  public record Order(Variable left, Relation relation, @Nullable Variable right, long constant) {
+    public List<Variable> variables() {
+      return right == null ? List.of(left) : List.of(left, right);
+    }
+
+    @Override
+    public String toString() {
+      return left + " " + relation + " " + GaugeComparison.spellSum(right, constant);
+    }
+  }
 
   /** {@code $variable IN glob}. Only a condition that stands for several has alternatives. */
   public record Restriction(Variable variable, List<Glob> anyOf) {
@@ -30,6 +47,26 @@ public record Condition(
       }
       return false;
     }
+  }
+
+  public boolean standsForProcess(Variable variable) {
+    return sides().anyMatch(term -> term.process().equals(variable));
+  }
+
+  public boolean standsForKey(Variable variable) {
+    return sides().anyMatch(term -> term.keyVariables().contains(variable));
+  }
+
+  /** The terms, and the gauges that they are compared with. */
+  public Stream<Term> sides() {
+    return terms.stream().flatMap(term -> term.sides().stream());
+  }
+
+  /** Whether a conjunct asks more of a key than to differ from another. */
+  public boolean comparesKeys() {
+    return !orders.isEmpty()
+        || !exclusions.isEmpty()
+        || restrictions.stream().anyMatch(each -> !standsForProcess(each.variable));
   }
 
   /** Whether some instance puts the term on a process of this name. */
@@ -52,6 +89,8 @@ public record Condition(
           restrictions.stream()
               .filter(each -> each.variable.equals(process))
               .flatMap(each -> each.anyOf.stream());
+    } else if (process instanceof AllBut most) {
+      all = Stream.of(most.glob());
     } else {
       all = Stream.of(process instanceof AtLeast some ? some.glob() : (Glob) process);
     }

@@ -1,11 +1,13 @@
 package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.AtLeast.Counted;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * condition = conjunct { AND conjunct } { WITHIN duration | FOR duration | WHILE ALIVE }
- * conjunct  = term  |  variable "!=" variable  |  variable IN glob
- * term      = [ NOT ] flag "@" operand  |  ( ALL | AT LEAST count ) [ NOT ] flag "@" glob
- * flag      = name [ "[" operand "]" ]
+ * conjunct  = term  |  variable "!=" operand  |  variable IN glob
+ *           | variable [ offset ] order ( number | variable [ offset ] )
+ * term      = [ NOT ] flag "@" operand [ relation ( number | flag "@" operand [ offset ] ) ]
+ *           | ( ALL | AT LEAST count | AT MOST count ) [ NOT ] flag "@" glob [ relation number ]
+ *           | ( AT LEAST count HOLDS | TWICE ) ( flag | name "[*]" ) "@" glob
+ * flag      = name [ "[" operand { "," operand } "]" ]
+ * order     = "&lt;" | "&lt;=" | "&gt;" | "&gt;="
+ * relation  = order | "=" | "!="
+ * offset    = ( "+" | "-" ) number
  * operand   = name | variable
  * variable  = "$" word
  * name      = word | quoted
@@ -31,20 +39,32 @@ public final class ConditionParser {
   private static final String NO_VARIABLE_FLAG =
       "a variable can stand for a key or a process, but not for a flag's name";
 
+  private static final String NO_STAR_KEY =
+      "a key can be * only as a whole, under HOLDS or TWICE; for any key use a $variable, which IN can limit";
+
   /** The other keywords count only where no name could stand. */
   private static final Set<String> KEYWORDS = Set.of("and", "or", "not", "all", "within");
 
+  /**
+   * @param over makes the term's processes of its glob
+   */
+  private record Quantifier(String keyword, boolean countsHolds, Function<Glob, Operand> over) {}
+
   private final TextCursor cursor;
+  private final Arithmetic arithmetic;
   private final Set<Term> terms = new LinkedHashSet<>();
   private final Set<Term> repeated = new LinkedHashSet<>();
   private final Set<Condition.Difference> differences = new LinkedHashSet<>();
   private final Set<Condition.Restriction> restrictions = new LinkedHashSet<>();
+  private final Set<Condition.Exclusion> exclusions = new LinkedHashSet<>();
+  private final Set<Condition.Order> orders = new LinkedHashSet<>();
   private @Nullable Long withinMicros;
   private @Nullable Long forMicros;
   private boolean whileAlive;
 
   private ConditionParser(String text) {
     cursor = new TextCursor(text);
+    arithmetic = new Arithmetic(cursor);
   }
 
   /**
@@ -64,6 +84,7 @@ public final class ConditionParser {
     var parser = new ConditionParser(text);
     Condition condition = parser.checked(text);
     parser.repeated.forEach(term -> RepeatedTerms.check(term, condition));
+    Unbuilt.refuse(condition);
     return condition;
   }
 
@@ -76,6 +97,7 @@ public final class ConditionParser {
           "the condition is longer than " + MAX_CONDITION_CHARS + " characters");
     }
     Condition condition = condition();
+    FormCheck.check(condition);
     VariableCheck.check(condition);
     return condition;
   }
@@ -84,12 +106,9 @@ public final class ConditionParser {
     do {
       conjunct();
     } while (takeKeyword("and"));
-    if (terms.size() + differences.size() + restrictions.size() > MAX_TERMS) {
+    int constraints = differences.size() + restrictions.size() + exclusions.size() + orders.size();
+    if (terms.size() + constraints > MAX_TERMS) {
       throw new BadInputException("the condition has more than " + MAX_TERMS + " terms");
-    }
-    if (terms.stream().filter(term -> term.process() instanceof AtLeast).count() > MAX_AT_LEAST) {
-      throw new BadInputException(
-          "the condition has more than " + MAX_AT_LEAST + " terms with AT LEAST");
     }
     String lastLimit = "";
     for (String limit = limit(); !limit.isEmpty(); limit = limit()) {
@@ -112,6 +131,8 @@ public final class ConditionParser {
         List.copyOf(terms),
         List.copyOf(differences),
         List.copyOf(restrictions),
+        List.copyOf(exclusions),
+        List.copyOf(orders),
         withinMicros,
         forMicros,
         whileAlive);
@@ -158,46 +179,145 @@ public final class ConditionParser {
     Variable variable = variable();
     if (takeKeyword("in")) {
       restrictions.add(new Condition.Restriction(variable, glob("IN")));
-    } else if (takeSymbol('!') && cursor.take('=')) {
-      if (!seesVariable()) {
-        throw cursor.error("!= compares two variables, such as $x != $y");
-      }
-      differences.add(new Condition.Difference(variable, variable()));
     } else if (cursor.sees('@') || cursor.sees('[')) {
       cursor.moveTo(start);
       throw cursor.error(NO_VARIABLE_FLAG);
     } else {
-      throw cursor.error("expected != or IN after " + variable);
+      keyComparison(variable);
     }
   }
 
-  /** Takes AT LEAST and its count, or returns 0 if that does not come next. */
-  private int atLeast() {
+  private void keyComparison(Variable left) {
+    long leftOffset = arithmetic.offset();
     int start = cursor.position();
-    if (!takeKeyword("at") || !takeKeyword("least")) {
+    Relation relation = arithmetic.relation();
+    if (relation == null || relation == Relation.EQUAL) {
       cursor.moveTo(start);
-      return 0;
+      throw cursor.error(
+          "expected !=, <, <=, >, >= or IN after "
+              + left
+              + (relation == null ? "" : "; for equal keys, write the same one in both places"));
     }
-    cursor.skipSpace();
-    start = cursor.position();
-    String count = cursor.word();
-    if (!count.matches("0*[1-9][0-9]{0,5}")) {
+    if (relation == Relation.UNEQUAL) {
+      Operand right = keyPart("a key or a variable after !=");
+      if (leftOffset != 0 || arithmetic.offset() != 0) {
+        cursor.moveTo(start);
+        throw cursor.error("!= compares keys as text, so nothing can be added; use < or >");
+      }
+      if (right instanceof Variable other) {
+        differences.add(new Condition.Difference(left, other));
+      } else {
+        exclusions.add(new Condition.Exclusion(left, ((Name) right).text()));
+      }
+      return;
+    }
+    Variable right = seesVariable() ? variable() : null;
+    long constant =
+        right != null
+            ? arithmetic.offset()
+            : arithmetic.constant(relation + " compares a key with a variable or a whole number");
+    try {
+      orders.add(
+          new Condition.Order(left, relation, right, Math.subtractExact(constant, leftOffset)));
+    } catch (ArithmeticException e) {
       cursor.moveTo(start);
-      throw cursor.error("AT LEAST needs a whole number from 1 to 999999");
+      throw cursor.error("the difference of the two numbers does not fit in 64 bits");
+    }
+  }
+
+  /** Takes what may stand before NOT and the flag, or returns null if there is none. */
+  private @Nullable Quantifier quantifier() {
+    if (takeKeyword("all")) {
+      return new Quantifier("ALL", false, glob -> glob);
+    }
+    if (takeBeforeFlag("twice")) {
+      return new Quantifier("TWICE", true, glob -> new AtLeast(2, glob, Counted.HOLDS_BEGUN));
+    }
+    int start = cursor.position();
+    boolean at = takeKeyword("at");
+    if (at && takeKeyword("most")) {
+      int count = count("AT MOST", 0);
+      return new Quantifier("AT MOST", false, glob -> new AllBut(count, glob));
+    }
+    if (at && takeKeyword("least")) {
+      int count = count("AT LEAST", 1);
+      boolean holds = takeBeforeFlag("holds");
+      Counted counted = holds ? Counted.HOLDS : Counted.PROCESSES;
+      return new Quantifier("AT LEAST", holds, glob -> new AtLeast(count, glob, counted));
+    }
+    cursor.moveTo(start);
+    return null;
+  }
+
+  private int count(String keyword, int least) {
+    cursor.skipSpace();
+    int start = cursor.position();
+    String count = cursor.word();
+    if (!count.matches("0*[0-9]{1,6}") || Integer.parseInt(count) < least) {
+      cursor.moveTo(start);
+      throw cursor.error(keyword + " needs a whole number from " + least + " to 999999");
     }
     return Integer.parseInt(count);
   }
 
   private Term term() {
-    int count = atLeast();
-    boolean all = count == 0 && takeKeyword("all");
+    Quantifier quantifier = quantifier();
     boolean negated = takeKeyword("not");
-    if (negated && peekKeyword().equals("all")) {
-      throw cursor.error("NOT ALL would be an OR; for \"on none of them\" write ALL NOT");
+    if (negated) {
+      checkNegation(quantifier);
     }
-    if (negated && atLeast() > 0) {
-      throw cursor.error("NOT AT LEAST is not supported; count the others with AT LEAST n NOT");
+    if (takeBeforeFlag("holds")) {
+      throw cursor.error("HOLDS comes straight after AT LEAST and its count");
     }
+    Term plain = flagAt(quantifier);
+    boolean atMost = plain.process() instanceof AllBut;
+    return new Term(
+        negated != atMost, plain.flag(), plain.key(), plain.process(), gaugeComparison(quantifier));
+  }
+
+  private void checkNegation(@Nullable Quantifier before) {
+    if (before != null && before.countsHolds) {
+      throw cursor.error("a flag that is down has no holds to count, so NOT cannot stand here");
+    }
+    int start = cursor.position();
+    Quantifier after = quantifier();
+    if (after != null) {
+      cursor.moveTo(start);
+      throw cursor.error(
+          switch (after.keyword) {
+            case "ALL" -> "NOT ALL would be an OR; for \"on none of them\" write ALL NOT";
+            case "AT LEAST" -> "NOT AT LEAST is not supported; write AT MOST, or AT LEAST n NOT";
+            case "AT MOST" -> "NOT AT MOST is not supported; write AT LEAST";
+            default -> "NOT TWICE is not supported: it holds at the start of every run";
+          });
+    }
+  }
+
+  private @Nullable GaugeComparison gaugeComparison(@Nullable Quantifier quantifier) {
+    int start = cursor.position();
+    long added = arithmetic.offset();
+    Relation relation = arithmetic.relation();
+    if (relation == null || added != 0) {
+      cursor.moveTo(start);
+      if (relation == null) {
+        return null;
+      }
+      throw cursor.error("a number is added on the right of a comparison, as in a@p > b@q + 1");
+    }
+    if (!seesFlag()) {
+      String refusal =
+          "a gauge is compared with a whole number or with a gauge such as limit@process, and a flag with nothing";
+      return new GaugeComparison(relation, null, arithmetic.constant(refusal));
+    }
+    if (quantifier != null) {
+      throw cursor.error(
+          "under " + quantifier.keyword + ", a gauge is compared only with a number");
+    }
+    return new GaugeComparison(relation, flagAt(null), arithmetic.offset());
+  }
+
+  /** Takes {@code flag[key]@process}. */
+  private Term flagAt(@Nullable Quantifier quantifier) {
     if (cursor.sees('!') || cursor.sees('~') || cursor.sees('¬')) {
       throw cursor.error("to negate a term, write NOT");
     }
@@ -211,24 +331,65 @@ public final class ConditionParser {
       throw cursor.error("expected a term such as flag@process");
     }
     String flag = Names.normalize(name("a term such as flag@process"), "a flag name");
-    Operand key = null;
-    if (takeSymbol('[')) {
-      key = seesVariable() ? variable() : new Name(Names.normalizeKey(name("a key"), "a key"));
-      if (!takeSymbol(']')) {
-        throw cursor.error("expected ] after the key (a key with other characters needs quotes)");
-      }
-    }
+    Operand key = takeSymbol('[') ? key(quantifier != null && quantifier.countsHolds) : null;
     if (!takeSymbol('@')) {
-      throw cursor.error("expected @ and a process after the flag " + Names.spell(flag));
+      throw cursor.error(
+          Names.wholeNumber(flag) != null && (cursor.sees('<') || cursor.sees('>'))
+              ? "the number goes on the right of a comparison"
+              : "expected @ and a process after the flag " + Names.spell(flag));
     }
     int afterAt = cursor.position();
     if (!peekKeyword().isEmpty() && cursor.position() > afterAt) {
       throw cursor.error("expected a process after @");
     }
-    if (count > 0) {
-      return new Term(negated, flag, key, new AtLeast(count, glob("AT LEAST")));
+    return new Term(
+        false,
+        flag,
+        key,
+        quantifier == null ? process() : quantifier.over.apply(glob(quantifier.keyword)));
+  }
+
+  /** Takes a key and its closing bracket. */
+  private Operand key(boolean mayBeAny) {
+    Operand key = mayBeAny && takeSymbol('*') ? Glob.ANY : keyParts();
+    if (!takeSymbol(']')) {
+      throw cursor.error(
+          key instanceof Glob || cursor.sees('*')
+              ? NO_STAR_KEY
+              : "expected ] after the key (a key with other characters needs quotes)");
     }
-    return new Term(negated, flag, key, all ? glob("ALL") : process());
+    return key;
+  }
+
+  private Operand keyParts() {
+    int start = cursor.position();
+    List<Operand> parts = new ArrayList<>();
+    do {
+      parts.add(keyPart("a key"));
+    } while (takeSymbol(','));
+    if (parts.size() == 1) {
+      return parts.get(0);
+    }
+    if (parts.stream().anyMatch(part -> part instanceof Name name && name.text().contains(","))) {
+      cursor.moveTo(start);
+      throw cursor.error("every comma divides a key, so a part cannot have one");
+    }
+    if (parts.stream().anyMatch(Variable.class::isInstance)) {
+      return new KeyParts(List.copyOf(parts));
+    }
+    List<String> texts = parts.stream().map(part -> ((Name) part).text()).toList();
+    return new Name(Names.normalizeKey(String.join(",", texts), "a key"));
+  }
+
+  private Operand keyPart(String expected) {
+    if (seesVariable()) {
+      return variable();
+    }
+    String text = cursor.sees('*') ? "" : name(expected);
+    if (cursor.sees('*')) {
+      throw cursor.error(NO_STAR_KEY);
+    }
+    return new Name(Names.normalizeKey(text, "a key"));
   }
 
   private Operand process() {
@@ -322,6 +483,20 @@ public final class ConditionParser {
     if (seen) {
       cursor.word();
     }
+    return seen;
+  }
+
+  /** Takes a keyword that stands where a flag of that name could, unless it is that flag. */
+  private boolean takeBeforeFlag(String keyword) {
+    return !seesFlag() && takeKeyword(keyword);
+  }
+
+  private boolean seesFlag() {
+    cursor.skipSpace();
+    int start = cursor.position();
+    boolean seen =
+        cursor.sees('"') || (!cursor.word().isEmpty() && (takeSymbol('@') || takeSymbol('[')));
+    cursor.moveTo(start);
     return seen;
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.model.BadInputException;
 import java.text.Normalizer;
+import org.jspecify.annotations.Nullable;
 
 /** The rules that every name and key follows, and how a watch spells one. */
 public final class Names {
@@ -50,6 +51,20 @@ public final class Names {
       return '"' + text + '"';
     }
     return '"' + text.substring(0, text.offsetByCodePoints(0, EXCERPT_CHARS)) + "...\"";
+  }
+
+  /** The value of a key of ASCII digits, perhaps after a minus, if it fits in 64 bits. */
+  public static @Nullable Long wholeNumber(String key) {
+    for (int i = key.startsWith("-") ? 1 : 0; i < key.length(); i++) {
+      if (key.charAt(i) < '0' || key.charAt(i) > '9') {
+        return null;
+      }
+    }
+    try {
+      return Long.valueOf(key);
+    } catch (NumberFormatException emptyOrTooLarge) {
+      return null;
+    }
   }
 
   static String escape(String name) {

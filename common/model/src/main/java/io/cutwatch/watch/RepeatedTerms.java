@@ -12,7 +12,7 @@ final class RepeatedTerms {
     boolean onOneProcess =
         repeated.process() instanceof Variable
             || (repeated.process() instanceof Name && condition.terms().size() == 1);
-    if (repeated.negated() || !onOneProcess) {
+    if (repeated.negated() || repeated.comparison() != null || !onOneProcess) {
       return;
     }
     var second = new Term(false, repeated.flag(), repeated.key(), unusedVariable(condition));
@@ -30,10 +30,7 @@ final class RepeatedTerms {
             Stream.of("b", "q"),
             IntStream.range(0, ConditionParser.MAX_VARIABLES).mapToObj(i -> "p" + i))
         .map(Variable::new)
-        .filter(
-            each ->
-                condition.terms().stream()
-                    .noneMatch(t -> each.equals(t.process()) || each.equals(t.key())))
+        .filter(each -> !condition.standsForProcess(each) && !condition.standsForKey(each))
         .findFirst()
         .orElseThrow();
   }

@@ -36,7 +36,7 @@ public final class RosterCheck {
    * @throws BadInputException if a named process is outside the roster or a glob matches none
    */
   public void check(Condition condition) {
-    for (Term term : condition.terms()) {
+    for (Term term : condition.sides().toList()) {
       if (term.process() instanceof Name name && !members.contains(name.text())) {
         throw new BadInputException(
             "unknown process " + name + ": it is not on the roster" + hint(name.text()));
@@ -45,9 +45,13 @@ public final class RosterCheck {
         check(glob);
       } else if (term.process() instanceof AtLeast some) {
         check(some.glob());
+      } else if (term.process() instanceof AllBut most) {
+        check(most.glob());
       }
     }
-    condition.restrictions().forEach(restriction -> restriction.anyOf().forEach(this::check));
+    condition.restrictions().stream()
+        .filter(restriction -> condition.standsForProcess(restriction.variable()))
+        .forEach(restriction -> restriction.anyOf().forEach(this::check));
   }
 
   /**
@@ -58,7 +62,7 @@ public final class RosterCheck {
    */
   public static Optional<String> impossibleCount(Condition condition, List<String> processes) {
     for (Term term : condition.terms()) {
-      if (term.process() instanceof AtLeast some) {
+      if (term.process() instanceof AtLeast some && some.counted() == AtLeast.Counted.PROCESSES) {
         long found = processes.stream().filter(some.glob()::matches).limit(some.count()).count();
         if (found < some.count()) {
           return Optional.of(

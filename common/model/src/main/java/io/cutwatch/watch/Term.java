@@ -1,13 +1,29 @@
 package io.cutwatch.watch;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code [ALL | AT LEAST n] [NOT] flag[key]@process}. The process is a {@link Glob} under ALL, and
- * an {@link AtLeast} under AT LEAST.
+ * {@code [quantifier] [NOT] flag[key]@process [comparison]}. The process is a {@link Glob} under
+ * ALL, an {@link AtLeast} under AT LEAST and TWICE, and an {@link AllBut} under AT MOST.
+ *
+ * @param negated under AT MOST, the opposite of what the watch writes
+ * @param key a {@link Name}, a {@link Variable}, {@link KeyParts}, or {@link Glob#ANY} for {@code
+ *     [*]}
+ * @param comparison null unless {@code flag} names a gauge
  */
-public record Term(boolean negated, String flag, @Nullable Operand key, Operand process) {
+public record Term(
+    boolean negated,
+    String flag,
+    @Nullable Operand key,
+    Operand process,
+    @Nullable GaugeComparison comparison) {
+
+  public Term(boolean negated, String flag, @Nullable Operand key, Operand process) {
+    this(negated, flag, key, process, null);
+  }
+
   /** Whether some instance of its watch puts the term on this process. */
   public boolean appliesTo(String processName) {
     return fits(process, processName);
@@ -24,24 +40,52 @@ public record Term(boolean negated, String flag, @Nullable Operand key, Operand 
     }
     return operand instanceof Variable
         || (operand instanceof Name name && name.text().equals(value))
+        || (operand instanceof KeyParts parts && parts.fits(value))
         || (operand instanceof Glob glob && glob.matches(value))
-        || (operand instanceof AtLeast some && some.glob().matches(value));
+        || (operand instanceof AtLeast some && some.glob().matches(value))
+        || (operand instanceof AllBut most && most.glob().matches(value));
   }
 
-  /** The term as a watch spells it. It parses back to an equal term. */
+  /** The variables that stand for its key, or for parts of it. */
+  public List<Variable> keyVariables() {
+    if (key instanceof KeyParts divided) {
+      return divided.parts().stream()
+          .filter(Variable.class::isInstance)
+          .map(Variable.class::cast)
+          .distinct()
+          .toList();
+    }
+    return key instanceof Variable variable ? List.of(variable) : List.of();
+  }
+
+  /** The term, and the other gauge if it compares two. */
+  public List<Term> sides() {
+    Term other = comparison == null ? null : comparison.other();
+    return other == null ? List.of(this) : List.of(this, other);
+  }
+
+  /** Whether it compares its gauge with one that the watch puts on another process. */
+  public boolean comparesProcesses() {
+    Term other = comparison == null ? null : comparison.other();
+    return other != null && !other.process.equals(process);
+  }
+
   /** Whether it has ALL, and the roster is known to lack the process. */
   public boolean leavesOut(String name, @Nullable Set<String> roster) {
     return process instanceof Glob && roster != null && !roster.contains(name);
   }
 
+  /** The term as a watch spells it. It parses back to an equal term. */
   @Override
   public String toString() {
     return (process instanceof Glob ? "ALL " : "")
-        + (process instanceof AtLeast some ? "AT LEAST " + some.count() + " " : "")
-        + (negated ? "NOT " : "")
+        + (process instanceof AtLeast some ? some.quantifier() : "")
+        + (process instanceof AllBut most ? "AT MOST " + most.count() + " " : "")
+        + (negated != (process instanceof AllBut) ? "NOT " : "")
         + Names.spell(flag)
         + (key == null ? "" : "[" + key + "]")
         + "@"
-        + process;
+        + process
+        + (comparison == null ? "" : " " + comparison);
   }
 }

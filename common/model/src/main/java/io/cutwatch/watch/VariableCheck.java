@@ -11,16 +11,16 @@ final class VariableCheck {
 
   static void check(Condition condition) {
     Set<Variable> bound = new HashSet<>();
-    Set<Variable> processes = new HashSet<>();
+    Set<Variable> keys = new HashSet<>();
     Set<Variable> used = new LinkedHashSet<>();
     for (Term term : condition.terms()) {
-      Set<Variable> seen = term.negated() ? used : bound;
-      if (term.key() instanceof Variable key) {
-        seen.add(key);
-      }
-      if (term.process() instanceof Variable process) {
-        seen.add(process);
-        processes.add(process);
+      Set<Variable> seen = term.negated() || term.process() instanceof AllBut ? used : bound;
+      for (Term side : term.sides()) {
+        seen.addAll(side.keyVariables());
+        keys.addAll(side.keyVariables());
+        if (side.process() instanceof Variable process) {
+          seen.add(process);
+        }
       }
     }
     for (Condition.Difference difference : condition.differences()) {
@@ -31,20 +31,40 @@ final class VariableCheck {
       used.add(difference.other());
     }
     condition.restrictions().forEach(restriction -> used.add(restriction.variable()));
+    condition.exclusions().forEach(exclusion -> used.add(exclusion.variable()));
+    condition.orders().forEach(order -> used.addAll(order.variables()));
     used.removeAll(bound);
     if (!used.isEmpty()) {
-      throw new BadInputException(
-          "the variable " + used.iterator().next() + " must occur in a term without NOT");
+      throw unbound(used.iterator().next(), condition);
     }
-    for (Condition.Restriction restriction : condition.restrictions()) {
-      if (!processes.contains(restriction.variable())) {
-        throw new BadInputException(
-            "IN limits a process, but " + restriction.variable() + " stands only for a key");
-      }
-    }
+    condition.orders().forEach(order -> check(order, keys));
     if (bound.size() > ConditionParser.MAX_VARIABLES) {
       throw new BadInputException(
           "the condition has more than " + ConditionParser.MAX_VARIABLES + " variables");
     }
+  }
+
+  private static void check(Condition.Order order, Set<Variable> keys) {
+    if (order.left().equals(order.right())) {
+      throw new BadInputException(order + " compares a variable with itself");
+    }
+    for (Variable variable : order.variables()) {
+      if (!keys.contains(variable)) {
+        throw new BadInputException(
+            order + " compares keys, but " + variable + " stands only for a process");
+      }
+    }
+  }
+
+  private static BadInputException unbound(Variable variable, Condition condition) {
+    boolean atMost = condition.terms().stream().anyMatch(term -> term.process() instanceof AllBut);
+    return new BadInputException(
+        "the variable "
+            + variable
+            + " must occur in a term without NOT"
+            + (atMost ? " or AT MOST" : "")
+            + (variable.name().matches(".+-[0-9]*")
+                ? "; to subtract, put a space before the -"
+                : ""));
   }
 }

@@ -11,6 +11,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConditionParserTest {
   @Test
@@ -23,6 +24,8 @@ class ConditionParserTest {
                     new Term(true, "b", new Name("017"), new Name("q")),
                     new Term(true, "c", new Variable("k"), new Glob(List.of("w-", "-x"))),
                     new Term(false, "d", new Variable("k"), new Variable("k"))),
+                List.of(),
+                List.of(),
                 List.of(),
                 List.of(),
                 1_500L,
@@ -45,6 +48,8 @@ class ConditionParserTest {
                     new Term(false, "v", x, p)),
                 List.of(new Condition.Difference(x, p)),
                 List.of(new Condition.Restriction(p, new Glob(List.of("n ", "")))),
+                List.of(),
+                List.of(),
                 1_000L,
                 2_000_000L,
                 true));
@@ -55,6 +60,57 @@ class ConditionParserTest {
     assertThat(parse("at @ for AND while @ in AND least@alive AND AT LEAST 1 at@least").terms())
         .extracting(Term::toString)
         .containsExactly("at@for", "while@in", "least@alive", "AT LEAST 1 at@least");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a[$i,x,\"y z\",$i]@p",
+        "AT MOST 0 up@db-*",
+        "AT MOST 2 NOT up@db-*",
+        "AT LEAST 6 HOLDS holds[*]@*",
+        "TWICE twice[$k,1]@w-*",
+        "NOT depth@p >= -9223372036854775808",
+        "ALL depth@w-* != 0",
+        "safepoint@pd > 100[$f]@$c + 1",
+        "low@p = high@p - 9223372036854775808"
+      })
+  void aTermIsSpelledAsItWasWritten(String term) {
+    assertThat(parse(term).terms()).extracting(Term::toString).containsExactly(term);
+  }
+
+  @Test
+  void atMostIsTheOppositeTermOnAllButSoMany() {
+    assertThat(parse("at most 1 up@*").terms())
+        .containsExactly(new Term(true, "up", null, new AllBut(1, Glob.ANY)));
+  }
+
+  @Test
+  void readsConjunctsOnKeys() {
+    Condition condition =
+        parse("a[$x, $y]@p AND $x+3>$y -1 AND $y <= -007 AND $x != 017 AND $y IN 1*");
+
+    assertThat(condition.orders())
+        .extracting(Object::toString)
+        .containsExactly("$x > $y - 4", "$y <= -7");
+    assertThat(condition.exclusions())
+        .containsExactly(new Condition.Exclusion(new Variable("x"), "017"));
+    RosterCheck.check(condition, List.of("p"));
+  }
+
+  @Test
+  void laterKeywordsAndCommasLeaveOlderWatchesAsTheyWere() {
+    assertThat(parse("twice @p AND NOT holds [1]@p AND AT LEAST 2 holds @* AND most@at").terms())
+        .extracting(Term::toString)
+        .containsExactly("twice@p", "NOT holds[1]@p", "AT LEAST 2 holds@*", "most@at");
+    assertThat(parse("a[1,2]@p")).isEqualTo(parse("a[\"1,2\"]@p"));
+  }
+
+  @Test
+  void aSumNeverWraps() {
+    assertThat(Relation.LESS.holds(Long.MAX_VALUE, Long.MAX_VALUE, 1)).isTrue();
+    assertThat(Relation.GREATER.holds(Long.MIN_VALUE, Long.MIN_VALUE, -1)).isTrue();
+    assertThat(Relation.EQUAL.holds(Long.MIN_VALUE, Long.MAX_VALUE, 1)).isFalse();
   }
 
   @Test
@@ -130,9 +186,38 @@ class ConditionParserTest {
           AT LEAST 2 NOT a[$k]@* => $k must occur
           a[$x]@p AND $x != $y => $y must occur
           a[$x]@p AND $x != $x => differ from itself
-          a[$x]@p AND $x != 17 => two variables
-          a[$x]@p AND $x = $x => expected != or IN
-          a[$x]@p AND $x IN k* => only for a key
+          a[$x]@p AND $x = $x => write the same one in both places
+          a[$x]@p AND $x => expected !=, <
+          a[$x]@p AND $x < $x + 1 => with itself
+          a[$x]@p AND $x < abc => a variable or a whole number
+          a[$x]@p AND $x < 1.5 => a variable or a whole number
+          a[$x]@p AND $x < 9223372036854775808 => 64 bits
+          a[$x]@p AND $x - 1 < 9223372036854775807 => 64 bits
+          a[$x]@p AND 5 < $x => on the right
+          a[$x]@p AND $x != eu-* => which IN can limit
+          a[$x,$y]@p AND $x < $y-1 => put a space before the -
+          a[$x,$y]@p AND $x < $y + $x => only a whole number can be added
+          a[$x,$y]@p AND $x != $y + 1 => as text
+          a[$x]@$p AND $x < $p => $p stands only for a process
+          a[$x,]@p => expected a key
+          a[$x,"1,2"]@p => a part cannot have one
+          a[$x]@p AND NOT a[$x,$y]@p => $y must occur
+          a[*]@p => under HOLDS or TWICE
+          AT LEAST 2 HOLDS a[*,1]@* => only as a whole
+          AT LEAST 2 HOLDS NOT a@* => no holds to count
+          AT MOST 2 HOLDS a@* => straight after AT LEAST
+          AT MOST -1 a@* => from 0
+          AT MOST 1 a[$k]@* => without NOT or AT MOST
+          NOT AT MOST 1 a@* => write AT LEAST
+          NOT TWICE a@* => NOT TWICE
+          TWICE a@$p => TWICE takes a glob
+          TWICE a@* WITHIN 1s => TWICE takes no WITHIN
+          a@p == true => a flag with nothing
+          a@p + 1 > b@q => on the right
+          a@p > b@q + c@r => only a whole number can be added
+          ALL a@* > b@q => only with a number
+          NOT a@p > b@q => write the opposite
+          a@p > b@q AND b@q > c@r => NP-complete
           a@$p AND $p IN => expected a glob
           """)
   void refusesWithTheCause(String condition, String cause) {

@@ -135,6 +135,8 @@ public record Range(
                             .sorted(Comparator.comparing(Glob::toString))
                             .toList()))
             .toList(),
+        List.of(),
+        List.of(),
         lasts ? null : slackMicros,
         lasts ? Long.valueOf(-Objects.requireNonNull(slackMicros)) : null,
         whileAlive);

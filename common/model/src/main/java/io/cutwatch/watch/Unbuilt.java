@@ -1,0 +1,31 @@
+package io.cutwatch.watch;
+
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.watch.AtLeast.Counted;
+
+/** Refuses the forms that parse, but that the checker cannot decide yet. */
+final class Unbuilt {
+  private Unbuilt() {}
+
+  static void refuse(Condition condition) {
+    refuse(condition.comparesKeys(), "a conjunct on keys, other than $x != $y,");
+
+    for (Term term : condition.terms()) {
+      refuse(term.key() instanceof KeyParts, "a key with parts");
+
+      refuse(term.comparison() != null, "a gauge");
+
+      refuse(term.process() instanceof AllBut, "AT MOST");
+
+      refuse(term.process() instanceof AtLeast n && n.counted() == Counted.HOLDS, "HOLDS");
+
+      refuse(term.process() instanceof AtLeast n && n.counted() == Counted.HOLDS_BEGUN, "TWICE");
+    }
+  }
+
+  private static void refuse(boolean used, String form) {
+    if (used) {
+      throw new BadInputException(form + " is not supported yet");
+    }
+  }
+}
