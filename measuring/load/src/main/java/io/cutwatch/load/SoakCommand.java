@@ -96,6 +96,12 @@ public final class SoakCommand implements Callable<Integer> {
   private int retainSeconds;
 
   @Option(
+      names = "--clock-tolerance",
+      paramLabel = "MILLISECONDS",
+      description = "As for start: the most by which the clocks of two agents differ.")
+  private @Nullable Integer clockToleranceMillis;
+
+  @Option(
       names = "--pause",
       paramLabel = "SECONDS",
       description = "Stop one watched process for this long, in the middle of the measured time.")
@@ -236,7 +242,7 @@ public final class SoakCommand implements Callable<Integer> {
     WorkloadOptions.requireWithin("--retain", retainSeconds, 0, Integer.MAX_VALUE);
     return new Soak.Plan(
         load,
-        new Setup(stamps, perJvm, spread, retention(), runs),
+        new Setup(stamps, perJvm, spread, retention(), clockTolerance(), runs),
         pairs,
         alternateSeconds,
         faults == Faults.NODES,
@@ -295,6 +301,10 @@ public final class SoakCommand implements Callable<Integer> {
 
   private static void log(String news) {
     System.err.println("soak: " + news);
+  }
+
+  private @Nullable Duration clockTolerance() {
+    return clockToleranceMillis == null ? null : Duration.ofMillis(clockToleranceMillis);
   }
 
   private @Nullable Duration retention() {

@@ -11,4 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param runs how many copies of the service play at once, each a run with a seed of its own
  */
 public record Setup(
-    StampKind stamps, int perJvm, int spread, @Nullable Duration retention, int runs) {}
+    StampKind stamps,
+    int perJvm,
+    int spread,
+    @Nullable Duration retention,
+    @Nullable Duration clockTolerance,
+    int runs) {}

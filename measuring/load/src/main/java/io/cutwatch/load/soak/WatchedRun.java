@@ -69,7 +69,8 @@ final class WatchedRun implements AutoCloseable {
         name,
         new RunStart(roster, rig.shippers(), specs, true)
             .withSpread(setup.spread())
-            .retaining(setup.retention()));
+            .retaining(setup.retention())
+            .tolerating(setup.clockTolerance()));
     Consumer<Reported> scoring = this::receive;
     live = debugger.follow(name, 0, scoring.andThen(listener));
   }
