@@ -26,6 +26,7 @@ func commonCalls(t testing.TB) []call {
 		acceptNews(peer)
 	}
 	text := probe.StampText()
+	gauge, gauges := probe.Gauge("gauge"), probe.KeyedGauge("gauges")
 	return []call{
 		{"AppendStamp", func(int) { probe.AppendStamp(buffer) }},
 		{"AppendStampText", func(int) { probe.AppendStampText(buffer) }},
@@ -36,6 +37,9 @@ func commonCalls(t testing.TB) []call {
 		{"SetInt", func(turn int) { keyed.SetInt(int64(turn/2), turn%2 == 0) }},
 		{"SetWithNote", func(turn int) { keyed.SetWithNote("account-17", turn%2 == 0, "term 4") }},
 		{"SetWithCombiningMarks", func(turn int) { keyed.Set("हिन्दी", turn%2 == 0) }},
+		{"SetGauge", func(turn int) { gauge.Set(int64(turn) << 40) }},
+		{"SetKeyedGauge", func(turn int) { gauges.Set("orders", int64(turn)) }},
+		{"SetAndClearGauge", func(turn int) { gauges.SetInt(int64(turn), 1); gauges.ClearInt(int64(turn)) }},
 		{"HoldAndRelease", func(int) { keyed.Hold("account-18").Release() }},
 	}
 }

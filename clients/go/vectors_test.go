@@ -56,6 +56,8 @@ func (p *scripted) play(name, operation string, arguments []string) string {
 		} else {
 			p.Flag(flag).SetWithNote(arguments[1] == "true", arguments[2])
 		}
+	case "gauge":
+		p.setGauge(arguments[0], arguments[1], arguments[2])
 	case "accept":
 		p.Accept(must(hex.DecodeString(arguments[0])))
 	case "text-accept":
@@ -78,6 +80,24 @@ func (p *scripted) play(name, operation string, arguments []string) string {
 	written := hex.EncodeToString(p.sink.written)
 	p.sink.written = nil
 	return written
+}
+
+func (p *scripted) setGauge(gauge, value, note string) {
+	name, key, keyed := strings.Cut(strings.TrimSuffix(gauge, "]"), "[")
+	var parts []any
+	for _, part := range strings.Split(key, "|") {
+		parts = append(parts, part)
+	}
+	switch {
+	case value == "null" && keyed:
+		p.KeyedGauge(name).Clear(KeyOf(parts...))
+	case value == "null":
+		p.Gauge(name).Clear()
+	case keyed:
+		p.KeyedGauge(name).SetWithNote(KeyOf(parts...), must(strconv.ParseInt(value, 10, 64)), note)
+	default:
+		p.Gauge(name).SetWithNote(must(strconv.ParseInt(value, 10, 64)), note)
+	}
 }
 
 func TestEveryVectorOfADirectProbeGivesItsBytes(t *testing.T) {

@@ -6,7 +6,7 @@ from threading import get_ident
 
 from . import encoding, stamps
 from .clocks import DirectClock, Link
-from .history import change_head, heard_record
+from .history import Value, change_head, heard_record
 from .own_errors import is_own
 from .recorder import MAX_TRUE_FLAGS, Recorder
 
@@ -19,7 +19,7 @@ class DirectRecorder(Recorder):
     def stamp(self, link: Link | None) -> bytes:
         return stamps.UNREADABLE if self.trace.clock_lost else self._clock.stamp_of(self._state.peek())
 
-    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+    def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         try:
             if self._set_at_once(name, key, value, note):
                 return
@@ -37,10 +37,11 @@ class DirectRecorder(Recorder):
                 raise
         super().accept(stamp, link)
 
-    def _set_at_once(self, name: str, key: str | None, value: bool, note: str | None) -> bool:
+    def _set_at_once(self, name: str, key: str | None, value: Value, note: str | None) -> bool:
         state, turn = self._state.version
         flag, true, number = (name, key), self._true, self._numbers.get(name)
-        if number is None or (flag in true) == value or len(true) >= MAX_TRUE_FLAGS or not state.is_recording():
+        before = true.get(flag) if isinstance(value, tuple) else flag in true
+        if number is None or before == value or len(true) >= MAX_TRUE_FLAGS or not state.is_recording():
             return False
         self._sink.mark_timing(state.length)
         elapsed = max(0, self._wall_micros() - state.wall)
@@ -52,7 +53,8 @@ class DirectRecorder(Recorder):
         steps = self._sink.publishing_in_place(record, following)
         if not steps:
             return False
-        steps.append(partial(setitem, true, flag, get_ident()) if value else partial(true.pop, flag))
+        kept = get_ident() if value is True else value
+        steps.append(partial(setitem, true, flag, kept) if value else partial(true.pop, flag))
         return self._state.commit(turn, following, steps)
 
     def _accept_at_once(self, stamp: bytes) -> bool:

@@ -17,8 +17,13 @@ OPEN_UNBORN, OPEN_PROVENANCE = 4, 8
 DAMAGE_DOUBT = 1
 GAP_NO_SPACE, GAP_UNRECORDED = 0, 1
 
-_RAISED_TWICE = 1
-"""An extended type, less 16."""
+_RAISED_TWICE, _VALUE = 1, 2
+"""Extended types, less 16."""
+
+GAUGE_SUFFIX = " (gauge)"
+
+Value = bool | tuple[int]
+"""A gauge is a flag that is true while it has a number. That is in a tuple, so that 0 is true too."""
 
 
 class Record(IntEnum):
@@ -46,9 +51,11 @@ class Record(IntEnum):
 _CHANGES = (Record.LOWER, Record.RAISE), (Record.LOWER_KEY, Record.RAISE_KEY)
 
 
-def change_head(flag: int, key: str | None, value: bool, note: str | None) -> bytes:
+def change_head(flag: int, key: str | None, value: Value, note: str | None) -> bytes:
     """All that precedes a change's wall time."""
-    head = _CHANGES[key is not None][value].head(flag)
+    head = _CHANGES[key is not None][bool(value)].head(flag)
+    if isinstance(value, tuple):
+        head = Record.OPEN.head(_VALUE) + encoding.signed(value[0]) + head
     return head if note is None else Record.NOTE.head() + encoding.text(note) + head
 
 
@@ -209,7 +216,7 @@ class Writer:
         self.state.time = max(self.state.time, sent_at) + tick
         return written
 
-    def change(self, flag: int | None, key: str | None, value: bool, note: str | None) -> None:
+    def change(self, flag: int | None, key: str | None, value: Value, note: str | None) -> None:
         """The flag lacks a number only in a gap."""
         self._append_timed(change_head(flag or 0, key, value, note), encoding.key(key))
         self._tick()

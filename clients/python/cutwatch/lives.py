@@ -6,6 +6,7 @@ from typing import NamedTuple, Protocol
 
 from . import writer_lock
 from .clocks import Link
+from .history import Value
 from .own_errors import is_own
 from .recorder import FlagId, Recorder
 from .stamps import UNREADABLE
@@ -15,7 +16,7 @@ class Life(Protocol):
     def declare(self, name: str) -> None:
         ...
 
-    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+    def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         ...
 
     def stamp(self, link: Link | None) -> bytes:
@@ -49,7 +50,7 @@ class Unrecorded:
     def declare(self, name: str) -> None:
         pass
 
-    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+    def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         pass
 
     def stamp(self, link: Link | None) -> bytes:
@@ -104,7 +105,7 @@ class Child:
     def declare(self, name: str) -> None:
         self._life().declare(name)
 
-    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+    def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         life = self._life()
         if (name, key) in self._parents_flags:
             if not value and isinstance(life, Recorder):

@@ -1,6 +1,7 @@
-"""The application's view: a probe, its flags and its channels."""
+"""The application's view: a probe, its flags, its gauges and its channels."""
 
 import base64
+import operator
 import re
 from collections.abc import Callable
 from enum import Enum
@@ -9,6 +10,7 @@ from typing import AnyStr, TypeVar
 from .atomic import Forked, this_process
 from .clocks import Link
 from .encoding import storable
+from .history import GAUGE_SUFFIX, Value
 from .lives import Child, Life, Unrecorded, bequest_of
 from .own_errors import is_own
 from .recorder import Recorder
@@ -54,6 +56,8 @@ class Probe(_Handle):
         self._open_in_child = open_in_child
         self._on_close = on_close
         self._flag_type, self._keyed_flag_type = Flag, KeyedFlag
+        self._gauge_type, self._keyed_gauge_type = Gauge, KeyedGauge
+        self._gauge_suffix = GAUGE_SUFFIX
         self._hears_unseen = False
         self._names: dict[str, None] = {}
         # By process, from the one that opened the probe down to its latest descendant that has used it.
@@ -68,6 +72,16 @@ class Probe(_Handle):
     def keyed_flag(self, name: str) -> "KeyedFlag":
         """Declares a family of flags, one for each key."""
         return KeyedFlag(self, self._declare(name))
+
+    @survives_teardown(lambda probe, name: probe._gauge_type(probe, name + probe._gauge_suffix))
+    def gauge(self, name: str) -> "Gauge":
+        """Declares a gauge. It has nothing to do with a flag of the same name."""
+        return Gauge(self, self._declare(name + GAUGE_SUFFIX))
+
+    @survives_teardown(lambda probe, name: probe._keyed_gauge_type(probe, name + probe._gauge_suffix))
+    def keyed_gauge(self, name: str) -> "KeyedGauge":
+        """Declares a family of gauges, one for each key."""
+        return KeyedGauge(self, self._declare(name + GAUGE_SUFFIX))
 
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
@@ -133,14 +147,13 @@ class Probe(_Handle):
             self._names[normal] = None
         return normal
 
-    def _set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+    def _set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         text = None if note is None else storable(note)
-        raised = bool(value)
         try:
             self._doubt_unseen()
-            self._call(lambda life: life.set(name, key, raised, text))
+            self._call(lambda life: life.set(name, key, value, text))
         except BaseException:  # As from a signal handler. The state has ended all the same.
-            if not raised:
+            if not value:
                 self._call(lambda life: life.set(name, key, False, text))
             raise
 
@@ -176,30 +189,68 @@ class Probe(_Handle):
         return self._lives.setdefault(process, child)
 
 
-class Flag(_Handle):
-    """A named boolean. Setting the value that it has does nothing."""
-
+class _Named(_Handle):
     def __init__(self, probe: Probe, name: str) -> None:
         self._probe = probe
         self._name = name
+
+
+class Flag(_Named):
+    """A named boolean. Setting the value that it has does nothing."""
 
     @survives_teardown(lambda flag, value, note=None: flag._probe._set_late(flag._name, value))
     def set(self, value: bool, note: str | None = None) -> None:
-        self._probe._set(self._name, None, value, note)
+        self._probe._set(self._name, None, bool(value), note)
 
 
-class KeyedFlag(_Handle):
+class KeyedFlag(_Named):
     """A family of flags such as lock[17]. The number 17 is the key "17", which is not "017"."""
-
-    def __init__(self, probe: Probe, name: str) -> None:
-        self._probe = probe
-        self._name = name
 
     @survives_teardown(lambda flag, key, value, note=None: flag._probe._set_late(flag._name, value))
     def set(self, key: str | int, value: bool, note: str | None = None) -> None:
-        # A member of an enum of text or numbers equals its value, though str() gives its name.
-        text = key if isinstance(key, str) else str(key.value if isinstance(key, Enum) and key == key.value else key)
-        self._probe._set(self._name, storable(text), value, note)
+        self._probe._set(self._name, storable(_text_of(key)), bool(value), note)
+
+
+class Gauge(_Named):
+    """A named whole number of 64 bits, with no value until it is set. Setting the value that it has does nothing."""
+
+    @survives_teardown(lambda gauge, *_, **__: gauge._probe._give_up())
+    def set(self, value: int, note: str | None = None) -> None:
+        self._probe._set(self._name, None, _whole(value), note)
+
+    @survives_teardown(lambda gauge: gauge._probe._set_late(gauge._name, False))
+    def clear(self) -> None:
+        """Leaves it with no value, so that no comparison with it holds."""
+        self._probe._set(self._name, None, False, None)
+
+
+class KeyedGauge(_Named):
+    """A family of gauges such as checkpoint[orders], with keys as in KeyedFlag."""
+
+    @survives_teardown(lambda gauge, *_, **__: gauge._probe._give_up())
+    def set(self, key: str | int, value: int, note: str | None = None) -> None:
+        self._probe._set(self._name, storable(_text_of(key)), _whole(value), note)
+
+    @survives_teardown(lambda gauge, key: gauge._probe._set_late(gauge._name, False))
+    def clear(self, key: str | int) -> None:
+        self._probe._set(self._name, storable(_text_of(key)), False, None)
+
+
+def key_of(*parts: str | int) -> str:
+    """A key with parts, which commas divide. A comma within a part becomes %2C."""
+    return ",".join(re.sub("%(?=25|2C)", "%25", _text_of(part)).replace(",", "%2C") for part in parts)
+
+
+def _text_of(key: str | int) -> str:
+    # A member of an enum of text or numbers equals its value, though str() gives its name.
+    return key if isinstance(key, str) else str(key.value if isinstance(key, Enum) and key == key.value else key)
+
+
+def _whole(value: int) -> tuple[int]:
+    number = int(operator.index(value))
+    if not -(1 << 63) <= number < 1 << 63:
+        raise OverflowError(f"a gauge's value must fit in 64 bits with a sign, and {number} does not")
+    return (number,)
 
 
 class Channel(_Handle):

@@ -7,7 +7,7 @@ from threading import get_ident
 
 from .atomic import Forked, Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
-from .history import DAMAGE_DOUBT, GAP_UNRECORDED, Identity, Record, Sink, State, Writer
+from .history import DAMAGE_DOUBT, GAP_UNRECORDED, Identity, Record, Sink, State, Value, Writer
 from .own_errors import is_own
 from .stamps import UNREADABLE, OtherRun, RunKeys
 
@@ -58,8 +58,8 @@ class Recorder:
         )
         self._wall_micros = wall_micros
         self._numbers: dict[str, int | None] = {}
-        self._true: dict[FlagId, int | None] = {}
-        """Each with the thread that raised it, or None once a second thread has been counted."""
+        self._true: dict[FlagId, int | tuple[int] | None] = {}
+        """Each with the thread that raised it, or None once a second thread has been counted. A gauge has its value."""
         self.trace = Trace(identity.history)
         self._changed_after_close = False
 
@@ -102,22 +102,24 @@ class Recorder:
     def declare(self, name: str) -> None:
         self._draft(lambda writer: writer.state.closed or self._number(writer, name))
 
-    def set(self, name: str, key: str | None, value: bool, note: str | None) -> None:
+    def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         flag, thread = (name, key), get_ident()
 
         def is_change(state: State) -> bool:
+            if isinstance(value, tuple):
+                return self._true.get(flag) != value
             return not value if flag in self._true else value or (key is not None and not state.knows_all_true)
 
         def draft(writer: Writer) -> None:
             if not is_change(writer.state):
-                if value and self._true.get(flag) not in (None, thread):
+                if value is True and self._true.get(flag) not in (None, thread):
                     writer.later(self._true.update, {flag: None})
                     writer.raised_twice(self._numbers[name] or 0)
                 return
             if not value:
                 writer.later(self._true.pop, flag, None)
-            elif key is None or len(self._true) < MAX_TRUE_FLAGS:
-                writer.later(self._true.setdefault, flag, thread)
+            elif key is None or len(self._true) < MAX_TRUE_FLAGS or flag in self._true:
+                writer.later(self._true.update, {flag: thread if value is True else value})
             else:
                 writer.state.knows_all_true = False
             number = self._number(writer, name)
@@ -269,7 +271,8 @@ class Recorder:
         writer.overdrawing = True
         with self._events(writer):
             for name, key in reversed(batch):
-                writer.change(self._numbers[name], key, True, None)
+                kept = self._true.get((name, key))
+                writer.change(self._numbers[name], key, kept if isinstance(kept, tuple) else True, None)
             if not rest:
                 writer.event(Record.RESUME, 0 if state.knows_all_true else _RESUME_KEYS_MISSING)
         state.allowance += len(writer.records)

@@ -8,7 +8,7 @@ from pathlib import Path
 from cutwatch import encoding
 from cutwatch.atomic import Step
 from cutwatch.history import GAP_NO_SPACE, Identity, State
-from cutwatch.probe import Probe
+from cutwatch.probe import Probe, key_of
 from cutwatch.recorder import Recorder
 
 PAGE = Path(__file__).parents[3] / "docs" / "formats.md"
@@ -94,6 +94,8 @@ class Process:
                     self.probe.keyed_flag(name).set(key, value == "true", *note)
                 else:
                     self.probe.flag(name).set(value == "true", *note)
+            case ["gauge", gauge, value, *note]:
+                self.set_gauge(gauge, None if value == "null" else int(value), *note)
             case ["accept", *stamp]:
                 self.probe.accept(bytes.fromhex("".join(stamp)))
             case ["channel-accept", stamp]:
@@ -120,6 +122,18 @@ class Process:
         self.sink.written.clear()
         return written.hex()
 
+    def set_gauge(self, gauge: str, value: int | None, note: str | None = None) -> None:
+        name, _, parts = gauge.removesuffix("]").partition("[")
+        key = key_of(*parts.split("|"))
+        if value is None and key:
+            self.probe.keyed_gauge(name).clear(key)
+        elif value is None:
+            self.probe.gauge(name).clear()
+        elif key:
+            self.probe.keyed_gauge(name).set(key, value, note)
+        else:
+            self.probe.gauge(name).set(value, note)
+
 
 def play(words: list[str], processes: dict[str, Process]) -> str:
     if words[0] == "hash":
@@ -132,7 +146,7 @@ def play(words: list[str], processes: dict[str, Process]) -> str:
 class VectorsTest(unittest.TestCase):
     def test_every_line_gives_its_bytes(self) -> None:
         scripts = re.findall(r"```vectors\n(.*?)```", PAGE.read_text("utf-8"), re.DOTALL)
-        self.assertEqual(len(scripts), 4)
+        self.assertEqual(len(scripts), 5)
         for script in scripts:
             processes: dict[str, Process] = {}
             for line in script.splitlines():

@@ -25,6 +25,7 @@ type Flag struct {
 	number     uint64
 	keyless    claims
 	byKey      map[format.Key]claims
+	values     map[format.Key]int64 // Of a gauge.
 	forgotKeys bool
 }
 
@@ -40,7 +41,7 @@ func (r *Recorder) Flag(name string) *Flag {
 	defer r.mutex.Unlock()
 	flag := r.flags.byName[name]
 	if flag == nil {
-		flag = &Flag{recorder: r, name: name, number: none, byKey: map[format.Key]claims{}}
+		flag = &Flag{recorder: r, name: name, number: none, byKey: map[format.Key]claims{}, values: map[format.Key]int64{}}
 		r.flags.byName[name], r.flags.inOrder = flag, append(r.flags.inOrder, flag)
 		flag.declare()
 	}
@@ -87,6 +88,15 @@ func (f *Flag) claimsOn(key format.Key) claims {
 }
 
 func (f *Flag) update(key format.Key, before, after claims, note string) {
+	if f.store(key, before, after) {
+		f.record(key, after != 0, note)
+	}
+}
+
+func (f *Flag) store(key format.Key, before, after claims) (changed bool) {
+	if after == 0 && len(f.values) > 0 {
+		delete(f.values, key)
+	}
 	switch {
 	case key == format.NoKey:
 		f.keyless = after
@@ -95,29 +105,39 @@ func (f *Flag) update(key format.Key, before, after claims, note string) {
 	default:
 		f.byKey[key] = after
 	}
-	if rise := int(bitIf(after != 0, 1)) - int(bitIf(before != 0, 1)); rise != 0 {
-		f.recorder.flags.trueKeys += rise
-		f.recorder.flags.keyBytes += rise * key.TextBytes()
-		f.record(key, after != 0, note)
-	}
+	rise := int(bitIf(after != 0, 1)) - int(bitIf(before != 0, 1))
+	f.recorder.flags.trueKeys += rise
+	f.recorder.flags.keyBytes += rise * key.TextBytes()
+	return rise != 0
 }
 
 func (f *Flag) record(key format.Key, value bool, note string) {
-	if r := f.recorder; !r.closed {
-		r.doubtUnseen()
+	if r := f.recorder; r.beginChange() {
 		r.out.change(f.number, key, value, note)
 		r.commit()
+	}
+}
+
+// beginChange says whether a change can still be recorded.
+func (r *Recorder) beginChange() bool {
+	if !r.closed {
+		r.doubtUnseen()
 	} else if !r.flags.changedAfterClose {
 		r.flags.changedAfterClose = true
 		r.clock.Store(none)
 		r.out.sink.SetUnrecorded(true)
 	}
+	return !r.closed
 }
 
 func (r *Recorder) raiseTrueFlags() {
 	for _, flag := range r.flags.inOrder {
 		raise := func(key format.Key) {
-			r.out.change(flag.number, key, true, "")
+			if value, isGauge := flag.values[key]; isGauge {
+				r.out.value(flag.number, key, value, "")
+			} else {
+				r.out.change(flag.number, key, true, "")
+			}
 			r.commit() // They may not all fit in the slots, and only what is committed can leave those.
 		}
 		if flag.keyless != 0 {

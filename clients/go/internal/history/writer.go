@@ -27,6 +27,9 @@ const (
 	typeUnstamped
 )
 
+// An extended type, less 16, is the argument of a head with typeOpen.
+const extendedValue = 2
+
 const version = 3
 
 // The records' arguments.
@@ -115,10 +118,21 @@ func (w *writer) heard(peer, sentAt uint64) (written bool) {
 }
 
 func (w *writer) change(flag uint64, key format.Key, value bool, note string) {
-	record := w.buffer[:0]
-	if note != "" {
-		record = format.AppendText(w.head(typeNote, 0), note)
+	w.endChange(w.note(note), flag, key, value)
+}
+
+func (w *writer) value(flag uint64, key format.Key, value int64, note string) {
+	w.endChange(binary.AppendVarint(appendHead(w.note(note), typeOpen, extendedValue), value), flag, key, true)
+}
+
+func (w *writer) note(note string) []byte {
+	if note == "" {
+		return w.buffer[:0]
 	}
+	return format.AppendText(w.head(typeNote, 0), note)
+}
+
+func (w *writer) endChange(record []byte, flag uint64, key format.Key, value bool) {
 	kind := typeLower
 	if value {
 		kind = typeRaise

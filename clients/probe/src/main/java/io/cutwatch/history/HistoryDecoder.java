@@ -65,6 +65,10 @@ public final class HistoryDecoder {
   private long heardAt;
   private long id;
   private long keyNumber;
+  private long value;
+
+  /** The position of the event that has the value. */
+  private long valuedAt = -1;
 
   /** Null after a key, whose text is made only if it is asked for. */
   private @Nullable String text = "";
@@ -82,6 +86,7 @@ public final class HistoryDecoder {
     this.time = time;
     this.position = position;
     this.wall = wall;
+    valuedAt = -1;
   }
 
   /** Goes back to the start of a history. */
@@ -220,9 +225,27 @@ public final class HistoryDecoder {
     if (number > HistoryFormat.LAST_TYPE - HEARD) {
       throw new CorruptHistoryException("a record has a type that this release does not know");
     }
+    if (number == HistoryFormat.VALUE - HEARD) {
+      return valued();
+    }
     argument = varint();
     count = varint();
     return cutShort() ? INCOMPLETE : HEARD + (int) number;
+  }
+
+  private int valued() {
+    long given = signed();
+    long head = varint();
+    int type = (int) (head >> 1) & 15;
+    if (!cutShort() && ((head & 1) == 0 || (type != RAISE && type != RAISE_KEY))) {
+      throw new CorruptHistoryException("a value belongs to no gauge");
+    }
+    if (other(type, head >>> 5) == INCOMPLETE) {
+      return INCOMPLETE;
+    }
+    value = given;
+    valuedAt = position;
+    return type;
   }
 
   private void open() {
@@ -368,6 +391,15 @@ public final class HistoryDecoder {
   /** RAISED_TWICE: how often. */
   public long count() {
     return count;
+  }
+
+  /** RAISE and RAISE_KEY: whether it sets a gauge, to {@link #value}. */
+  public boolean hasValue() {
+    return valuedAt == position;
+  }
+
+  public long value() {
+    return value;
   }
 
   /** DAMAGE: whether it is only a doubt. */

@@ -43,6 +43,7 @@ package io.cutwatch.history;
  * can mean, with (type - HEARD) as its argument. Their own argument is a varint after the head.
  *
  * RAISED_TWICE  flag      count                                           no
+ * VALUE         signed    a whole RAISE or RAISE_KEY                      yes
  *
  * mark: the argument is a MARK_ kind. A seal adds 4 times the microseconds from its wall, when the
  *       process was last seen alive, until it was found dead.
@@ -55,6 +56,9 @@ package io.cutwatch.history;
  *
  * <p>Peer and flag numbers count from 0 and are never reused, though one id or name may be given
  * several. A RAISE or LOWER that repeats a flag's value changes nothing.
+ *
+ * <p>A gauge is a flag with a {@link #gaugeFlag name of its own}, which is true while the gauge has
+ * a value. A VALUE that repeats the gauge's value changes nothing.
  */
 public final class HistoryFormat {
   public static final int VERSION = 3;
@@ -102,7 +106,12 @@ public final class HistoryFormat {
    */
   public static final int RAISED_TWICE = 17;
 
-  static final int LAST_TYPE = RAISED_TWICE;
+  /** Sets a gauge. A decoder gives the type of the raise in it. */
+  public static final int VALUE = 18;
+
+  static final int LAST_TYPE = VALUE;
+
+  private static final String GAUGE_SUFFIX = " (gauge)";
 
   public static final int OPEN_DIRECT = 1;
 
@@ -159,6 +168,20 @@ public final class HistoryFormat {
 
   public static long head(int type, long argument) {
     return argument << 5 | type << 1 | 1;
+  }
+
+  /** The name of the flag that stands for a gauge, so that gauges and flags never meet. */
+  public static String gaugeFlag(String gauge) {
+    return gauge + GAUGE_SUFFIX;
+  }
+
+  public static boolean isGaugeFlag(String flag) {
+    return flag.endsWith(GAUGE_SUFFIX);
+  }
+
+  /** The name by which users know a flag, or the gauge that it stands for. */
+  public static String shownName(String flag) {
+    return isGaugeFlag(flag) ? flag.substring(0, flag.length() - GAUGE_SUFFIX.length()) : flag;
   }
 
   /** The head of an extended record, which its argument follows. */

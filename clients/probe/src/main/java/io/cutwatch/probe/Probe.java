@@ -57,6 +57,12 @@ public interface Probe extends AutoCloseable {
   /** Declares a family of flags, one for each key. */
   KeyedFlag keyedFlag(String name);
 
+  /** Declares a gauge. It has nothing to do with a flag of the same name. */
+  Gauge gauge(String name);
+
+  /** Declares a family of gauges, one for each key. */
+  KeyedGauge keyedGauge(String name);
+
   /** Returns the stamp for an outgoing message. */
   byte[] stamp();
 

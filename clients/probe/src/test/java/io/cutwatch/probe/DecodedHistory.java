@@ -89,7 +89,7 @@ final class DecodedHistory {
 
   private String other(int type, long argument) {
     return switch (type) {
-      case HistoryFormat.OPEN -> records.isEmpty() ? open(argument) : raisedTwice(argument);
+      case HistoryFormat.OPEN -> records.isEmpty() ? open(argument) : extended(argument);
       case HistoryFormat.PEER -> "peer " + Long.toHexString(added(peers, id()));
       case HistoryFormat.FLAG -> "flag " + added(flags, text(varint()));
       case HistoryFormat.RAISE, HistoryFormat.LOWER -> change(type, argument, false);
@@ -119,7 +119,11 @@ final class DecodedHistory {
     return "open " + process;
   }
 
-  private String raisedTwice(long extendedType) {
+  private String extended(long extendedType) {
+    if (extendedType == 2) {
+      long value = signed();
+      return next(varint()).replaceFirst("^raise", "set") + " " + value;
+    }
     assertThat(extendedType).isOne();
     long flag = varint();
     assertThat(varint()).isOne();

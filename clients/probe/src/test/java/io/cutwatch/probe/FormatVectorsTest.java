@@ -28,7 +28,7 @@ class FormatVectorsTest {
     List<MatchResult> scripts =
         Pattern.compile("```vectors\n(.*?)```", Pattern.DOTALL).matcher(page).results().toList();
 
-    assertThat(scripts).hasSize(4);
+    assertThat(scripts).hasSize(5);
     for (MatchResult script : scripts) {
       for (String line : script.group(1).lines().toList()) {
         String[] sides = (line + "=").split("=", -1);
@@ -69,6 +69,7 @@ class FormatVectorsTest {
     switch (words[1]) {
       case "wall" -> process.setWall(Long.parseLong(words[2]));
       case "set" -> set(probe, words);
+      case "gauge" -> gauge(probe, words);
       case "accept" -> probe.accept(HEX.parseHex(words.length > 2 ? words[2] : ""));
       case "channel-accept" -> channel.accept(HEX.parseHex(words[2]));
       case "text-accept" -> probe.acceptText(words[2]);
@@ -78,6 +79,21 @@ class FormatVectorsTest {
       case "restart" -> process.restart();
       case "close" -> probe.close();
       default -> throw new AssertionError("unknown operation " + words[1]);
+    }
+  }
+
+  private static void gauge(Probe probe, String[] words) {
+    String[] nameAndKey = words[2].split("[\\[\\]]");
+    String key = nameAndKey.length == 1 ? null : Key.of((Object[]) nameAndKey[1].split("\\|"));
+    String note = words.length > 4 ? words[4] : null;
+    if (words[3].equals("null") && key == null) {
+      probe.gauge(nameAndKey[0]).clear();
+    } else if (words[3].equals("null")) {
+      probe.keyedGauge(nameAndKey[0]).clear(key);
+    } else if (key == null) {
+      probe.gauge(nameAndKey[0]).set(Long.parseLong(words[3]), note);
+    } else {
+      probe.keyedGauge(nameAndKey[0]).set(key, Long.parseLong(words[3]), note);
     }
   }
 

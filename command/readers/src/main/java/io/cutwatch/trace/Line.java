@@ -8,7 +8,11 @@ final class Line {
   @Nullable String process;
   @Nullable String op;
   @Nullable String flag;
-  @Nullable Boolean value;
+
+  /** What its {@code value} says to do. */
+  @Nullable Op change;
+
+  long gaugeValue;
   @Nullable String message;
   @Nullable String note;
   long micros = Steps.NO_TIME;

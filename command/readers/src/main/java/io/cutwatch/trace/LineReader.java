@@ -84,14 +84,14 @@ final class LineReader {
         }
         given |= 1 << known;
       }
-      if (json.nextToken() == JsonToken.VALUE_NULL) {
+      if (json.nextToken() == JsonToken.VALUE_NULL && !field.equals("value")) {
         continue;
       }
       switch (field) {
         case "p" -> fields.process = text(json);
         case "op" -> fields.op = text(json);
         case "flag" -> fields.flag = text(json);
-        case "value" -> fields.value = bool(json);
+        case "value" -> readValue(json, fields);
         case "msg" -> fields.message = messageId(json);
         case "note" -> fields.note = text(json);
         case "t" -> fields.micros = micros(json);
@@ -116,11 +116,21 @@ final class LineReader {
     return json.hasToken(JsonToken.VALUE_NUMBER_INT) ? json.getText() : text(json);
   }
 
-  private static boolean bool(JsonParser json) throws IOException {
-    if (!json.currentToken().isBoolean()) {
-      throw wrongType(json, "true or false");
+  private static void readValue(JsonParser json, Line fields) throws IOException {
+    fields.change =
+        switch (json.currentToken()) {
+          case VALUE_TRUE -> Op.RAISE;
+          case VALUE_FALSE -> Op.LOWER;
+          case VALUE_NUMBER_INT -> Op.SET_GAUGE;
+          case VALUE_NULL -> Op.CLEAR_GAUGE;
+          default -> throw wrongType(json, "true or false, or for a gauge a whole number or null");
+        };
+    if (fields.change == Op.SET_GAUGE) {
+      if (json.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+        throw wrongType(json, "a number that fits in 64 bits with a sign");
+      }
+      fields.gaugeValue = json.getLongValue();
     }
-    return json.getBooleanValue();
   }
 
   private static long micros(JsonParser json) throws IOException {

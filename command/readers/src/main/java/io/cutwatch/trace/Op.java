@@ -4,6 +4,8 @@ package io.cutwatch.trace;
 enum Op {
   RAISE,
   LOWER,
+  SET_GAUGE,
+  CLEAR_GAUGE,
   SEND,
   RECV,
   END,

@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The lines of a trace as columns, 24 bytes a line. */
+/** The lines of a trace as columns, 24 bytes a line, or 32 up to the last that sets a gauge. */
 final class Steps {
   static final long NO_TIME = Long.MIN_VALUE;
 
@@ -14,6 +14,7 @@ final class Steps {
   private final Column linesAndOps = new Column();
   private final Column processesAndSubjects = new Column();
   private final Column micros = new Column();
+  private final Column gaugeValues = new Column();
 
   @SuppressWarnings("EnumOrdinal") // It never leaves the process.
   void add(int line, int process, Op op, int subject, long timeMicros, @Nullable String note) {
@@ -23,6 +24,17 @@ final class Steps {
     linesAndOps.add(line, op.ordinal());
     processesAndSubjects.add(process, subject);
     micros.add(timeMicros);
+  }
+
+  /** Gives the latest step its value. */
+  void addGaugeValue(long value) {
+    while (gaugeValues.size() < size()) {
+      gaugeValues.add(value);
+    }
+  }
+
+  long gaugeValue(int step) {
+    return gaugeValues.get(step);
   }
 
   int size() {

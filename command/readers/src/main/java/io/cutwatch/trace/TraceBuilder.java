@@ -22,6 +22,7 @@ final class TraceBuilder {
   private final Steps steps = new Steps();
   private final Numbering<String> processes = new Numbering<>();
   private final Numbering<FlagName> flags = new Numbering<>();
+  private final Kinds kinds = new Kinds();
   private final Messages messages = new Messages();
   private final Map<Integer, Integer> lineOfEnd = new HashMap<>();
 
@@ -51,12 +52,16 @@ final class TraceBuilder {
     }
     int subject =
         switch (op) {
-          case RAISE, LOWER -> flags.numberOf(required(line.flag, "flag"), FlagName::parse);
+          case RAISE, LOWER -> changed(line, false);
+          case SET_GAUGE, CLEAR_GAUGE -> changed(line, true);
           case SEND -> send(required(line.message, "msg"), line.number);
           case RECV -> receive(required(line.message, "msg"));
           default -> 0;
         };
     steps.add(line.number, process, op, subject, line.micros, line.note);
+    if (op == Op.SET_GAUGE) {
+      steps.addGaugeValue(line.gaugeValue);
+    }
     if (steps.size() % LINES_PER_PROGRESS == 0) {
       progress.accept(line.number);
     }
@@ -69,7 +74,7 @@ final class TraceBuilder {
   private static Op op(Line line) {
     String op = required(line.op, "op");
     return switch (op) {
-      case "set" -> required(line.value, "value") ? Op.RAISE : Op.LOWER;
+      case "set" -> required(line.change, "value");
       case "send" -> Op.SEND;
       case "recv" -> Op.RECV;
       case "end" -> Op.END;
@@ -78,6 +83,12 @@ final class TraceBuilder {
           throw new BadInputException(
               "unknown op " + Names.excerpt(op) + ": it must be set, send, recv, end or restart");
     };
+  }
+
+  private int changed(Line line, boolean gauge) {
+    int number = flags.numberOf(required(line.flag, "flag"), FlagName::parse);
+    kinds.note(number, gauge, line);
+    return number;
   }
 
   private int send(String id, int line) {

@@ -2,7 +2,9 @@ package io.cutwatch.trace;
 
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.Gauge;
 import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.KeyedGauge;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.watch.FlagName;
@@ -101,6 +103,9 @@ public final class TracePlayer {
     }
     switch (op) {
       case RAISE, LOWER -> player.set(trace.flags().get(subject), op == Op.RAISE, steps.note(step));
+      case SET_GAUGE ->
+          player.set(trace.flags().get(subject), steps.gaugeValue(step), steps.note(step));
+      case CLEAR_GAUGE -> player.clear(trace.flags().get(subject));
       case SEND -> {
         byte[] stamp = script.probe().stamp();
         stampsInFlight[subject] = receivesToCome[subject] > 0 ? stamp : null;
@@ -126,6 +131,8 @@ public final class TracePlayer {
     private final ScriptedProbe script;
     private final Map<String, Flag> flags = new HashMap<>();
     private final Map<String, KeyedFlag> keyedFlags = new HashMap<>();
+    private final Map<String, Gauge> gauges = new HashMap<>();
+    private final Map<String, KeyedGauge> keyedGauges = new HashMap<>();
     private boolean timed;
     private boolean ended;
 
@@ -140,6 +147,30 @@ public final class TracePlayer {
 
     KeyedFlag keyedFlag(String name) {
       return keyedFlags.computeIfAbsent(name, script.probe()::keyedFlag);
+    }
+
+    Gauge gauge(String name) {
+      return gauges.computeIfAbsent(name, script.probe()::gauge);
+    }
+
+    KeyedGauge keyedGauge(String name) {
+      return keyedGauges.computeIfAbsent(name, script.probe()::keyedGauge);
+    }
+
+    void clear(FlagName gauge) {
+      if (gauge.key() == null) {
+        gauge(gauge.name()).clear();
+      } else {
+        keyedGauge(gauge.name()).clear(gauge.key());
+      }
+    }
+
+    void set(FlagName gauge, long value, @Nullable String note) {
+      if (gauge.key() == null) {
+        gauge(gauge.name()).set(value, note);
+      } else {
+        keyedGauge(gauge.name()).set(gauge.key(), value, note);
+      }
     }
 
     void set(FlagName flag, boolean value, @Nullable String note) {

@@ -82,6 +82,10 @@ class TraceTest {
           {'p':'a','op':'stop'} => 3 => unknown op "stop"
           {'p':'a','op':'set','flag':'f'} => 3 => "value" is missing
           {'p':'a','op':'set','flag':'f','value':'true'} => 3 => must be true or false
+          {'p':'a','op':'set','flag':'f','value':1.5} => 3 => a whole number or null, not 1.5
+          {'p':'a','op':'set','flag':'f','value':9223372036854775808} => 3 => fits in 64 bits
+          {'p':'a','op':'set','flag':'f','value':true}|{'p':'b','op':'set','flag':'f[1]','value':null} => 4 => f is used as a gauge, but line 3
+          {'p':'a','op':'set','flag':'f','value':1}|{'p':'a','op':'set','flag':'f','value':false} => 4 => f is used as a flag, but line 3
           {'p':'a','op':'set','flag':'f[1','value':true} => 3 => name[key]
           {'p':'a','op':'send'} => 3 => "msg" is missing
           {'p':'a','op':'end','t':'5'} => 3 => must be a number

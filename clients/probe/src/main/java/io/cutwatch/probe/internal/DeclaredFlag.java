@@ -218,7 +218,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     return done;
   }
 
-  private static @Nullable String storableNote(@Nullable String note) {
+  static @Nullable String storableNote(@Nullable String note) {
     return note == null ? null : Texts.storable(note);
   }
 }

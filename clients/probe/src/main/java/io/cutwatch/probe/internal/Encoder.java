@@ -67,10 +67,11 @@ final class Encoder {
 
   /** Starts an event's record, after its note's. */
   Encoder event(int type, int argument, @Nullable String note, long elapsedMicros) {
-    if (note != null) {
-      head(HistoryFormat.NOTE, 0).text(note);
-    }
-    return head(type, argument).varint(elapsedMicros);
+    return note(note).head(type, argument).varint(elapsedMicros);
+  }
+
+  Encoder note(@Nullable String note) {
+    return note == null ? this : head(HistoryFormat.NOTE, 0).text(note);
   }
 
   Encoder raisedTwice(int flag) {

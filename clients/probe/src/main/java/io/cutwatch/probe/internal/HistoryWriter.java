@@ -138,10 +138,23 @@ abstract class HistoryWriter extends Tail {
   private void changeAtLength(
       int type, int flag, long number, @Nullable String text, @Nullable String note, long now) {
     beginEvent(type, flag, note, now);
+    endChange(type, number, text, now);
+  }
+
+  private void endChange(int type, long number, @Nullable String text, long now) {
     if (hasKey(type)) {
       record.key(number, text);
     }
     endEvent(type, now);
+  }
+
+  /** Records a VALUE around a raise, which is given as for {@link #writeChange}. */
+  void writeValue(
+      int type, int flag, long number, @Nullable String text, long value, @Nullable String note) {
+    long now = now();
+    record.clear().note(note).varint(HistoryFormat.extendedHead(HistoryFormat.VALUE)).signed(value);
+    record.event(type, flag, null, now - wall);
+    endChange(type, number, text, now);
   }
 
   void writeEvent(int type, int argument) {

@@ -2,13 +2,15 @@ package io.cutwatch.probe.internal;
 
 import io.cutwatch.probe.Channel;
 import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.Gauge;
 import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.KeyedGauge;
 import io.cutwatch.probe.Probe;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A probe that records nothing. It is its own flags and channels. */
-public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag {
+/** A probe that records nothing. It is its own flags, gauges and channels. */
+public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag, Gauge, KeyedGauge {
   /** No run is configured. Stamps are empty. */
   NO_RUN,
 
@@ -29,6 +31,16 @@ public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag {
 
   @Override
   public KeyedFlag keyedFlag(String name) {
+    return this;
+  }
+
+  @Override
+  public Gauge gauge(String name) {
+    return this;
+  }
+
+  @Override
+  public KeyedGauge keyedGauge(String name) {
     return this;
   }
 
@@ -86,6 +98,24 @@ public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag {
 
   @Override
   public void set(long key, boolean value, @Nullable String note) {}
+
+  @Override
+  public void set(long value, @Nullable String note) {}
+
+  @Override
+  public void set(String key, long value, @Nullable String note) {}
+
+  @Override
+  public void set(long key, long value, @Nullable String note) {}
+
+  @Override
+  public void clear() {}
+
+  @Override
+  public void clear(String key) {}
+
+  @Override
+  public void clear(long key) {}
 
   @Override
   public void close() {}

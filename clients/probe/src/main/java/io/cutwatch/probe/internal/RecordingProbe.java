@@ -11,7 +11,9 @@ import static io.cutwatch.history.HistoryFormat.RESUME;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.Gauge;
 import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.KeyedGauge;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampBoard;
 import io.cutwatch.probe.StampKind;
@@ -36,6 +38,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   public final long id;
   final RunKeys keys;
   TrueKeys trueKeys = new TrueKeys(false);
+  GaugeValues gaugeValues = new GaugeValues();
 
   /** A change or a receive came after the close, so no stamp can tell what this process knows. */
   boolean clockLost;
@@ -147,6 +150,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     clockLost = false;
     changedAfterClose = false;
     trueKeys = new TrueKeys(sequencer() != null);
+    gaugeValues = new GaugeValues();
     declared.forEach(DeclaredFlag::reset);
     if (dropping) {
       skip();
@@ -205,6 +209,20 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   @Override
   public final KeyedFlag keyedFlag(String name) {
     return declared(name);
+  }
+
+  @Override
+  public final Gauge gauge(String name) {
+    return declaredGauge(name);
+  }
+
+  @Override
+  public final KeyedGauge keyedGauge(String name) {
+    return declaredGauge(name);
+  }
+
+  private DeclaredGauge declaredGauge(String name) {
+    return new DeclaredGauge(this, declared(HistoryFormat.gaugeFlag(name)));
   }
 
   @Override
@@ -383,6 +401,35 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     publishClock();
   }
 
+  /** Records that a gauge was set or cleared. The caller holds the lock. */
+  final void changeGauge(
+      DeclaredFlag flag,
+      long key,
+      @Nullable String text,
+      boolean sets,
+      long value,
+      @Nullable String note) {
+    boolean keyed = GaugeValues.hasKey(key, text);
+    if (sets) {
+      beforeEvent();
+      writeValue(
+          keyed ? HistoryFormat.RAISE_KEY : HistoryFormat.RAISE,
+          flag.number,
+          key,
+          text,
+          value,
+          note);
+      publishClock();
+    } else {
+      change(
+          keyed ? HistoryFormat.LOWER_KEY : HistoryFormat.LOWER,
+          flag.number,
+          keyed ? key : 0,
+          text,
+          note);
+    }
+  }
+
   public final void markAlive() {
     locked(
         () -> {
@@ -475,7 +522,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     trueKeys.forEach(
         (flag, number, text) ->
             change(HistoryFormat.RAISE_KEY, declared.get(flag).number, number, text, null));
-    event(RESUME, trueKeys.isComplete() ? 0 : HistoryFormat.RESUME_KEYS_MISSING);
+    for (GaugeValues.Entry gauge : gaugeValues.all()) {
+      changeGauge(gauge.flag, gauge.key, gauge.text, true, gauge.value, null);
+    }
+    boolean complete = trueKeys.isComplete() && gaugeValues.isComplete();
+    event(RESUME, complete ? 0 : HistoryFormat.RESUME_KEYS_MISSING);
   }
 
   private DeclaredFlag declared(String name) {
