@@ -66,12 +66,14 @@ public final class LocalPeer implements Peer {
   public NodeHealth health() {
     Runtime jvm = Runtime.getRuntime();
     StoreStatus store = histories.status();
-    int missing = new MissingCopies(ledger, store).knownToStore();
+    var missing = new MissingCopies(ledger, store);
+    boolean unfillable = !missing.unfillable(List.of()).isEmpty();
     return new NodeHealth(
         quorum.get(),
         data.root().toFile().getUsableSpace(),
         jvm.totalMemory() - jvm.freeMemory(),
-        new NodeHealth.Store(store.diskBytes(), missing, store.problem()),
+        new NodeHealth.Store(
+            store.diskBytes(), missing.knownToStore(), unfillable, store.problem()),
         checkers.health(),
         snapshots.kept());
   }

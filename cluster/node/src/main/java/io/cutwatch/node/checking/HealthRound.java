@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.model.Holdup;
 import io.cutwatch.node.checking.JobPlacement.NodeState;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
@@ -62,6 +63,15 @@ public final class HealthRound {
     return checkers;
   }
 
+  /** How many of these nodes wait for a late host, or are checking what it has brought. */
+  long countHeldUpByAHost(Job job, List<Address> nodes) {
+    return checkers(job, nodes).values().stream()
+        .filter(checking -> checking.problem() == null)
+        .map(checking -> checking.pace().holdup())
+        .filter(holdup -> holdup != null && holdup.cause() == Holdup.Cause.HOST)
+        .count();
+  }
+
   private void hear(List<Address> nodes) {
     expect(nodes);
     expected.removeAll(asked);
@@ -84,8 +94,8 @@ public final class HealthRound {
       // last.
       return checking.behind() ? NodeState.HELD_UP : NodeState.BEHIND;
     }
-    boolean supplied = node.store().missingCopies() == 0;
-    return checking != null && !checking.behind() && supplied
+    // Its mirror fetches what its store lacks, if another store offers that.
+    return checking != null && !checking.behind() && !node.store().unfillable()
         ? NodeState.KEEPING_UP
         : NodeState.BEHIND;
   }

@@ -205,7 +205,11 @@ public final class Standby {
       stepInNanos = 0;
     }
     return switch (last.role()) {
-      case WATCHING -> move(last, Role.WATCHING, needed, Role.STEPPED_IN, stepInNanos, nowNanos);
+      case WATCHING -> {
+        // A newcomer would have the same outage to go through, and a later start.
+        boolean helps = needed && round.countHeldUpByAHost(job, ahead) < JobPlacement.RACERS;
+        yield move(last, Role.WATCHING, helps, Role.STEPPED_IN, stepInNanos, nowNanos);
+      }
       case STEPPED_IN ->
           move(
               last,

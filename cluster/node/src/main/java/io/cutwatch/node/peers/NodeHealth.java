@@ -24,8 +24,13 @@ public record NodeHealth(
   public record Quorum(
       boolean inTouch, boolean leader, boolean voter, int voters, String waitingFor) {}
 
-  /** As in {@link StoreStatus}. */
-  public record Store(long diskBytes, int missingCopies, @Nullable String problem) {}
+  /**
+   * As in {@link StoreStatus}.
+   *
+   * @param unfillable no store that it hears from has the bytes of some missing copy
+   */
+  public record Store(
+      long diskBytes, int missingCopies, boolean unfillable, @Nullable String problem) {}
 
   /**
    * How a checker is getting on.

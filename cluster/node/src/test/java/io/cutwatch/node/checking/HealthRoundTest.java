@@ -10,11 +10,12 @@ import org.junit.jupiter.api.Test;
 class HealthRoundTest {
   private static final Job JOB = Job.whole("run");
 
-  /** As after a wipe: the checker is through all that its store has, which is not all. */
   @Test
-  void aCheckerWhoseStoreIsBeingRepairedDoesNotKeepUp() {
-    assertThat(HealthRound.state(node(false, 0), JOB)).isEqualTo(JobPlacement.NodeState.KEEPING_UP);
-    assertThat(HealthRound.state(node(false, 40), JOB)).isEqualTo(JobPlacement.NodeState.BEHIND);
+  void aCheckerKeepsUpWhileItsStoreRefillsButNotIfNoStoreOffersTheBytes() {
+    assertThat(HealthRound.state(lackingCopies(false), JOB))
+        .isEqualTo(JobPlacement.NodeState.KEEPING_UP);
+    assertThat(HealthRound.state(lackingCopies(true), JOB))
+        .isEqualTo(JobPlacement.NodeState.BEHIND);
   }
 
   /** Or each node that stepped in, and waited for its mirror, would call in the next. */
@@ -25,19 +26,19 @@ class HealthRoundTest {
   }
 
   private static NodeHealth troubled(int failures) {
-    NodeHealth well = node(true, 0);
+    NodeHealth well = lackingCopies(false);
     var checking =
         new NodeHealth.Checking(JOB, true, "some problem", failures, NodeHealth.Pace.UNKNOWN);
     return new NodeHealth(well.quorum(), 0, 0, well.store(), List.of(checking), List.of());
   }
 
-  private static NodeHealth node(boolean behind, int missingCopies) {
+  private static NodeHealth lackingCopies(boolean unfillable) {
     return new NodeHealth(
         new NodeHealth.Quorum(true, false, true, 3, ""),
         0,
         0,
-        new NodeHealth.Store(0, missingCopies, null),
-        List.of(new NodeHealth.Checking(JOB, behind, null, 0, NodeHealth.Pace.UNKNOWN)),
+        new NodeHealth.Store(0, 40, unfillable, null),
+        List.of(new NodeHealth.Checking(JOB, false, null, 0, NodeHealth.Pace.UNKNOWN)),
         List.of());
   }
 }

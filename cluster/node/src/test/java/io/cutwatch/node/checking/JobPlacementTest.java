@@ -6,6 +6,7 @@ import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Holdup;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.Job;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class JobPlacementTest {
   private static final Job WHOLE = Job.whole("r");
   private static final WatchSpec KEYED = new WatchSpec("w", "f[$k]@$x AND f[$k]@$y", null);
+  private static final Holdup LATE_HOST = new Holdup(Holdup.Cause.HOST, List.of(), 2_000);
 
   private final LocalLedger ledger = LocalLedger.inMemory();
   private final List<Address> members = new ArrayList<>();
@@ -39,6 +42,7 @@ class JobPlacementTest {
   private BiPredicate<Address, Job> behind = (node, job) -> false;
   private BiPredicate<Address, Job> troubled = (node, job) -> false;
   private ToLongBiFunction<Address, Job> lag = (node, job) -> 1;
+  private Predicate<Address> awaitsHost = node -> false;
   private int matchingPercent;
   private final Map<Address, Spreader> spreaders = new HashMap<>();
   private List<Address> ranked;
@@ -96,6 +100,22 @@ class JobPlacementTest {
   @Test
   void aRunTooHeavyForAnyNodeIsNotTakenUpByAll() {
     behind = (node, job) -> true;
+    assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void aLateHostCallsInNoThirdNodeUnlessARacerFails() {
+    behind = (node, job) -> true;
+    awaitsHost = node -> true;
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+    down.add(ranked.get(0));
+    assertThat(checkersAfter(2)).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void aHostThatIsLateForOnlyOneRacerDoesCallOneIn() {
+    awaitsHost = ranked.get(0)::equals;
+    behind = (node, job) -> awaitsHost.test(node);
     assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
   }
 
@@ -427,7 +447,7 @@ class JobPlacementTest {
         new NodeHealth.Quorum(true, false, true, 3, ""),
         0,
         0,
-        new NodeHealth.Store(0, 0, null),
+        new NodeHealth.Store(0, 0, false, null),
         jobs(node).stream()
             .map(
                 job ->
@@ -440,7 +460,7 @@ class JobPlacementTest {
                             behind.test(node, job) ? lag.applyAsLong(node, job) : 0,
                             matchingPercent,
                             true,
-                            null)))
+                            awaitsHost.test(node) ? LATE_HOST : null)))
             .toList(),
         List.of());
   }
