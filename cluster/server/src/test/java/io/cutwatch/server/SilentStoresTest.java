@@ -3,6 +3,7 @@ package io.cutwatch.server;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
@@ -10,6 +11,7 @@ import io.cutwatch.api.StoredHistory;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.handover.AbsenceMarker;
+import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.os.OwnerOnly;
 import io.cutwatch.probe.Probe;
@@ -54,10 +56,6 @@ class SilentStoresTest {
   void standInsCarryARunWhileAllItsHoldersAreDownAndHandItOverAfterARestart() throws Exception {
     begin(TestCluster.inZones(root, 7, 0));
     List<String> holders = group().holders();
-    boolean allHoldersVote =
-        cluster.client.status().nodes().stream()
-            .filter(node -> holders.contains(node.address()))
-            .allMatch(Status.Node::voter);
     holders.subList(0, 2).forEach(holder -> cluster.stop(node(holder)));
     plant();
     eventually("two stand in", () -> group().standIns().size() >= 2);
@@ -65,10 +63,8 @@ class SilentStoresTest {
     cluster.stop(node(holders.get(2)));
     breakALock();
     cluster.awaitFreedSpools();
+    eventually("three stand in", () -> storesWithBytesBesides(holders) >= 3);
     cluster.stopShipper();
-    if (!allHoldersVote) { // With no majority there is no status.
-      eventually("three stand in", () -> group().standIns().size() >= 3);
-    }
 
     for (int node = 0; node < 7; node++) {
       if (!holders.contains(cluster.addresses.get(node).toString())) {
@@ -80,6 +76,7 @@ class SilentStoresTest {
     }
 
     awaitDetections();
+    eventually("the status names all three", () -> group().standIns().size() >= 3);
     cluster.startShipper();
     finishWithNothingLost();
     cluster.client.deleteRun(RUN);
@@ -260,6 +257,15 @@ class SilentStoresTest {
       assertThat(cluster.client.readHistory(RUN, listed.history(), 0, (int) listed.length()))
           .hasSize((int) listed.length());
     }
+  }
+
+  /** It asks each node for itself, since there is no status without a majority. */
+  private long storesWithBytesBesides(List<String> stopped) {
+    return cluster.addresses.stream()
+        .filter(node -> !stopped.contains(node.toString()))
+        .map(node -> new RemotePeer(new HttpNode(node, null)).inventory())
+        .filter(inventory -> !inventory.storedGroups().isEmpty())
+        .count();
   }
 
   private void awaitAllCopies() {

@@ -2,6 +2,9 @@ package io.cutwatch.kafka;
 
 import io.cutwatch.harness.Holder;
 import io.cutwatch.probe.Probe;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -37,11 +41,16 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
   private boolean failsRevocation;
 
   Member(Probe probe, Map<String, Object> settings) {
+    this(probe, settings, UnaryOperator.identity());
+  }
+
+  private Member(
+      Probe probe, Map<String, Object> settings, UnaryOperator<ConsumerRebalanceListener> guard) {
     this.probe = probe;
     consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     consumer.subscribe(
         List.of(settings.get("group.id").toString()),
-        new PartitionOwnership(probe, "owns", settings).listener(consumer, this));
+        guard.apply(new PartitionOwnership(probe, "owns", settings).listener(consumer, this)));
   }
 
   static Map<String, Object> settings(
@@ -104,6 +113,23 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
     consumer.close();
   }
 
+  /** Or an exception of the adapter's own calls to the broker could pass for the consumer's. */
+  private static ConsumerRebalanceListener haltIfItThrows(ConsumerRebalanceListener adapter) {
+    InvocationHandler guard =
+        (proxy, method, arguments) -> {
+          try {
+            return method.invoke(adapter, arguments);
+          } catch (InvocationTargetException thrown) {
+            System.err.println("The adapter threw " + thrown.getCause());
+            Runtime.getRuntime().halt(1);
+            throw thrown;
+          }
+        };
+    Class<?>[] types = {ConsumerRebalanceListener.class};
+    return (ConsumerRebalanceListener)
+        Proxy.newProxyInstance(Member.class.getClassLoader(), types, guard);
+  }
+
   /** The program of a {@link Holder}: address, topic, protocol and session timeout. */
   public static void main(String[] arguments) throws Exception {
     FutureTask<byte[]> input = new FutureTask<>(System.in::readAllBytes);
@@ -115,7 +141,7 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
             Protocol.valueOf(arguments[2]),
             Integer.parseInt(arguments[3]));
     try (Probe probe = Probe.open(Holder.NAME);
-        Member member = new Member(probe, settings)) {
+        Member member = new Member(probe, settings, Member::haltIfItThrows)) {
       while (!input.isDone()) {
         int before = member.assigned.size();
         member.poll();
