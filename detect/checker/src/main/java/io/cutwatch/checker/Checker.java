@@ -346,6 +346,11 @@ public final class Checker {
     }
   }
 
+  /** How many receives and events it has read since it was made or restored. */
+  public long recordsRead() {
+    return run.recordsRead();
+  }
+
   /** How many bytes it has decoded a second time, because they were no longer in memory. */
   public long bytesReadAgain() {
     return run.bytesReadAgain();

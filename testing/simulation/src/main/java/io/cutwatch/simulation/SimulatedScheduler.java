@@ -3,6 +3,7 @@ package io.cutwatch.simulation;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.node.checking.Agent;
 import io.cutwatch.node.checking.Scheduler;
+import io.cutwatch.node.checking.StageTimes;
 import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import io.cutwatch.properties.ShuffledRunner;
 import java.util.function.Supplier;
@@ -37,7 +38,7 @@ final class SimulatedScheduler implements Scheduler {
   }
 
   @Override
-  public TaskRunner newRunner(Supplier<Urgency> urgency) {
+  public TaskRunner newRunner(Supplier<Urgency> urgency, StageTimes times) {
     return new ShuffledRunner(world.random.nextLong());
   }
 

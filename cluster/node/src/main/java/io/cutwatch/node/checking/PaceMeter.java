@@ -3,18 +3,26 @@ package io.cutwatch.node.checking;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.model.Holdup;
+import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Measures a checker's pace. Only {@link #latest} is called on any thread but that checker's. */
 final class PaceMeter {
+  private static final System.Logger LOG = System.getLogger("pace");
+
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long HOLDUP_MILLIS = 2_000;
 
+  final StageTimes stages = new StageTimes();
+
+  private final Job job;
   private final LongSupplier nanoTime;
   private volatile NodeHealth.Pace latest = NodeHealth.Pace.UNKNOWN;
   private long periodStartNanos;
@@ -22,7 +30,15 @@ final class PaceMeter {
   private boolean wasLevel;
   private long upToDateNanos;
 
-  PaceMeter(LongSupplier nanoTime) {
+  // These are only logged.
+  private long steps;
+  private long steppingNanos;
+  private long longestStepNanos;
+  private long recordsBefore;
+  private long effortBefore;
+
+  PaceMeter(Job job, LongSupplier nanoTime) {
+    this.job = job;
     this.nanoTime = nanoTime;
   }
 
@@ -30,6 +46,8 @@ final class PaceMeter {
   TaskRunner watch(TaskRunner runner) {
     latest = NodeHealth.Pace.UNKNOWN;
     upToDateNanos = nanoTime.getAsLong();
+    recordsBefore = 0;
+    effortBefore = 0;
     beginPeriod(upToDateNanos);
     return new TaskRunner() {
       @Override
@@ -52,6 +70,10 @@ final class PaceMeter {
   }
 
   void stepped(Checker checker, BooleanSupplier isSaved, long nowNanos) {
+    long stepNanos = nanoTime.getAsLong() - nowNanos;
+    steps++;
+    steppingNanos += stepNanos;
+    longestStepNanos = Math.max(longestStepNanos, stepNanos);
     wasLevel |= checker.isLevel();
     upToDateNanos = checker.isLevel() && !checker.hasLateHistory() ? nowNanos : upToDateNanos;
     long elapsedNanos = nowNanos - periodStartNanos;
@@ -61,14 +83,41 @@ final class PaceMeter {
       long behindMillis = Duration.ofNanos(nowNanos - upToDateNanos).toMillis();
       Holdup holdup = behindMillis < HOLDUP_MILLIS ? null : checker.holdup(behindMillis);
       latest = new NodeHealth.Pace(lagBytes, percent, isSaved.getAsBoolean(), holdup);
+      if (LOG.isLoggable(Level.DEBUG)) {
+        log(checker, elapsedNanos);
+      }
       beginPeriod(nowNanos);
     }
+  }
+
+  private void log(Checker checker, long elapsedNanos) {
+    LOG.log(
+        Level.DEBUG,
+        String.format(
+            Locale.ROOT,
+            "%s: %d records and %d effort in %d ms; %d steps, the longest %d ms; %s; %d kB behind%s, %d kB read again",
+            job.describe(),
+            checker.recordsRead() - recordsBefore,
+            checker.effort() - effortBefore,
+            elapsedNanos / 1_000_000,
+            steps,
+            longestStepNanos / 1_000_000,
+            stages.describe(steppingNanos, 1e6),
+            latest.lagBytes() / 1_000,
+            checker.hasLateHistory() ? " with late history" : "",
+            checker.bytesReadAgain() / 1_000));
+    recordsBefore = checker.recordsRead();
+    effortBefore = checker.effort();
   }
 
   private void beginPeriod(long nowNanos) {
     periodStartNanos = nowNanos;
     matchingNanos = 0;
     wasLevel = false;
+    steps = 0;
+    steppingNanos = 0;
+    longestStepNanos = 0;
+    stages.clear();
   }
 
   NodeHealth.Pace latest() {

@@ -92,7 +92,7 @@ final class RunChecker implements Agent {
     this.context = context;
     wake = context.scheduler().wakerOf("checker", this);
     stopwatch = new Stopwatch(context.scheduler()::wallMicros);
-    pace = new PaceMeter(context.scheduler()::nanoTime);
+    pace = new PaceMeter(job, context.scheduler()::nanoTime);
     feed = new Feed(inbox, wake);
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
@@ -230,7 +230,7 @@ final class RunChecker implements Agent {
         new Resumption.Supplies(
             source,
             memoryBytes,
-            pace.watch(context.scheduler().newRunner(this::urgency)),
+            pace.watch(context.scheduler().newRunner(this::urgency, pace.stages)),
             outbox,
             this::fits);
     Checker checker = resumption.open(supplies, nowNanos);

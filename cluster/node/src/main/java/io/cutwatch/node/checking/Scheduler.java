@@ -17,5 +17,5 @@ public interface Scheduler {
   Runnable wakerOf(String name, Agent agent);
 
   /** For the tasks of one checker. */
-  TaskRunner newRunner(Supplier<Urgency> urgency);
+  TaskRunner newRunner(Supplier<Urgency> urgency, StageTimes times);
 }

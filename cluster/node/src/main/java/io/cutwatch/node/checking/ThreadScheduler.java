@@ -36,8 +36,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public TaskRunner newRunner(Supplier<Urgency> urgency) {
-    return new ThreadedRunner(pool, cores, urgency);
+  public TaskRunner newRunner(Supplier<Urgency> urgency, StageTimes times) {
+    return new ThreadedRunner(pool, cores, urgency, times);
   }
 
   @Override

@@ -45,12 +45,14 @@ public final class ThreadedRunner implements TaskRunner {
   private final Executor pool;
   private final int threads;
   private final Supplier<Urgency> urgency;
+  private final StageTimes times;
 
   /** For each kind of task, which is its class, how long one has lately taken. */
   private final Map<Class<?>, Long> meanNanos = new HashMap<>();
 
   /** {@code threads} counts the caller's. */
-  public ThreadedRunner(Executor pool, int threads, Supplier<Urgency> urgency) {
+  public ThreadedRunner(Executor pool, int threads, Supplier<Urgency> urgency, StageTimes times) {
+    this.times = times;
     this.urgency = urgency;
     this.pool = pool;
     this.threads = threads;
@@ -66,6 +68,7 @@ public final class ThreadedRunner implements TaskRunner {
   public void runAll(List<? extends Runnable> tasks) {
     Class<?> kind = tasks.get(0).getClass();
     long expected = meanNanos.getOrDefault(kind, 0L);
+    long startNanos = System.nanoTime();
     var batch = new Batch(tasks);
     long nanosPerThread = urgency.get().nanosPerThread;
     int working = 1;
@@ -80,6 +83,7 @@ public final class ThreadedRunner implements TaskRunner {
       }
     } while (batch.runNext());
     batch.await();
+    times.add(kind, System.nanoTime() - startNanos, batch.nanos.get(), batch.longestNanos.get());
     meanNanos.put(kind, (3 * expected + batch.nanos.get() / tasks.size()) / 4);
   }
 
@@ -89,6 +93,7 @@ public final class ThreadedRunner implements TaskRunner {
     private final AtomicInteger taken = new AtomicInteger();
     private final AtomicInteger done = new AtomicInteger();
     private final AtomicLong nanos = new AtomicLong();
+    private final AtomicLong longestNanos = new AtomicLong();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
     Batch(List<? extends Runnable> tasks) {
@@ -114,7 +119,9 @@ public final class ThreadedRunner implements TaskRunner {
       } catch (RuntimeException | Error e) {
         failure.compareAndSet(null, e);
       }
-      nanos.addAndGet(System.nanoTime() - startNanos);
+      long ownNanos = System.nanoTime() - startNanos;
+      nanos.addAndGet(ownNanos);
+      longestNanos.accumulateAndGet(ownNanos, Math::max);
       if (done.incrementAndGet() == tasks.size() && !caller.equals(Thread.currentThread())) {
         LockSupport.unpark(caller);
       }

@@ -35,7 +35,7 @@ final class ManualScheduler implements Scheduler {
   }
 
   @Override
-  public TaskRunner newRunner(Supplier<Urgency> urgency) {
+  public TaskRunner newRunner(Supplier<Urgency> urgency, StageTimes times) {
     return TaskRunner.INLINE;
   }
 

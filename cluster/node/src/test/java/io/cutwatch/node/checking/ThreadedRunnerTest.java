@@ -14,7 +14,9 @@ class ThreadedRunnerTest {
   /** A pool whose threads never get to run. */
   private final List<Runnable> asked = new ArrayList<>();
 
-  private final ThreadedRunner runner = new ThreadedRunner(asked::add, 4, () -> Urgency.BEHIND);
+  private final StageTimes times = new StageTimes();
+  private final ThreadedRunner runner =
+      new ThreadedRunner(asked::add, 4, () -> Urgency.BEHIND, times);
   private final AtomicInteger done = new AtomicInteger();
 
   @Test
@@ -32,6 +34,16 @@ class ThreadedRunnerTest {
     assertThat(asked).hasSize(3);
     asked.forEach(Runnable::run);
     assertThat(done).hasValue(6);
+  }
+
+  @Test
+  void theTimeOfStepsIsDividedAmongTheKindsOfTaskAndTheRest() {
+    times.add(String.class, 2_000, 6_000, 1_000);
+    times.add(Long.class, 1_000, 1_000, 1_000);
+    times.add(String.class, 3_000, 4_000, 2_000);
+
+    assertThat(times.describe(10_000, 1e3))
+        .isEqualTo("String 5 (all 10, longest 3); Long 1 (all 1, longest 1); the rest 4");
   }
 
   @Test

@@ -2,12 +2,12 @@ package io.cutwatch.benchmarks.checker;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
-import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.node.checking.StageTimes;
 import io.cutwatch.node.checking.ThreadedRunner;
 import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import io.cutwatch.node.snapshots.DiskPageFile;
@@ -21,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -49,8 +48,7 @@ public final class ReplayRun implements Findings {
   private int concluded;
   private long stepNanos;
 
-  /** The part of {@link #stepNanos} that each kind of task took, and that taking the input did. */
-  private final Map<String, Long> stageNanos = new LinkedHashMap<>();
+  private final StageTimes stages = new StageTimes();
 
   /** The CPU time that making the pages took, which is no part of checking. */
   private long pagingNanos;
@@ -73,12 +71,12 @@ public final class ReplayRun implements Findings {
         Map.of("backlog", 0, "afterwards", 0, "scattered", SCATTERED_HOSTS)
             .getOrDefault(args[1], 1);
     Urgency urgency = hosts > 0 ? Urgency.FIRST : Urgency.BEHIND;
-    var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency);
+    var runner = new ThreadedRunner(pool, Integer.parseInt(args[2]), () -> urgency, replay.stages);
     long memoryBytes = Long.parseLong(args[3]) << 20;
     Path scratch = Files.createTempDirectory("cutwatch-replay");
     long before = cpuNanos();
     try (DiskPageFile file = new DiskPageFile(scratch)) {
-      var resources = new Checker.Resources(replay::read, file, memoryBytes, replay.timed(runner));
+      var resources = new Checker.Resources(replay::read, file, memoryBytes, runner);
       Checker checker = Checker.at(Base.START, resources, replay);
       replay.play(
           checker,
@@ -93,26 +91,6 @@ public final class ReplayRun implements Findings {
     } finally {
       Directories.deleteTree(scratch);
     }
-  }
-
-  private TaskRunner timed(TaskRunner runner) {
-    return new TaskRunner() {
-      @Override
-      public int parallelism() {
-        return runner.parallelism();
-      }
-
-      @Override
-      public void runAll(List<? extends Runnable> tasks) {
-        time(tasks.get(0).getClass().getSimpleName(), () -> runner.runAll(tasks));
-      }
-    };
-  }
-
-  private void time(String stage, Runnable work) {
-    long began = System.nanoTime();
-    work.run();
-    stageNanos.merge(stage, System.nanoTime() - began, Long::sum);
   }
 
   private ByteBuffer bytesOf(long history) {
@@ -200,7 +178,7 @@ public final class ReplayRun implements Findings {
   private void work(Checker checker, Runnable input, double shipment) {
     long nowNanos = (long) (shipment * recording.shipmentMicros() * 1000);
     long began = System.nanoTime();
-    time("input", input);
+    input.run();
     while (checker.step(nowNanos + System.nanoTime() - began)) {
       Thread.onSpinWait();
     }
@@ -230,10 +208,7 @@ public final class ReplayRun implements Findings {
         checker.bytesReadAgain() / 1_000_000,
         heap >> 20,
         scratchBytes >> 20);
-    stageNanos.put("the rest", stepNanos - stageNanos.values().stream().mapToLong(n -> n).sum());
-    System.out.print("ns elapsed a message:");
-    stageNanos.forEach((stage, nanos) -> System.out.printf(" %s %.1f;", stage, nanos / messages));
-    System.out.println();
+    System.out.println("ns elapsed a message: " + stages.describe(stepNanos, messages));
   }
 
   /** Of the whole JVM, so that the collector and the compiler count. */
