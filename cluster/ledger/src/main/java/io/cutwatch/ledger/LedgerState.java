@@ -515,6 +515,19 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
+  public Optional<RecordedDetection> detectionOf(String run, long watchId, String instance) {
+    RunRecord record;
+    synchronized (this) {
+      record = shown().runs.get(run);
+    }
+    if (record == null) {
+      return Optional.empty();
+    }
+    long sequence = detections.sequenceOfInstance(record.id, watchId, instance);
+    return detections.pageOfRun(record.id, sequence - 1, sequence, 1).stream().findFirst();
+  }
+
+  @Override
   public synchronized byte @Nullable [] basePiece(String run, long base, long offset) {
     RunRecord record = shown().runs.get(run);
     Long draft = record == null || record.retention == null ? null : record.retention.draftOf(base);

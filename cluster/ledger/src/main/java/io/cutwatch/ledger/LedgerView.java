@@ -112,6 +112,9 @@ public interface LedgerView {
   /** Whether a detection of this instance would be dropped: it has one, or the watch is gone. */
   boolean isSettled(String run, long watchId, String instance);
 
+  /** The instance's detection under this arming. */
+  Optional<RecordedDetection> detectionOf(String run, long watchId, String instance);
+
   /** The piece of a base that was put at this offset; null if the base is no longer kept. */
   byte @Nullable [] basePiece(String run, long base, long offset);
 }

@@ -3,6 +3,8 @@ package io.cutwatch.checker;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import java.util.List;
 
 /**
  * Where a checker's results go. Those of one watch must be committed in the order given. A watch is
@@ -34,6 +36,11 @@ public interface Findings {
   /** Whether a detection of the instance is known to be committed, by any checker. Thread-safe. */
   default boolean isCommitted(String watch, String instance) {
     return false;
+  }
+
+  /** The gaps that the instance's committed detection names. Thread-safe. */
+  default List<Gap> gapsOfCommitted(String watch, String instance) {
+    return List.of();
   }
 
   /**

@@ -2,6 +2,8 @@ package io.cutwatch.checker;
 
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import java.util.List;
 
 /** Lets one shard at a time through to a receiver that is not thread-safe, but for look-ups. */
 record SerialFindings(Findings receiver) implements Findings {
@@ -38,5 +40,10 @@ record SerialFindings(Findings receiver) implements Findings {
   @Override
   public synchronized void concluded(Conclusion conclusion) {
     receiver.concluded(conclusion);
+  }
+
+  @Override
+  public List<Gap> gapsOfCommitted(String watch, String instance) {
+    return receiver.gapsOfCommitted(watch, instance);
   }
 }

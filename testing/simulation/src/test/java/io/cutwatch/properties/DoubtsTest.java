@@ -107,6 +107,20 @@ class DoubtsTest {
     assertThat(neverHeld.sum()).isGreaterThan(50);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aCheckerThatTakesOverListsTheGapsOfStoredDetections(StampKind kind) {
+    check(
+        Scenarios::generate,
+        Map.of(Shape.TINY, 100, Shape.SMALL, 500),
+        (scenario, seed) -> {
+          var trial = new Trial(scenario, kind, seed);
+          trial.trim(TrimmingHost::failBetweenBases);
+          scenario.watches().forEach(watch -> requireHonest(trial, watch));
+        });
+    assertThat(afterAGap.sum()).isGreaterThan(20);
+  }
+
   /** Here whole histories are lost too, but none of the match's own. */
   @ParameterizedTest
   @EnumSource
@@ -203,6 +217,10 @@ class DoubtsTest {
       found.add(certain.matchOf(detection.bindings()).instance());
       if (!numbers(possible.matchOf(detection.bindings())).equals(numbers(detection))) {
         assertThat(detection.afterGaps()).as("the gaps of %s", detection).isNotEmpty();
+      }
+      count(detection);
+      if (!trial.gaps(watch).contains(Gap.FURTHER_DOUBTS)) {
+        assertThat(detection.afterGaps()).as("%s", detection).isSubsetOf(trial.gaps(watch));
       }
     }
     if (possible.matches().isEmpty() || found.size() < possible.matches().size()) {
@@ -314,7 +332,12 @@ class DoubtsTest {
     }
 
     void trim() {
+      trim(host -> {});
+    }
+
+    void trim(Consumer<TrimmingHost> setting) {
       var host = new TrimmingHost(random, scenario, recording, this::add);
+      setting.accept(host);
       List<RunFacts.Loss> losses = Runs.namedLosses(recording);
       host.tell(new RunFacts(1, Runs.roster(recording), false, List.of(), List.of(), losses));
       Judge.watches(scenario).forEach(host::addWatch);

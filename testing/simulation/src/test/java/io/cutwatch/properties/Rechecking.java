@@ -3,6 +3,7 @@ package io.cutwatch.properties;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.Set;
 /** Collects the findings of a checker that checks a run again, and commits none of them. */
 record Rechecking(
     Set<List<String>> committed,
+    Findings ledger,
     Map<List<String>, List<List<Long>>> found,
     Map<String, Conclusion> conclusions)
     implements Findings {
@@ -21,6 +23,11 @@ record Rechecking(
   @Override
   public boolean isCommitted(String watch, String instance) {
     return committed.contains(List.of(watch, instance));
+  }
+
+  @Override
+  public List<Gap> gapsOfCommitted(String watch, String instance) {
+    return ledger.gapsOfCommitted(watch, instance);
   }
 
   @Override

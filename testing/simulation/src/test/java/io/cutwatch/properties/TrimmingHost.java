@@ -76,10 +76,12 @@ final class TrimmingHost implements Findings {
   private int cutsThatWentBack;
   private boolean hasManyNamesakes;
   private boolean splits;
+  private boolean failsBetweenBases;
   private boolean makingABase;
   private final List<RunFacts> factsTold = new ArrayList<>();
   private final Set<List<String>> committedAtBase = new HashSet<>();
   private final Map<List<String>, List<List<Long>>> cuts = new HashMap<>();
+  private final Map<List<String>, List<Gap>> gapsNamed = new HashMap<>();
 
   private Base base = Base.START;
   private List<Needs.Hold> holds = List.of();
@@ -105,6 +107,11 @@ final class TrimmingHost implements Findings {
   /** Between its rounds, it now and then splits a share. */
   void splitShares() {
     splits = true;
+  }
+
+  /** A checker then often loses what it has found out since the last base. */
+  void failBetweenBases() {
+    failsBetweenBases = true;
   }
 
   /** The heirs go on from the donor's snapshot, and the donor narrows as it runs. */
@@ -156,6 +163,7 @@ final class TrimmingHost implements Findings {
       if (instance.get(0).equals(watch)) {
         committed.add(List.of(ended.key(), instance.get(1)));
         committedAtBase.add(List.of(ended.key(), instance.get(1)));
+        gapsNamed.put(List.of(ended.key(), instance.get(1)), gapsNamed.get(instance));
       }
     }
     addWatch(new WatchSpec(watch, current.spec().condition(), sinceMicros));
@@ -200,6 +208,11 @@ final class TrimmingHost implements Findings {
     tellAll();
     room = last || random.nextInt(8) > 0;
     step(!last && random.nextInt(4) == 0 ? 1 : 30);
+    if (failsBetweenBases && random.nextBoolean()) {
+      startAfresh(random.nextInt(shares.size()));
+      tellAll();
+      step(30);
+    }
     makingABase = true;
     makeBase();
     makingABase = false;
@@ -223,7 +236,7 @@ final class TrimmingHost implements Findings {
 
   /** Whatever way the share's checker came, one that starts at the bases has the same answers. */
   private void assertThatOneFromTheBasesAgrees(int share) {
-    var fresh = new Rechecking(committedAtBase, new HashMap<>(), new HashMap<>());
+    var fresh = new Rechecking(committedAtBase, this, new HashMap<>(), new HashMap<>());
     Checker checker =
         Checker.at(
             bases(), new Checker.Resources(this::read, new MemoryPageFile(), MEMORY_BYTES), fresh);
@@ -441,6 +454,11 @@ final class TrimmingHost implements Findings {
   }
 
   @Override
+  public List<Gap> gapsOfCommitted(String watch, String instance) {
+    return gapsNamed.get(List.of(watch, instance));
+  }
+
+  @Override
   public void detected(Detection detection) {
     detected(detection.watch(), detection);
   }
@@ -449,6 +467,7 @@ final class TrimmingHost implements Findings {
   public void detected(String watch, Detection detection) {
     if (committed.add(List.of(watch, detection.instance()))) {
       cuts.put(List.of(watch, detection.instance()), Rechecking.intervalsOf(detection));
+      gapsNamed.put(List.of(watch, detection.instance()), detection.afterGaps());
       detections.accept(detection);
     }
   }

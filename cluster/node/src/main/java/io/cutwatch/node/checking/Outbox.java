@@ -7,6 +7,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -153,6 +155,14 @@ public final class Outbox implements Findings, AutoCloseable {
   public boolean isCommitted(String watch, String instance) {
     Waiting waiting = byWatch.get(watch);
     return waiting != null && waiting.isSettled(instance);
+  }
+
+  @Override
+  public List<Gap> gapsOfCommitted(String watch, String instance) {
+    return Optional.ofNullable(byWatch.get(watch))
+        .flatMap(waiting -> ledger.view().detectionOf(run, waiting.watchId, instance))
+        .map(stored -> stored.detection().afterGaps())
+        .orElse(List.of());
   }
 
   @Override

@@ -3,16 +3,19 @@ package io.cutwatch.checker.base;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A base keeps little of the doubts in its cut, and they still raise no false alarm. */
 class TrimmedDoubtsTest extends ScriptedBases {
-  private static final WatchSpec WATCH = new WatchSpec("w", "up@a AND up@b", null);
+  private WatchSpec watch = new WatchSpec("w", "up@a AND up@b", null);
 
   private final ScriptedProbe a = openLive("a");
   private final ScriptedProbe b = openLive("b");
@@ -23,7 +26,7 @@ class TrimmedDoubtsTest extends ScriptedBases {
   @BeforeEach
   void addTheWatch() {
     a.probe().flag("up");
-    checker.addWatch(WATCH);
+    checker.addWatch(watch);
   }
 
   @Test
@@ -85,11 +88,18 @@ class TrimmedDoubtsTest extends ScriptedBases {
     assertThat(checker.progress("w").gaps()).containsAll(detections.get(0).afterGaps());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A checker cannot tell whether a stored match lies before its base or after",
-      withExceptions = AssertionError.class)
-  void aGapBetweenTheBaseAndAStoredMatchOutlivesItsChecker() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "up@a AND up@b",
+        "up@$x AND up@$y",
+        "up@$x AND up@$y WITHIN 1s",
+        "AT LEAST 2 up@*"
+      })
+  void aGapBetweenTheBaseAndAStoredMatchOutlivesItsChecker(String condition) {
+    watch = new WatchSpec("w", condition, null);
+    b.probe().flag("up");
+    startAt(Base.START);
     missStamps(1);
     Base base = resumeAtABase();
     hold(a);
@@ -98,19 +108,27 @@ class TrimmedDoubtsTest extends ScriptedBases {
     at(a).accept(b.probe().stamp());
     hold(a);
     hold(b);
+    at(a).flag("busy").set(true);
+    at(server).flag("busy").set(true);
     catchUp();
     committed = true;
 
-    checker = checkerAt(base);
-    checker.addWatch(WATCH);
+    startAt(base);
     catchUp();
 
-    assertThat(detections.get(0).afterGaps()).isSubsetOf(checker.progress("w").gaps());
+    assertThat(detections.get(0).afterGaps())
+        .anyMatch(Gap::hasADoubt)
+        .isSubsetOf(checker.progress("w").gaps());
   }
 
   @Override
   public boolean isCommitted(String watch, String instance) {
     return committed;
+  }
+
+  @Override
+  public List<Gap> gapsOfCommitted(String watch, String instance) {
+    return detections.get(0).afterGaps();
   }
 
   private void missStamps(int count) {
@@ -123,9 +141,15 @@ class TrimmedDoubtsTest extends ScriptedBases {
   private Base resumeAtABase() {
     Base base = makeBase();
     assertThat(base.cutoff(server.id()).position()).isPositive();
-    checker = checkerAt(base);
-    checker.addWatch(WATCH);
+    startAt(base);
     return base;
+  }
+
+  private void startAt(Base base) {
+    checker = checkerAt(base);
+    checker.factsChanged(
+        new RunFacts(1, List.of("a", "b", "server"), false, List.of(), List.of(), List.of()));
+    checker.addWatch(watch);
   }
 
   private void hold(ScriptedProbe process) {

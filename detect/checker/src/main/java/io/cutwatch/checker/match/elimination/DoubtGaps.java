@@ -73,9 +73,7 @@ public final class DoubtGaps {
     }
     var instance = new Instance(literalsOf(parts).toList());
     if (watch.isDetected(instance) || watch.wasDetected(instance)) {
-      // Its match lies before the base. Only an earlier one would be a gap.
-      watch.yieldsToRival(instance);
-      return;
+      return; // Only a match before the reported one is a gap, and that detection names it.
     }
     overflowed = ++passed > MAX_PASSED;
     if (!hasNamed(instance.idHigh())) {
@@ -105,6 +103,17 @@ public final class DoubtGaps {
       }
     }
     overflowed |= scouted.overflowed;
+  }
+
+  /** Drops the instance's gap, if a checker at another base has named it in other words. */
+  void giveWay(Instance instance, List<Gap> theirs) {
+    if (theirs.stream().anyMatch(Gap::hasADoubt)) {
+      named.removeIf(each -> each.instance == instance.idHigh() && !theirs.contains(each.gap));
+    }
+  }
+
+  boolean isEmpty() {
+    return named.isEmpty() && !overflowed;
   }
 
   private void noteFollowers(List<? extends Intervals> parts, TimedPoint doubt) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** What the wall clock could not decide for one watch, and the takeovers that it assumed. */
 public final class WallGaps {
   private static final int MAX_GAPS_NAMED = 64;
-  private static final long NO_TIME = Long.MIN_VALUE;
+  static final long NO_TIME = Long.MIN_VALUE;
+  private static final String DIED_UNSEEN = "it died unseen, and a match depends on when";
 
   /** A history has one gap for each death, and for each way in which the clocks left it open. */
   private record Cause(Timeline process, String reason, String of, @Nullable Long toMicros) {
@@ -45,10 +46,14 @@ public final class WallGaps {
     this.run = run;
   }
 
+  static boolean isOne(Gap gap) {
+    return gap.blamesClocks() || gap.reason().equals(DIED_UNSEEN);
+  }
+
   static Gap ofDeath(Timeline process, Death death) {
     return new Gap(
         process.process(),
-        "it died unseen, and a match depends on when",
+        DIED_UNSEEN,
         true,
         HistoryIds.format(process.history()),
         Gaps.wall(death.lastSeenMicros()),
@@ -92,6 +97,10 @@ public final class WallGaps {
   /** A start was taken to follow the end of the life that was last seen at this time. */
   void assume(Reading lastSeen) {
     takeovers.add(lastSeen);
+  }
+
+  boolean isEmpty() {
+    return named.isEmpty();
   }
 
   List<Gap> gaps() {
@@ -138,7 +147,7 @@ public final class WallGaps {
     }
   }
 
-  private static @Nullable Long time(Loader in) {
+  static @Nullable Long time(Loader in) {
     long micros = in.nextLong();
     return micros == NO_TIME ? null : micros;
   }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class WatchContext {
   private final WallGaps wallGaps;
   private final Outages outages;
   private final DoubtGaps doubtGaps;
+  private final RivalGaps rivalGaps = new RivalGaps();
   private HashIndex detected;
 
   /** The instances that its scouts have reported. */
@@ -134,6 +136,7 @@ public final class WatchContext {
   public List<Gap> gaps() {
     List<Gap> gaps = new ArrayList<>(wallGaps.gaps());
     doubtGaps.all().forEach(gaps::add);
+    rivalGaps.all().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
     gaps.addAll(outages.trimmedBlackouts());
     if (hadOversized) {
       gaps.add(OVERSIZED);
@@ -148,9 +151,9 @@ public final class WatchContext {
     return limits.origin();
   }
 
-  /** Whether some checker has reported the instance, perhaps in the cut of the watch's base. */
+  /** Yields if some checker has reported the instance, perhaps in the cut of the watch's base. */
   public boolean wasDetected(Instance instance) {
-    return !origin().base().isEmpty() && findings.isCommitted(assignment.key(), instance.id());
+    return !origin().base().isEmpty() && yieldsToCommitted(instance, true);
   }
 
   /** Whether the watch has been re-armed, so that this arming has ended. */
@@ -253,14 +256,40 @@ public final class WatchContext {
             || process.isAwaited());
   }
 
-  /** If another checker has committed this match, notes it as detected: it then needs no proof. */
+  /** If another checker has committed the instance's match, notes it as detected. */
   public boolean yieldsToRival(Instance instance) {
-    boolean committed =
-        has(scouted, instance) || findings.isCommitted(assignment.key(), instance.id());
-    if (committed) {
+    return yieldsToScout(instance) || yieldsToCommitted(instance, true);
+  }
+
+  /** As {@link #yieldsToRival}, but cheaper in a flood, for a match that this one has found too. */
+  public boolean needsNoProof(Instance instance) {
+    return yieldsToScout(instance)
+        || yieldsToCommitted(instance, !doubtGaps.isEmpty() || !wallGaps.isEmpty());
+  }
+
+  private boolean yieldsToScout(Instance instance) {
+    boolean reported = has(scouted, instance);
+    if (reported) {
       markDetected(instance);
     }
-    return committed;
+    return reported;
+  }
+
+  /** The committed detection has the last word on the gaps before it. */
+  private boolean yieldsToCommitted(Instance instance, boolean mayNameGaps) {
+    if (!findings.isCommitted(assignment.key(), instance.id())) {
+      return false;
+    }
+    if (!has(detected, instance)) {
+      markDetected(instance);
+    }
+    List<Gap> named =
+        mayNameGaps ? findings.gapsOfCommitted(assignment.key(), instance.id()) : List.of();
+    if (!named.isEmpty()) {
+      doubtGaps.giveWay(instance, named);
+      Objects.requireNonNullElse(original, this).rivalGaps.adopt(named, origin().gaps());
+    }
+    return true;
   }
 
   /** The heads must stay as they are until it is reported. */
@@ -342,6 +371,7 @@ public final class WatchContext {
     out.put(skipped).put(hadOversized).put(mergedNamesakes);
     wallGaps.save(out);
     doubtGaps.save(out);
+    rivalGaps.save(out);
   }
 
   public void load(Loader in) {
@@ -357,5 +387,6 @@ public final class WatchContext {
 
     wallGaps.load(in);
     doubtGaps.load(in);
+    rivalGaps.load(in);
   }
 }

@@ -198,7 +198,7 @@ final class Decider implements Decisions {
       return;
     }
     if (outcome == Outcome.MATCHED && !watch.shouldAwaitEnds(parts)) {
-      Proof proof = watch.yieldsToRival(instance) ? null : watch.startProof(parts);
+      Proof proof = watch.needsNoProof(instance) ? null : watch.startProof(parts);
       if (proof != null && !proof.number()) {
         outcome = Outcome.INTERRUPTED;
       } else if (proof == null || !proof.isPremature()) {
