@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,7 +11,7 @@ import java.util.List;
  *
  * <pre>
  * entry:  timeline and position; type and time; wall time; the key's number;
- *         then the words of a key that has no number
+ *         then the words of a key that has no number; then, if the type is VALUE, the value
  * </pre>
  */
 public final class ChangeLog {
@@ -45,6 +46,10 @@ public final class ChangeLog {
   ChangeLog(int flag, HeapAllowance.Lease heap) {
     this.flag = flag;
     this.heap = heap;
+  }
+
+  static int valueWords(long typeAndTime) {
+    return PackedPoint.timeline(typeAndTime) == HistoryFormat.VALUE ? 1 : 0;
   }
 
   Reader follow(Runnable wake, Runnable closed) {
@@ -157,6 +162,7 @@ public final class ChangeLog {
       }
       entry = next;
       next += KEY_TEXT + (hasText() ? Key.wordCount(word(entry + KEY_TEXT)) : 0);
+      next += valueWords(word(entry + TYPE_AND_TIME));
       passed++;
       return true;
     }
@@ -179,7 +185,17 @@ public final class ChangeLog {
 
     /** RAISE, LOWER, or that of a record which changes no flag. */
     public int type() {
-      return PackedPoint.timeline(word(entry + TYPE_AND_TIME));
+      return hasValue() ? HistoryFormat.RAISE : PackedPoint.timeline(word(entry + TYPE_AND_TIME));
+    }
+
+    /** Whether the event sets a gauge. */
+    public boolean hasValue() {
+      return valueWords(word(entry + TYPE_AND_TIME)) > 0;
+    }
+
+    /** 0 unless it {@link #hasValue}. */
+    public long value() {
+      return hasValue() ? word(next - 1) : 0;
     }
 
     public long time() {
@@ -199,7 +215,7 @@ public final class ChangeLog {
       if (!hasText()) {
         return FlagNames.isKeyed(flag) ? Key.of(word(entry + KEY_NUMBER)) : Key.NONE;
       }
-      long[] text = new long[(int) (next - entry - KEY_TEXT)];
+      long[] text = new long[Key.wordCount(word(entry + KEY_TEXT))];
       for (int i = 0; i < text.length; i++) {
         text[i] = word(entry + KEY_TEXT + i);
       }

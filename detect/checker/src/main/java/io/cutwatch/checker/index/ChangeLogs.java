@@ -72,12 +72,13 @@ public final class ChangeLogs {
         interest,
         (route, entry, at, length) -> {
           long number = entry[at + ChangeLog.KEY_NUMBER];
+          int keyEnd = at + length - ChangeLog.valueWords(entry[at + ChangeLog.TYPE_AND_TIME]);
           listener.changed(
               PackedPoint.timeline(entry[at + ChangeLog.PLACE]),
               number == HistoryDecoder.TEXT_KEY
-                  ? Key.ofWords(Arrays.copyOfRange(entry, at + ChangeLog.KEY_TEXT, at + length))
+                  ? Key.ofWords(Arrays.copyOfRange(entry, at + ChangeLog.KEY_TEXT, keyEnd))
                   : Key.of(number),
-              PackedPoint.timeline(entry[at + ChangeLog.TYPE_AND_TIME]) == HistoryFormat.RAISE);
+              PackedPoint.timeline(entry[at + ChangeLog.TYPE_AND_TIME]) != HistoryFormat.LOWER);
         });
   }
 

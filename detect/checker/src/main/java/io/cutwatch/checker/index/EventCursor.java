@@ -122,6 +122,16 @@ public final class EventCursor {
     return type() == HistoryFormat.RAISE;
   }
 
+  /** Whether the event sets a gauge. */
+  public boolean hasValue() {
+    return entry().hasValue();
+  }
+
+  /** 0 unless it {@link #hasValue}. */
+  public long value() {
+    return entry().value();
+  }
+
   /** Whether the event ends every interval: a restart, or either end of a gap. */
   public boolean splits() {
     return clearsFlags() || type() == HistoryFormat.RESUME;

@@ -11,8 +11,8 @@ import java.util.Arrays;
  * goes on.
  *
  * <pre>
- * entry:   time, position, wall time, kind, detail; then the words of a key that is text
- * kind:    the key's {@link Key#route route}, flag, has a note, the key is text, type
+ * entry:   time, position, wall time, kind, detail; then the words of a key that is text; then any value
+ * kind:    the key's {@link Key#route route}, flag, has a value, has a note, the key is text, type
  * detail:  a numeric key; how many words a text has; or when a restart's predecessor was last seen
  * </pre>
  */
@@ -25,7 +25,8 @@ sealed class EventRow permits EventRowDraft {
   static final int TEXT = 5;
   static final int TEXT_KEY = 16;
   static final int HAS_NOTE = 32;
-  static final int FLAG_SHIFT = 6;
+  static final int VALUE_SHIFT = 6;
+  static final int FLAG_SHIFT = 7;
 
   private static final int TYPE_MASK = 15;
 
@@ -66,6 +67,10 @@ sealed class EventRow permits EventRowDraft {
   }
 
   private int following() {
+    return keyEnd() + ((int) words[at + KIND] >>> VALUE_SHIFT & 1);
+  }
+
+  private int keyEnd() {
     return at + TEXT + ((words[at + KIND] & TEXT_KEY) == 0 ? 0 : (int) words[at + DETAIL]);
   }
 
@@ -122,9 +127,17 @@ sealed class EventRow permits EventRowDraft {
     return (words[at + KIND] & HAS_NOTE) != 0;
   }
 
+  final boolean hasValue() {
+    return following() > keyEnd();
+  }
+
+  final long value() {
+    return hasValue() ? words[keyEnd()] : 0;
+  }
+
   final Key key() {
     if ((words[at + KIND] & TEXT_KEY) != 0) {
-      return Key.ofWords(Arrays.copyOfRange(words, at + TEXT, following()));
+      return Key.ofWords(Arrays.copyOfRange(words, at + TEXT, keyEnd()));
     }
     return FlagNames.isKeyed(flag()) ? Key.of(words[at + DETAIL]) : Key.NONE;
   }

@@ -34,11 +34,19 @@ final class EventRowDraft extends EventRow {
   /** Adds the change of a flag that was just read. */
   void addChange(boolean raised, int flag, Key key, HistoryDecoder record, boolean noted) {
     long kind = kind(raised ? RAISE : LOWER, flag, noted);
-    if (!FlagNames.isKeyed(flag)) {
+    if (FlagNames.isKeyed(flag)) {
+      addKeyed(record, kind | (long) key.route() << Integer.SIZE, key);
+    } else {
       add(record, kind, 0, 0);
-      return;
     }
-    kind |= (long) key.route() << Integer.SIZE;
+    if (record.hasValue()) {
+      words = end < words.length ? words : Arrays.copyOf(words, end + 1);
+      words[at + KIND] |= 1 << VALUE_SHIFT;
+      words[end++] = record.value();
+    }
+  }
+
+  private void addKeyed(HistoryDecoder record, long kind, Key key) {
     int textWords = key.wordCount();
     add(
         record,

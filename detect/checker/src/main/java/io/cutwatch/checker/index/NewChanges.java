@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
 import java.util.Arrays;
 
 /**
@@ -27,7 +28,7 @@ final class NewChanges {
     }
     int textWords = FlagNames.isKeyed(flag) ? key.wordCount() : 0;
     int entry = size + 1;
-    size = entry + ChangeLog.KEY_TEXT + textWords;
+    size = entry + ChangeLog.KEY_TEXT + textWords + (record.hasValue() ? 1 : 0);
     if (size > words.length) {
       words = Arrays.copyOf(words, 2 * size);
     }
@@ -39,6 +40,10 @@ final class NewChanges {
     for (int i = 0; i < textWords; i++) {
       words[entry + ChangeLog.KEY_TEXT + i] = key.word(i);
     }
+    if (record.hasValue()) {
+      words[entry + ChangeLog.TYPE_AND_TIME] = PackedPoint.of(HistoryFormat.VALUE, record.time());
+      words[size - 1] = record.value();
+    }
   }
 
   /** Call while no decode task runs. */
@@ -47,7 +52,9 @@ final class NewChanges {
       long kind = words[entry - 1];
       boolean hasText = words[entry + ChangeLog.KEY_NUMBER] == HistoryDecoder.TEXT_KEY;
       int length =
-          ChangeLog.KEY_TEXT + (hasText ? Key.wordCount(words[entry + ChangeLog.KEY_TEXT]) : 0);
+          ChangeLog.KEY_TEXT
+              + (hasText ? Key.wordCount(words[entry + ChangeLog.KEY_TEXT]) : 0)
+              + ChangeLog.valueWords(words[entry + ChangeLog.TYPE_AND_TIME]);
       logs.add((int) kind, (int) (kind >>> Integer.SIZE), words, entry, length);
       entry += length + 1;
     }

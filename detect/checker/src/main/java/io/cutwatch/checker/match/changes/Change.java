@@ -16,6 +16,7 @@ import io.cutwatch.history.HistoryFormat;
  *
  * @param timeline the process's number, so that reading it is no cache miss
  * @param flag {@link FlagNames#NONE} if it lowers them all
+ * @param hasValue it sets a gauge
  */
 public record Change(
     Timeline process,
@@ -25,7 +26,9 @@ public record Change(
     long wall,
     int flag,
     Key key,
-    boolean raises) {
+    boolean raises,
+    boolean hasValue,
+    long value) {
 
   static Change at(Timeline process, EventCursor event) {
     return new Change(
@@ -36,7 +39,9 @@ public record Change(
         event.wall(),
         event.flag(),
         event.key(),
-        event.raises());
+        event.raises(),
+        event.hasValue(),
+        event.value());
   }
 
   static Change logged(Timeline process, ChangeLog.Reader log) {
@@ -48,7 +53,15 @@ public record Change(
         log.wall(),
         log.flag(),
         log.key(),
-        log.type() == HistoryFormat.RAISE);
+        log.type() == HistoryFormat.RAISE,
+        log.hasValue(),
+        log.value());
+  }
+
+  /** The same event, as a change of a flag that is derived from its gauge. */
+  public Change derive(int derivedFlag, Key derivedKey, boolean raised) {
+    return new Change(
+        process, timeline, position, time, wall, derivedFlag, derivedKey, raised, false, 0);
   }
 
   public boolean clearsFlags() {
@@ -61,6 +74,7 @@ public record Change(
 
   void save(Saver out) {
     out.put(timeline).put(position).put(time).put(wall).put(flag).put(key.text()).put(raises);
+    out.put(hasValue).put(value);
   }
 
   static Change load(Loader in, RunIndex run) {
@@ -73,6 +87,8 @@ public record Change(
         in.nextLong(),
         in.nextInt(),
         Key.of(in.nextText()),
-        in.nextBoolean());
+        in.nextBoolean(),
+        in.nextBoolean(),
+        in.nextLong());
   }
 }
