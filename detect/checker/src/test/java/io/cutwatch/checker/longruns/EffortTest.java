@@ -97,16 +97,16 @@ class EffortTest {
 
   @Test
   void aWalkThroughOldHistoryCostsAtMostTwiceWhatLiveInputDoes() {
-    start(new Shape(300, 500, 6, 0, 10), 20 << 20);
+    start(new Shape(300, 500, 6, 0, 10), 24 << 20);
     checking.watch(TWO_HOLDERS);
-    long live = keepUp(700);
+    long live = keepUp(1_200);
     checking.checker.removeWatch(TWO_HOLDERS);
     long before = checking.checker.effort();
     checking.watch("lock[$key]@$a AND lock[$key]@$b");
     checking.catchUp();
     assertThat(checking.checker.effort() - before).isLessThan(2 * live);
     long stored = relay.actors.stream().mapToLong(Actor::length).sum();
-    assertThat(checking.checker.bytesReadAgain()).isBetween(stored / 2, 2 * stored);
+    assertThat(checking.checker.bytesReadAgain()).isBetween(stored / 2, stored * 3 / 2);
   }
 
   @Test
