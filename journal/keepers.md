@@ -19,7 +19,7 @@ The spacing goes by the checker's working time, which is what the keeper would h
 
 ## Measured
 
-One run each, on six nodes of a shared machine of 32 cores, at a load average of 80 to 450. `measuring/benchmarks/racers-lost` does the like.
+One run each, on six nodes of a shared machine of 32 cores, at a load average of 80 to 450. `measuring/benchmarks/fault.py racers-lost` does the like.
 
 | load | the run's age | longest delay | level after |
 | --- | --- | --- | --- |
