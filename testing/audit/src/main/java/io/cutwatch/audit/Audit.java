@@ -108,6 +108,7 @@ public final class Audit implements Callable<Integer> {
       return new Outcome(
           stage.conclude(), stage.findings.breaches(timed), stage.expected.knownIssue);
     } catch (AssertionError stuck) {
+      stage.cluster.dumpThreads();
       stage.cluster.saveStatuses();
       throw stuck;
     } finally {

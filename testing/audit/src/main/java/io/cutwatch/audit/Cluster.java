@@ -209,6 +209,15 @@ final class Cluster {
     }
   }
 
+  /** Each node writes them to its log. */
+  void dumpThreads() throws IOException, InterruptedException {
+    for (Server node : members) {
+      if (node.isAlive()) {
+        node.signal("QUIT");
+      }
+    }
+  }
+
   JsonNode ask(String path) throws Exception {
     List<JsonNode> answers = new ArrayList<>();
     await("a node answers " + path, path, answers::add);

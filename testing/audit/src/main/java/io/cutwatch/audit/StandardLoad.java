@@ -31,6 +31,9 @@ final class StandardLoad {
   private static final int WARM_UP_SECONDS = 10;
   private static final double VERDICTS_SECONDS = 10;
 
+  /** It waits so long for its last plants and its verdicts, and then says what it lacks. */
+  private static final int OWN_PATIENCE_SECONDS = 360;
+
   private final Stage stage;
   private final Server command;
   private final Path series;
@@ -89,7 +92,10 @@ final class StandardLoad {
   /** Call it when the faults are over. Returns the load's figures. */
   String awaitAndJudge() throws Exception {
     long healedMicros = stage.act("await the standard load");
-    Time.await("the standard load ends", () -> !command.isAlive());
+    Time.await(
+        "the standard load ends",
+        stage.shape.fullRateSeconds() + OWN_PATIENCE_SECONDS,
+        () -> !command.isAlive());
     List<String> log = Files.readAllLines(command.log());
     JsonNode figures =
         Http.JSON.readTree(

@@ -20,10 +20,16 @@ final class Time {
 
   /** The limit only turns a hang into a failure. */
   static void await(String what, Callable<Boolean> condition) throws Exception {
-    long deadline = System.nanoTime() + PATIENCE_SECONDS * 1_000_000_000;
+    await(what, 0, condition);
+  }
+
+  /** For what may take so many seconds with no hang. */
+  static void await(String what, long dueSeconds, Callable<Boolean> condition) throws Exception {
+    long seconds = dueSeconds + PATIENCE_SECONDS;
+    long deadline = System.nanoTime() + seconds * 1_000_000_000;
     while (!condition.call()) {
       if (System.nanoTime() > deadline) {
-        throw new AssertionError("waited " + PATIENCE_SECONDS + " s in vain until " + what);
+        throw new AssertionError("waited " + seconds + " s in vain until " + what);
       }
       pass(0.1);
     }
