@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Holdup;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Processes hand locks on by messages, while some of them ship nothing for a long time. */
 class LateHostTest {
   private static final String PAIR = "lock[$k]@$a AND lock[$k]@$b";
+  private static final String[] KIN = {PAIR, PAIR + " AND $a IN p*", PAIR + " AND $a IN p1*"};
+  private static final IntPredicate ONE_IN_THREE = process -> process % 3 == 0;
   private static final int PROCESSES = 30;
   private static final int KEYS = 100;
   private static final int TICKS = 400;
@@ -45,53 +49,125 @@ class LateHostTest {
     "3, ALL lock[7]@p*"
   })
   void lateInputCostsAtMostTwiceWhatPunctualInputDoes(int oneLateIn, String condition) {
-    long punctual = workOf(condition, process -> false);
-    long late = workOf(condition, process -> process % oneLateIn == 0);
+    long punctual = workOf(process -> false, condition);
+    long late = workOf(process -> process % oneLateIn == 0, condition);
 
     assertThat(late).isLessThanOrEqualTo(2 * punctual);
   }
 
-  /** The watch's effort, and that of decoding. */
-  private static long workOf(String condition, IntPredicate isLate) {
-    var run = new ScriptedRun(64 << 20, condition);
-    var random = new SplittableRandom(1);
-    ScriptedProbe[] all =
-        IntStream.range(0, PROCESSES)
-            .mapToObj(i -> run.openLive("p" + i, "host" + i))
-            .toArray(ScriptedProbe[]::new);
-    run.goBy(Clocks.EXACT);
-    all[1].probe().keyedFlag("moving");
-    ScriptedProbe[] holders = new ScriptedProbe[KEYS];
-    Arrays.setAll(holders, key -> all[key % PROCESSES]);
-    for (int tick = 1; tick <= TICKS; tick++) {
+  private static long workOf(IntPredicate isLate, String... conditions) {
+    var locks = new Locks(conditions);
+    locks.play(TICKS / 4, process -> false);
+    locks.play(TICKS / 2, isLate);
+    locks.play(TICKS / 4, process -> false);
+    locks.run.finish(List.of(), locks.all);
+    locks.run.ship(locks.all);
+    locks.run.settle();
+    assertThat(locks.run.conclusions)
+        .hasSameSizeAs(conditions)
+        .allMatch(end -> end.gaps().isEmpty());
+    assertThat(locks.run.detections).isEmpty();
+    long bytes = Arrays.stream(locks.all).mapToLong(ScriptedProbe::length).sum();
+    return locks.work() + EFFORT_PER_BYTE * bytes;
+  }
 
-      for (int i = 0; i < MESSAGES_PER_TICK; i++) {
-        ScriptedProbe to = all[random.nextInt(PROCESSES)];
-        if (i % 20 > 0) {
-          ScriptedRun.send(all[random.nextInt(PROCESSES)], to);
-          continue;
-        }
-        for (ScriptedProbe each : all) {
-          each.setWall((long) tick * TICK_MICROS + (long) i * TICK_MICROS / MESSAGES_PER_TICK);
-        }
-        int key = random.nextInt(KEYS);
-        ScriptedProbe go = all[random.nextInt(PROCESSES)];
-        holders[key].probe().keyedFlag("lock").set(key, false);
-        ScriptedRun.send(holders[key], go);
-        ScriptedRun.send(go, to);
-        to.probe().keyedFlag("lock").set(key, true);
-        holders[key] = to;
-      }
-      boolean away = tick > TICKS / 4 && tick < TICKS * 3 / 4;
-      IntStream.range(0, PROCESSES)
-          .filter(i -> !away || !isLate.test(i))
-          .forEach(i -> run.ship(all[i]));
-      run.pass(TICK_MICROS * 1_000L);
+  enum Upset {
+    RESTORE(
+        run ->
+            run.restore(run.checker.snapshot().finishAndSync(), run.scratch, Locks.MEMORY_BYTES)),
+    SPLIT(
+        run ->
+            run.checker
+                .watchNames()
+                .forEach(name -> run.checker.addWatch(new WatchSpec(name, name, null), 0, 2)));
+
+    final Consumer<ScriptedRun> action;
+
+    Upset(Consumer<ScriptedRun> action) {
+      this.action = action;
     }
-    assertThat(run.conclude(all).gaps()).isEmpty();
-    assertThat(run.detections).isEmpty();
-    long bytes = Arrays.stream(all).mapToLong(ScriptedProbe::length).sum();
-    return run.checker.effort() + EFFORT_PER_BYTE * (bytes + run.checker.bytesReadAgain());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RESTORE, 1", "RESTORE, 3", "SPLIT, 1", "SPLIT, 3"})
+  void aScoutGoesOnWhereItWas(Upset upset, int kin) {
+    var locks = new Locks(Arrays.copyOf(KIN, kin));
+    locks.play(TICKS / 10, process -> false);
+    long before = locks.run.checker.effort();
+    locks.play(TICKS, ONE_IN_THREE);
+    long outage = locks.run.checker.effort() - before;
+
+    upset.action.accept(locks.run);
+    before = locks.run.checker.effort();
+    locks.overlapOnTenKeys();
+    locks.play(20, ONE_IN_THREE);
+
+    assertThat(locks.run.detections.stream().map(Detection::watch).distinct()).hasSize(kin);
+    assertThat(locks.run.checker.effort() - before).isLessThan(outage / 4);
+  }
+
+  /** Each lock goes from holder to holder by way of a third process. */
+  private static final class Locks {
+    static final long MEMORY_BYTES = 64 << 20;
+
+    final ScriptedRun run;
+    final ScriptedProbe[] all = new ScriptedProbe[PROCESSES];
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ScriptedProbe[] holders = new ScriptedProbe[KEYS];
+    private long tick;
+
+    Locks(String... conditions) {
+      run = new ScriptedRun(MEMORY_BYTES, conditions);
+      Arrays.setAll(all, i -> run.openLive("p" + i, "host" + i));
+      run.goBy(Clocks.EXACT);
+      all[1].probe().keyedFlag("moving");
+      Arrays.setAll(holders, key -> all[key % PROCESSES]);
+    }
+
+    /** The watches' effort, and that of decoding again. */
+    long work() {
+      return run.checker.effort() + EFFORT_PER_BYTE * run.checker.bytesReadAgain();
+    }
+
+    void overlapOnTenKeys() {
+      for (int key = 0; key < 10; key++) {
+        all[1].probe().keyedFlag("lock").set(KEYS + key, true);
+        all[2].probe().keyedFlag("lock").set(KEYS + key, true);
+      }
+    }
+
+    void play(int ticks, IntPredicate isLate) {
+      for (int left = ticks; left > 0; left--) {
+        tick++;
+        for (int i = 0; i < MESSAGES_PER_TICK; i++) {
+          ScriptedProbe to = any();
+          if (i % 20 > 0) {
+            ScriptedRun.send(any(), to);
+          } else {
+            handOn(to, tick * TICK_MICROS + (long) i * TICK_MICROS / MESSAGES_PER_TICK);
+          }
+        }
+        IntStream.range(0, PROCESSES).filter(isLate.negate()).forEach(i -> run.ship(all[i]));
+        run.pass(TICK_MICROS * 1_000L);
+      }
+    }
+
+    private void handOn(ScriptedProbe to, long wallMicros) {
+      for (ScriptedProbe each : all) {
+        each.setWall(wallMicros);
+      }
+      int key = random.nextInt(KEYS);
+      ScriptedProbe between = any();
+      holders[key].probe().keyedFlag("lock").set(key, false);
+      ScriptedRun.send(holders[key], between);
+      ScriptedRun.send(between, to);
+      to.probe().keyedFlag("lock").set(key, true);
+      holders[key] = to;
+    }
+
+    private ScriptedProbe any() {
+      return all[random.nextInt(PROCESSES)];
+    }
   }
 
   @Test

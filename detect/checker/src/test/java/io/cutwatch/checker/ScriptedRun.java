@@ -167,9 +167,13 @@ final class ScriptedRun implements Findings {
   }
 
   void restore(byte[] checkpoint, PageFile file) {
+    restore(checkpoint, file, MEMORY_BYTES);
+  }
+
+  void restore(byte[] checkpoint, PageFile file, long memoryBytes) {
     checker =
         Checker.restore(
-            checkpoint, Base.START, new Checker.Resources(this::read, file, MEMORY_BYTES), this);
+            checkpoint, Base.START, new Checker.Resources(this::read, file, memoryBytes), this);
     stored.forEach((history, bytes) -> checker.historyGrew(history, bytes.length, 0));
   }
 

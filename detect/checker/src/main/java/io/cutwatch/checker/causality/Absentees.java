@@ -47,7 +47,8 @@ public final class Absentees {
 
   /** Takes in the late histories that have not grown since the scout set out. */
   public void review() {
-    if (reviewedVersion == run.watermark().lateVersion()) {
+    // A restored checker has yet to find that they are late.
+    if (reviewedVersion == run.watermark().lateVersion() && run.watermark().hasLate()) {
       return;
     }
     reviewedVersion = run.watermark().lateVersion();
@@ -79,6 +80,10 @@ public final class Absentees {
   /** Whether one has grown, or has been given up, since the scout set out. */
   public boolean haveChanged() {
     return changed;
+  }
+
+  public boolean areStillAway() {
+    return !changed && !absent.isEmpty();
   }
 
   /** True only if the start follows the holder's end, or a later point that it {@link #lacks}. */

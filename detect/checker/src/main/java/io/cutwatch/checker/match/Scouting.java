@@ -37,7 +37,9 @@ final class Scouting {
     boolean held = watermark.hasLate() && shard.absentees() == null && watch.isHeld();
     // What has come since it set out may prove a match that it passed over.
     if (scout != null
-        && (held ? watermark.isStalled() && scout.absentees.haveChanged() : !working)) {
+        && (held
+            ? watermark.isStalled() && scout.absentees.haveChanged()
+            : !working && !scout.absentees.areStillAway())) {
       recall();
     }
     if (scout == null && held) {
@@ -85,17 +87,15 @@ final class Scouting {
     scout().ifPresent(checker -> checker.rebase(base));
   }
 
-  /** A scout that is left out starts again from its watch. */
-  void save(Saver out, boolean withScout) {
-    out.put(withScout && scout != null);
-    if (withScout && scout != null) {
+  void save(Saver out) {
+    out.put(scout != null);
+    if (scout != null) {
       scout.absentees.save(out);
       scout.checker.save(out);
     }
   }
 
   void load(Loader in) {
-
     if (in.nextBoolean()) {
       var absentees = new Absentees(shard.run(), shard.handoffs());
       absentees.load(in);

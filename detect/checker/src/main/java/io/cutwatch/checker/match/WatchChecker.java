@@ -205,7 +205,6 @@ public final class WatchChecker {
   public void narrow(Assignment narrower) {
     assignment = narrower;
     context.narrow(narrower);
-    scouting.recall();
   }
 
   /** Of the history that the index has read, about how much it has yet to go through. */
@@ -633,7 +632,7 @@ public final class WatchChecker {
           out.put(cast.stream().mapToInt(Timeline::number).toArray(), cast.size());
           matcher.save(out.put(matcher instanceof DormantMatcher));
         });
-    scouting.save(out, members == null);
+    scouting.save(out);
   }
 
   public void load(Loader in) {

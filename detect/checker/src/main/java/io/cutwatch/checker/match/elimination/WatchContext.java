@@ -184,8 +184,9 @@ public final class WatchContext {
         .orElse(null);
   }
 
+  /** A scout's narrows with its watch's. */
   public Assignment assignment() {
-    return assignment;
+    return original == null ? assignment : original.assignment;
   }
 
   public void narrow(Assignment narrower) {
@@ -194,7 +195,7 @@ public final class WatchContext {
 
   /** Whether this shard has the instances with this hash. It may give them up between steps. */
   public boolean owns(long hash) {
-    return assignment.owns(hash);
+    return assignment().owns(hash);
   }
 
   /** Frees the watch's scratch, if it can. An instance may then be reported a second time. */

@@ -82,7 +82,10 @@ public final class Members {
     return admitting;
   }
 
-  /** Whether the other's matcher is level, and has passed no start that this one's has not. */
+  /**
+   * Whether the other's matcher is level, and has passed no start that this one's has not. One that
+   * is held is not level, and its scout would have to start again.
+   */
   public boolean canMoveTo(Members other) {
     return matcher != null && other.matcher != null && other.matcher.canTakeOverFrom(matcher);
   }

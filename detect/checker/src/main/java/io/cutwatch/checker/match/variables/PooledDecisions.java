@@ -150,6 +150,8 @@ final class PooledDecisions implements Decisions {
   public void save(Saver out) {
     retries.save(out.put(deciders.size()));
     deciders.forEach((member, decider) -> decider.save(out.put(member.id)));
+    out.put(standIns.size());
+    standIns.values().forEach(standIn -> standIn.watch.save(out.put(standIn.id)));
   }
 
   @Override
@@ -161,6 +163,9 @@ final class PooledDecisions implements Decisions {
       byQueues.remove(decider.retries().address());
       decider.load(in);
       byQueues.put(decider.retries().address(), member);
+    }
+    for (left = in.nextInt(); left > 0; left--) {
+      actingFor(Objects.requireNonNull(members.get(in.nextLong()))).watch.load(in);
     }
   }
 }

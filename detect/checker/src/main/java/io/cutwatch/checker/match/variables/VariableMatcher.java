@@ -199,6 +199,7 @@ public final class VariableMatcher implements Matcher {
 
   boolean canTakeOverFrom(VariableMatcher other) {
     return level
+        && !(run.watermark().hasLate() && isHeld())
         && proposer.isIdle()
         && other.hasProposedAll()
         && run.opened().stream()
