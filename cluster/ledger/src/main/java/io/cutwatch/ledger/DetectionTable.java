@@ -47,6 +47,9 @@ final class DetectionTable {
     /** Those whose instances had none, once the part has been added. */
     final List<Encoded> fresh = new ArrayList<>();
 
+    /** How many of those the watch lists as known. */
+    long known;
+
     private final long watchId;
     private final List<WatchRecord> overtaken;
     private final List<Encoded> detections;
@@ -88,6 +91,7 @@ final class DetectionTable {
               Map.entry(key, bytes(recorded == 0 ? sequence + part.fresh.size() : recorded)));
         }
       }
+      part.known = part.watch.countKnown(part.fresh);
       addBlocks(part, sequence, ordinal, entries);
       sequences.put(part.run, sequence + part.fresh.size());
       ordinals.put(part.watch, ordinal + part.fresh.size());

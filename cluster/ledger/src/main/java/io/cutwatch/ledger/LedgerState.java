@@ -105,6 +105,7 @@ public final class LedgerState implements LedgerView {
         if (!part.fresh.isEmpty()) {
           part.run.countDetections(part.fresh.size(), part.largestBytes);
           part.watch.detections += part.fresh.size();
+          part.watch.knownDetections += part.known;
           grown.add(part.run.name);
         }
       }

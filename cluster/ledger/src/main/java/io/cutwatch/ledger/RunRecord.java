@@ -15,6 +15,7 @@ import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.KnownBindings;
 import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
@@ -155,6 +156,7 @@ final class RunRecord {
   private static void checkWatch(WatchSpec spec, @Nullable RosterCheck roster) {
     try {
       Condition condition = ConditionParser.parse(spec.condition());
+      KnownBindings.of(spec, condition);
       if (roster != null) {
         roster.check(condition);
       }
@@ -181,7 +183,7 @@ final class RunRecord {
   void rearm(Command.RearmWatch given) {
     WatchRecord watch = watch(given.watch());
     Command.RearmWatch command = watch.inOrder(given);
-    var spec = new WatchSpec(command.watch(), watch.spec.condition(), command.sinceMicros());
+    WatchSpec spec = watch.spec.since(command.sinceMicros());
     if (!spec.equals(watch.spec)) {
       if (command.nowMicros() != null) {
         Refusals.checkRearmings(command.watch(), watch.earlier.size() + 1);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param id unique within the run. It is new each time that the name is added or re-armed, and the
  *     watch must then be checked afresh
  * @param detections how many it has, from before any re-arming too
+ * @param knownDetections how many of those are on its list of known ones
  * @param earlier its armings that have ended, oldest first
  * @param conclusion null unless every share of every arming is concluded for the run's current
  *     facts
@@ -21,6 +22,7 @@ public record RunWatch(
     long id,
     WatchSpec spec,
     long detections,
+    long knownDetections,
     List<Arming> earlier,
     @Nullable Conclusion conclusion) {
   public String name() {

@@ -15,6 +15,8 @@ import io.cutwatch.model.GapList;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.KnownBindings;
 import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 final class WatchRecord {
   WatchSpec spec;
   long detections;
+
+  /** How many of them are on its list of known ones. */
+  long knownDetections;
+
+  private transient @Nullable KnownBindings known;
 
   /** Every id that the watch has had, oldest first. Re-arming adds one. */
   final List<Long> ids = new ArrayList<>();
@@ -145,6 +152,16 @@ final class WatchRecord {
         .noneMatch(start -> start != null && toArming().endedBefore(start, Clocks.EXACT));
   }
 
+  long countKnown(List<Encoded> found) {
+    if (spec.known() == null) {
+      return 0;
+    }
+    if (known == null) {
+      known = KnownBindings.of(spec, ConditionParser.parse(spec.condition()));
+    }
+    return found.stream().map(WatchRecord::decode).filter(known::covers).count();
+  }
+
   void reopen() {
     concludedShares.clear();
     conclusion = null;
@@ -187,7 +204,7 @@ final class WatchRecord {
   RunWatch toWatch() {
     List<Arming> ended =
         earlier.isEmpty() ? List.of() : earlier.stream().map(WatchRecord::toArming).toList();
-    return new RunWatch(id(), spec, detections, ended, conclusionOfAll());
+    return new RunWatch(id(), spec, detections, knownDetections, ended, conclusionOfAll());
   }
 
   private @Nullable Conclusion conclusionOfAll() {

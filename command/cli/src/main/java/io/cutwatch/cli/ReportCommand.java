@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       "  cutwatch report nightly-41",
       "  cutwatch report nightly-41 --follow --stop-at-first",
       "  cutwatch report nightly-41 --watch two-leaders --after 200 --limit 50",
+      "  cutwatch report nightly-41 --baseline nightly-40.json",
       "  cutwatch report nightly-41 --wait 5m --junit results.xml --html report.html"
     })
 final class ReportCommand implements Callable<Integer> {
@@ -69,6 +70,10 @@ final class ReportCommand implements Callable<Integer> {
     report.validate();
     if (watch != null && (report.json || follow)) {
       throw new BadInputException("--watch does not go with --json or --follow, which show all");
+    }
+    if (follow && report.baseline != null) {
+      throw new BadInputException(
+          "--baseline compares whole reports, so it does not go with --follow");
     }
     if (report.json && !follow && (report.after != 0 || report.limit != null)) {
       Terminal.tell("--json has every detection, whatever --after and --limit say");
@@ -109,8 +114,8 @@ final class ReportCommand implements Callable<Integer> {
     if (!report.json) {
       System.out.print(TextReport.verdicts(last));
     }
-    new ReportWriter(report, debugger, run, null).writeFiles();
-    return ExitStatus.of(last.verdict());
+    new ReportWriter(report, debugger, run, null).writeFiles(last);
+    return ExitStatus.of(last.result());
   }
 
   private void print(Reported detection) {

@@ -1,6 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DetectionPages;
 import io.cutwatch.api.FullReport;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
@@ -9,6 +10,7 @@ import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.report.Comparison;
 import io.cutwatch.report.HtmlReport;
 import io.cutwatch.report.JunitXmlReport;
 import io.cutwatch.report.RunError;
@@ -20,6 +22,8 @@ import io.cutwatch.watch.NearestName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,7 @@ final class ReportWriter {
   private final FinalOverlaps overlaps;
   private final @Nullable String onlyWatch;
   private final List<RunError> errors = new ArrayList<>();
+  private final Map<String, WatchReview.Findings> findingsByWatch = new HashMap<>();
 
   /**
    * @param onlyWatch null for every watch
@@ -56,25 +61,39 @@ final class ReportWriter {
 
   /** Prints the report, writes its files, and returns the exit status. */
   int print() throws IOException {
-    Report report;
+    Report report = bareReport();
+    Comparison comparison = comparison(report);
     if (options.json) {
-      Map<String, ?> fields = errors.isEmpty() ? Map.of() : Map.of("errors", errors);
-      report = FullReport.write(debugger, run, overlaps::settle, fields, System.out);
-    } else if (options.explain) {
-      report = page(1);
-      printExplained(debugger, report);
+      Map<String, Object> fields = new LinkedHashMap<>();
+      if (comparison != null) {
+        fields.put("baseline", comparison);
+      }
+      if (!errors.isEmpty()) {
+        fields.put("errors", errors);
+      }
+      FullReport.write(debugger, report, this::amend, fields, System.out);
     } else {
-      report = page(SHOWN_IN_TEXT);
-      System.out.print(TextReport.of(report));
-    }
-    if (!options.json) {
+      if (options.explain) {
+        printExplained(debugger, page(report, 1));
+      } else {
+        System.out.print(TextReport.of(page(report, SHOWN_IN_TEXT)));
+      }
+      if (comparison != null) {
+        System.out.print(TextReport.of(comparison));
+      }
       errors.forEach(error -> System.out.print(TextReport.of(error)));
     }
-    writeFiles();
-    return ExitStatus.of(report.verdict());
+    writeFiles(report);
+    return ExitStatus.of(report.result());
   }
 
-  void writeFiles() throws IOException {
+  private Report bareReport() {
+    Report whole = debugger.report(run, 0);
+    return onlyWatch == null ? whole : whole.with(List.of(find(whole, onlyWatch)));
+  }
+
+  /** The report need hold no detections. */
+  void writeFiles(Report bare) throws IOException {
     if (options.shiviz != null) {
       List<Reported> first = debugger.detections(run, onlyWatch, options.after, 1);
       if (first.isEmpty()) {
@@ -88,30 +107,56 @@ final class ReportWriter {
     if (options.junit == null && options.html == null) {
       return;
     }
-    Report report = page(SHOWN_IN_FILES);
+    Report report = page(bare, SHOWN_IN_FILES);
     if (options.junit != null) {
       Files.writeString(options.junit, JunitXmlReport.of(report, errors));
     }
     if (options.html != null) {
-      Files.writeString(options.html, HtmlReport.of(report, errors));
+      Files.writeString(options.html, HtmlReport.of(report, errors, comparison(bare)));
     }
   }
 
-  private Report page(int usualLimit) {
-    int shown = options.limit == null ? usualLimit : options.limit;
-    Report whole = debugger.report(run, 0);
-    List<WatchReport> watches = new ArrayList<>();
-    for (WatchReport watch :
-        onlyWatch == null ? whole.watches() : List.of(find(whole, onlyWatch))) {
-      int count = (int) Math.min(shown, watch.detectionCount());
-      watches.add(
-          watch.showing(
-              count == 0
-                  ? List.of()
-                  : overlaps.settle(
-                      watch, debugger.detections(run, watch.name(), options.after, count))));
+  private Report page(Report bare, int usualLimit) {
+    int limit = options.limit == null ? usualLimit : options.limit;
+    return bare.with(
+        bare.watches().stream()
+            .map(watch -> watch.showing(amend(watch, choose(watch, limit))))
+            .toList());
+  }
+
+  private List<Reported> choose(WatchReport watch, int limit) {
+    int count = (int) Math.min(limit, watch.detectionCount());
+    if (count == 0) {
+      return List.of();
     }
-    return whole.with(watches);
+    return options.baseline == null && watch.knownCount() == 0
+        ? debugger.detections(run, watch.name(), options.after, count)
+        : findings(watch).mostPressing().stream().limit(count).toList();
+  }
+
+  private List<Reported> amend(WatchReport watch, List<Reported> page) {
+    return page.isEmpty()
+        ? page
+        : overlaps.settle(watch, page).stream()
+            .map(new WatchReview(watch, options.baseline)::mark)
+            .toList();
+  }
+
+  private WatchReview.Findings findings(WatchReport watch) {
+    int limit = options.limit == null ? SHOWN_IN_FILES : options.limit;
+    return findingsByWatch.computeIfAbsent(
+        watch.name(),
+        name ->
+            new WatchReview(watch, options.baseline)
+                .readAll(new DetectionPages(debugger, run, watch), options.after, limit));
+  }
+
+  private @Nullable Comparison comparison(Report report) {
+    return options.baseline == null
+        ? null
+        : new Comparison(
+            options.baseline.run(),
+            report.watches().stream().map(watch -> findings(watch).comparison()).toList());
   }
 
   private static WatchReport find(Report report, String name) {

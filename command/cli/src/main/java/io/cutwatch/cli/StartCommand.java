@@ -26,17 +26,26 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     description = "Start a run on a cluster.",
-    footerHeading = "%nExample:%n",
+    footerHeading = "%nExamples:%n",
     footer = {
       "  cutwatch start nightly-41 --watches watches.yaml --roster a,b,coordinator",
-      "  CUTWATCH_RUN=nightly-41 ./start-my-service.sh"
+      "  CUTWATCH_RUN=nightly-41 ./start-my-service.sh",
+      "  CUTWATCH_RUN=$(cutwatch start nightly --unique --watches watches.yaml)"
     })
 final class StartCommand implements Callable<Integer> {
   @Parameters(
+      arity = "0..1",
       paramLabel = "RUN",
       converter = NameConverter.class,
-      description = "A name that no run of the cluster has ever had.")
-  String run;
+      description =
+          "A name that no run of the cluster has ever had. Default: a new one, which is printed.")
+  @Nullable String name;
+
+  @Option(
+      names = "--unique",
+      description =
+          "Add a random ending to the name, and print the whole, so that a job can be retried.")
+  boolean unique;
 
   @Option(names = "--watches", paramLabel = "FILE", description = "Its first watches.")
   @Nullable Path watchesFile;
@@ -66,6 +75,8 @@ final class StartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<Watch> watches = watchesFile == null ? List.of() : WatchesFile.read(watchesFile);
+    String run =
+        name != null && !unique ? name : UniqueName.startingWith(name == null ? "run" : name);
     List<String> roster = rosterOptions.roster();
     if (roster != null) {
       var members = new RosterCheck(roster);
@@ -79,6 +90,9 @@ final class StartCommand implements Callable<Integer> {
               .tolerating(clockTolerance.duration)
               .withSpread(spread));
       mentionHostsAway(debugger);
+    }
+    if (!run.equals(name)) {
+      System.out.println(run);
     }
     Terminal.tell("started; give each process CUTWATCH_RUN=" + run);
     return ExitStatus.OK;

@@ -25,6 +25,15 @@ final class Running implements AutoCloseable {
     return new Running(Launcher.command(Outcome.words(arguments)), directory);
   }
 
+  /** The command that runs a class of these tests. */
+  static List<String> java(Class<?> main, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
   /** Adds arguments in bash's notation, since Java can pass only what is text. */
   static ProcessBuilder withRawArguments(ProcessBuilder command, String words) {
     List<String> shell = new ArrayList<>(List.of("bash", "-c", "exec \"$@\" " + words, "bash"));

@@ -1,8 +1,6 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.probe.Probe;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /** A program to watch: b takes over from a in good order, and then c leads without being told. */
@@ -10,12 +8,7 @@ final class TwoLeaders {
   private TwoLeaders() {}
 
   static List<String> command(String... arguments) {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of("-cp", System.getProperty("java.class.path"), TwoLeaders.class.getName()));
-    command.addAll(List.of(arguments));
-    return command;
+    return Running.java(TwoLeaders.class, arguments);
   }
 
   public static void main(String[] arguments) throws InterruptedException {

@@ -1,13 +1,15 @@
 package io.cutwatch.launch;
 
-import io.cutwatch.api.Verdict;
+import io.cutwatch.api.Result;
 
 /** What the {@code cutwatch} command exits with. */
 public final class ExitStatus {
-  /** Every watch never held, or a command that gives no verdict did its job. */
+  /** Every watch passed, or a command that gives no verdict did its job. */
   public static final int OK = 0;
 
+  /** A watch failed: it was detected, or else it was expected to be and never held. */
   public static final int DETECTED = 1;
+
   public static final int BAD_INPUT = 2;
   public static final int INCOMPLETE = 3;
 
@@ -19,10 +21,10 @@ public final class ExitStatus {
 
   private ExitStatus() {}
 
-  public static int of(Verdict verdict) {
-    return switch (verdict) {
-      case NEVER_HELD -> OK;
-      case DETECTED -> DETECTED;
+  public static int of(Result result) {
+    return switch (result) {
+      case PASSED -> OK;
+      case FAILED -> DETECTED;
       case INCOMPLETE -> INCOMPLETE;
     };
   }

@@ -51,4 +51,12 @@ public record Report(
         .max(Comparator.naturalOrder())
         .orElse(finished ? Verdict.NEVER_HELD : Verdict.INCOMPLETE);
   }
+
+  /** The most pressing result of any watch. */
+  public Result result() {
+    return watches.stream()
+        .map(WatchReport::result)
+        .max(Comparator.naturalOrder())
+        .orElse(finished ? Result.PASSED : Result.INCOMPLETE);
+  }
 }

@@ -1,6 +1,7 @@
 package io.cutwatch.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
@@ -21,14 +22,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence its place among the run's detections, from 1; the same on every node
  * @param breaches in a report, those of the clocks that touch the time for which it held
+ * @param id in a command's report, what the same instance is called in every run
+ * @param known there too, true if its watch lists it as known
+ * @param isNew there too, whether the baseline lacks it; null with no baseline
  */
 @JsonDeserialize(converter = Reported.FromFlat.class)
 public record Reported(
     long sequence,
     @JsonUnwrapped Detection detection,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Breach> breaches) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Breach> breaches,
+    @Nullable String id,
+    @Nullable Boolean known,
+    @JsonProperty("new") @Nullable Boolean isNew) {
   public Reported(long sequence, Detection detection) {
-    this(sequence, detection, List.of());
+    this(sequence, detection, List.of(), null, null, null);
+  }
+
+  public Reported marked(String stableId, boolean isKnown, @Nullable Boolean baselineLacksIt) {
+    return new Reported(
+        sequence, detection, breaches, stableId, isKnown ? true : null, baselineLacksIt);
   }
 
   /** With those of these breaches that lie between its latest start and its earliest end. */
@@ -38,7 +50,12 @@ public record Reported(
     long end = times(cut, CutEntry::endMicros).min().orElse(start);
     var clocks = new Clocks(0, all);
     return new Reported(
-        sequence, detection, clocks.breachesIn(Math.min(start, end), Math.max(start, end)));
+        sequence,
+        detection,
+        clocks.breachesIn(Math.min(start, end), Math.max(start, end)),
+        id,
+        known,
+        isNew);
   }
 
   private static LongStream times(List<CutEntry> cut, Function<CutEntry, @Nullable Long> time) {
@@ -57,7 +74,10 @@ public record Reported(
       @Nullable Boolean allAlive,
       @Nullable Boolean exitsCounted,
       List<Gap> afterGaps,
-      @Nullable List<Breach> breaches) {}
+      @Nullable List<Breach> breaches,
+      @Nullable String id,
+      @Nullable Boolean known,
+      @JsonProperty("new") @Nullable Boolean isNew) {}
 
   static final class FromFlat extends StdConverter<Flat, Reported> {
     @Override
@@ -74,7 +94,10 @@ public record Reported(
               flat.allAlive(),
               flat.exitsCounted(),
               flat.afterGaps()),
-          Objects.requireNonNullElse(flat.breaches(), List.of()));
+          Objects.requireNonNullElse(flat.breaches(), List.of()),
+          flat.id(),
+          flat.known(),
+          flat.isNew());
     }
   }
 }

@@ -8,42 +8,87 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.ConditionParser;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where one watch stands.
  *
+ * @param expect and {@code known} are as in {@link WatchSpec}
  * @param gaps what is missing, whatever the verdict
  * @param terms how often each term has held so far
  * @param takeovers after at least so many deaths, a match was ruled out by taking a start that came
  *     too close to tell as following the death. It is known once the run has been checked
  * @param breaches of the run's clocks
  * @param detectionCount how many detections there are, shown or not
+ * @param knownCount how many of them {@code known} covers
  * @param detections the first of them; {@link Debugger#detections} pages through the rest
  */
 public record WatchReport(
     String name,
     String condition,
     @Nullable Long sinceMicros,
+    @Nullable String expect,
+    @Nullable List<Map<String, String>> known,
     Verdict verdict,
+    Result result,
     List<Gap> gaps,
     List<TermCount> terms,
     long takeovers,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Breach> breaches,
     long detectionCount,
+    long knownCount,
     List<Reported> detections) {
+  /** For a watch that must never hold. */
+  public WatchReport(
+      String name,
+      String condition,
+      @Nullable Long since,
+      Verdict verdict,
+      List<Gap> gaps,
+      List<TermCount> terms,
+      long takeovers,
+      List<Breach> breaches,
+      long count,
+      List<Reported> detections) {
+    this(
+        name,
+        condition,
+        since,
+        null,
+        null,
+        verdict,
+        Result.of(verdict, false, false, gaps),
+        gaps,
+        terms,
+        takeovers,
+        breaches,
+        count,
+        0,
+        detections);
+  }
+
+  /** How many detections are neither expected nor known. */
+  public long failingCount() {
+    return expect == null ? detectionCount - knownCount : 0;
+  }
+
   WatchReport withGapsUpTo(int limit) {
     List<Gap> first = gaps.subList(0, Math.min(limit, gaps.size()));
     return new WatchReport(
         name,
         condition,
         sinceMicros,
+        expect,
+        known,
         verdict,
+        result,
         first,
         terms,
         takeovers,
         breaches,
         detectionCount,
+        knownCount,
         detections);
   }
 
@@ -53,12 +98,16 @@ public record WatchReport(
         name,
         condition,
         sinceMicros,
+        expect,
+        known,
         verdict,
+        result,
         gaps,
         terms,
         takeovers,
         breaches,
         detectionCount,
+        knownCount,
         besideBreaches(shown));
   }
 

@@ -14,6 +14,11 @@ public record Arming(long id, WatchSpec spec, @Nullable Long untilMicros) {
   /** A space that no name has, since names are in Unicode NFC. */
   private static final char EN_QUAD = '\u2000';
 
+  /** What is expected of a watch changes nothing that a checker finds, so it is left out. */
+  public Arming {
+    spec = spec.expecting(null, null);
+  }
+
   /** Unique among a run's armings. For a watch's current one, it is the watch's name. */
   public String key() {
     return untilMicros == null

@@ -68,4 +68,12 @@ public record CutEntry(
         note,
         unstamped);
   }
+
+  /** Without the history, which a cut adds to a name that two of its processes share. */
+  public String processName() {
+    String suffix = "#" + history;
+    return process.endsWith(suffix)
+        ? process.substring(0, process.length() - suffix.length())
+        : process;
+  }
 }

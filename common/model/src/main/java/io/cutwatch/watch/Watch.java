@@ -3,6 +3,7 @@ package io.cutwatch.watch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,17 @@ public record Watch(WatchSpec spec, Condition condition, String origin) {
     } catch (BadInputException e) {
       throw refusal(origin, name, e.getMessage());
     }
+  }
+
+  /** The same with what is expected of it. A refusal starts with the origin. */
+  Watch expecting(@Nullable String verdict, @Nullable List<Map<String, String>> known) {
+    WatchSpec expected = spec.expecting(verdict, known);
+    try {
+      KnownBindings.of(expected, condition);
+    } catch (BadInputException e) {
+      throw refusal(e.getMessage());
+    }
+    return new Watch(expected, condition, origin);
   }
 
   /** A refusal starts with the origin. */

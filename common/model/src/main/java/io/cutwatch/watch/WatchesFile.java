@@ -9,7 +9,7 @@ import java.util.Map;
 import org.snakeyaml.engine.v2.events.Event;
 import org.snakeyaml.engine.v2.events.ScalarEvent;
 
-/** Reads a YAML map from each watch's name to its condition. */
+/** Reads a YAML map from each watch's name to its condition, or to a map that has it. */
 public final class WatchesFile {
   public static final int MAX_WATCHES = 10_000;
 
@@ -68,17 +68,13 @@ public final class WatchesFile {
     while (key.getEventId() != Event.ID.MappingEnd) {
       int line = YamlEvents.line(key);
       String name = events.text(key, line, "a watch's name must be text");
-      String condition =
-          events.text(
-              events.next(),
-              line,
-              "watch " + Names.excerpt(name) + ": its condition must be text, not a list or a map");
+      var fields = new WatchFields(file, events, name, line);
       // Read on first: in `"a b"@c` YAML sees only `a b`, and its error is the one that helps.
       key = events.next();
       if (watches.size() == MAX_WATCHES) {
         throw InputFiles.refusal(file, line, "more than " + MAX_WATCHES + " watches");
       }
-      Watch watch = Watch.parse(name, condition, InputFiles.place(file, line));
+      Watch watch = fields.toWatch();
       Integer first = lineOfName.putIfAbsent(watch.spec().name(), line);
       if (first != null) {
         throw watch.refusal("duplicate name: it is given twice, first on line " + first);

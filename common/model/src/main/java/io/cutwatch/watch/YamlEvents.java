@@ -27,6 +27,7 @@ public final class YamlEvents {
 
   private static final String STRING_TAG = "tag:yaml.org,2002:str";
   private static final Pattern LEADING_TAG = Pattern.compile("^[^:]*:\\s+!(?!!str\\s)");
+  private static final Pattern BRACKET_IN_BRACES = Pattern.compile("^[^{]*+\\{.*\\]@");
   private static final Pattern FALSE_SPACE =
       Pattern.compile("(?m)^(?: *+|[^:#\\r\\n]*+:)[\\p{Zs}&&[^ ]]");
 
@@ -133,8 +134,12 @@ public final class YamlEvents {
     if (LEADING_TAG.matcher(source).find()) {
       return tagged(file, line, tagAdvice);
     }
-    String hint =
-        source.contains("\"") ? " (put a value that has double quotes in single quotes)" : "";
+    String hint = "";
+    if (source.contains("\"")) {
+      hint = " (put a value that has double quotes in single quotes)";
+    } else if (BRACKET_IN_BRACES.matcher(source).find()) {
+      hint = " (between braces, put a value that has brackets in single quotes)";
+    }
     return InputFiles.refusal(file, line, "not valid YAML: " + e.getProblem() + hint);
   }
 }

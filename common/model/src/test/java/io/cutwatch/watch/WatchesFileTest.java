@@ -73,6 +73,18 @@ class WatchesFileTest {
           a: x@p|b: true => w:2: => expected @
           a: x@p|b: [x@p] => w:2: => must be text
           watches:|  a: x@p => w:1: => must be text
+          a:|  expect: detected => w:1: => has no `when`
+          a:|  when: x@p|  expects: detected => w:3: => did you mean expect?
+          a:|  when: x@p|  when: y@p => w:3: => given twice
+          a:|  when: [x@p] => w:2: => must be text
+          a: {when: x@p, expect: true} => w:1: => detected or never-held
+          a:|  when: x@$p|  known: {p: a} => w:3: => a list of maps
+          a:|  when: x@$p|  known:|  - a => w:4: => a list of maps
+          a:|  when: x@$p|  known:|  - p: [a, b] => w:4: => a list of maps
+          a: {when: x@$node, known: [{nod: a}]} => w:1: => did you mean node?
+          a: {when: x@$p, known: [{p: a, $p: b}]} => w:1: => $p twice
+          a: {when: x@$p, expect: detected, known: [{p: a}]} => w:1: => does not go with
+          a: {when: x[$k]@p} => w:1: => in single quotes
           - x@p => w:1: => expected a map
           x@p => w:1: => expected a map
           '# nothing' => w:1: => no watches

@@ -45,6 +45,8 @@ final class DetectionLayout {
     page.heading(
         "Detection "
             + reported.sequence()
+            + (Boolean.TRUE.equals(reported.isNew()) ? " (new)" : "")
+            + (reported.known() == null ? "" : " (known)")
             + (nameTheWatch ? " of " + detection.watch() : "")
             + (bindings.isEmpty() ? "" : ": " + bindings));
     intervals(detection);

@@ -4,6 +4,7 @@ import io.cutwatch.api.Report;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A report as one HTML file, with no scripts and no outside assets. */
 public final class HtmlReport {
@@ -35,6 +36,10 @@ public final class HtmlReport {
   private HtmlReport() {}
 
   public static String of(Report report, List<RunError> errors) {
+    return of(report, errors, null);
+  }
+
+  public static String of(Report report, List<RunError> errors, @Nullable Comparison comparison) {
     HtmlPage page = new HtmlPage();
     page.html.append(HEAD);
     page.element("title", "Cutwatch: " + report.run());
@@ -43,6 +48,9 @@ public final class HtmlReport {
     page.element("p", Layout.summary(report));
     page.contents(report.watches());
     Layout layout = new Layout(page, MAX_ROWS);
+    if (comparison != null) {
+      layout.comparison(comparison);
+    }
     report.watches().forEach(layout::watch);
     return page.html + "</html>\n";
   }

@@ -1,7 +1,7 @@
 package io.cutwatch.report;
 
 import io.cutwatch.api.Report;
-import io.cutwatch.api.Verdict;
+import io.cutwatch.api.Result;
 import io.cutwatch.api.WatchReport;
 import java.io.StringWriter;
 import java.util.List;
@@ -10,8 +10,8 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 
 /**
- * A report as JUnit XML: a test for each watch, which fails if detected and errs if incomplete.
- * Each {@link RunError} is one more test that errs.
+ * A report as JUnit XML: a test for each watch, which fails or errs by its {@link Result}. Each
+ * {@link RunError} is one more test that errs.
  */
 public final class JunitXmlReport {
   private JunitXmlReport() {}
@@ -25,9 +25,8 @@ public final class JunitXmlReport {
       xml.writeStartElement("testsuite");
       xml.writeAttribute("name", "cutwatch " + SafeText.of(report.run()));
       xml.writeAttribute("tests", Integer.toString(report.watches().size() + errors.size()));
-      xml.writeAttribute("failures", Long.toString(count(report, Verdict.DETECTED)));
-      xml.writeAttribute(
-          "errors", Long.toString(count(report, Verdict.INCOMPLETE) + errors.size()));
+      xml.writeAttribute("failures", Long.toString(count(report, Result.FAILED)));
+      xml.writeAttribute("errors", Long.toString(count(report, Result.INCOMPLETE) + errors.size()));
       xml.writeAttribute("skipped", "0");
       xml.writeCharacters("\n");
       for (WatchReport watch : report.watches()) {
@@ -55,11 +54,17 @@ public final class JunitXmlReport {
 
   private static void testCase(WatchReport watch, XMLStreamWriter xml) throws XMLStreamException {
     startTestCase(watch.name(), xml);
-    switch (watch.verdict()) {
-      case DETECTED -> problem("failure", Units.count(watch.detectionCount(), "detection"), xml);
+    switch (watch.result()) {
+      case FAILED ->
+          problem(
+              "failure",
+              watch.expect() == null
+                  ? Units.count(watch.failingCount(), "detection")
+                  : "expected to be detected, but never held",
+              xml);
       case INCOMPLETE ->
           problem("error", "incomplete: " + Units.count(watch.gaps().size(), "gap"), xml);
-      case NEVER_HELD -> xml.writeStartElement("system-out");
+      case PASSED -> xml.writeStartElement("system-out");
     }
     endTestCase(TextReport.of(watch), xml);
   }
@@ -77,7 +82,7 @@ public final class JunitXmlReport {
     xml.writeAttribute("message", message);
   }
 
-  private static long count(Report report, Verdict verdict) {
-    return report.watches().stream().filter(w -> w.verdict() == verdict).count();
+  private static long count(Report report, Result result) {
+    return report.watches().stream().filter(w -> w.result() == result).count();
   }
 }

@@ -2,6 +2,7 @@ package io.cutwatch.report;
 
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.Result;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.Gap;
@@ -9,6 +10,7 @@ import io.cutwatch.model.TermCount;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 
 /** What a report says of each watch, in which order, and how much of a long list it shows. */
 final class Layout {
@@ -39,8 +41,60 @@ final class Layout {
         + (counts.isEmpty() ? "" : ": " + String.join(", ", counts))
         + "."
         + state
+        + results(report)
         + coverage(report)
         + (report.offRoster().isEmpty() ? "" : " " + offRoster(report.offRoster()));
+  }
+
+  /** Only where a verdict alone does not tell. */
+  private static String results(Report report) {
+    if (report.watches().stream().allMatch(watch -> result(watch).isEmpty())) {
+      return "";
+    }
+    List<String> failed =
+        report.watches().stream()
+            .filter(watch -> watch.result() == Result.FAILED)
+            .map(WatchReport::name)
+            .toList();
+    if (!failed.isEmpty()) {
+      return " Failed: " + someOf(failed);
+    }
+    return report.result() == Result.PASSED ? " All passed." : " None has failed.";
+  }
+
+  /** Empty for a watch that simply must never hold. */
+  static String result(WatchReport watch) {
+    String why;
+    if (watch.expect() != null) {
+      why = "it is expected to be detected";
+    } else if (watch.knownCount() > 0) {
+      why =
+          watch.failingCount() == 0
+              ? "every detection is known"
+              : Units.number(watch.failingCount())
+                  + " of "
+                  + Units.count(watch.detectionCount(), "detection")
+                  + " not known";
+    } else {
+      return "";
+    }
+    return watch.result().name().toLowerCase(Locale.ROOT) + ": " + why;
+  }
+
+  void comparison(Comparison comparison) {
+    long added = comparison.watches().stream().mapToLong(Comparison.OfWatch::newCount).sum();
+    page.heading("Since " + comparison.run() + ": " + Units.count(added, "new detection"));
+    Table table = new Table("watch", "new", "repeated", "gone");
+    for (Comparison.OfWatch watch : comparison.watches()) {
+      if (watch.newCount() + watch.repeatedCount() + watch.goneCount() > 0) {
+        table.add(
+            watch.name(),
+            Units.number(watch.newCount()),
+            Units.number(watch.repeatedCount()),
+            Units.number(watch.goneCount()));
+      }
+    }
+    page.table(table);
   }
 
   /** A process on a machine with no shipper leaves no trace, so only the user can miss its host. */
@@ -64,6 +118,9 @@ final class Layout {
 
   void watch(WatchReport watch) {
     title(watch);
+    if (!result(watch).isEmpty()) {
+      page.heading(result(watch));
+    }
     detections(watch);
     gaps(watch.gaps());
     takeovers(watch.takeovers());
@@ -103,6 +160,9 @@ final class Layout {
           shown.isEmpty()
               ? ""
               : "--after " + shown.get(shown.size() - 1).sequence() + " shows the next, ";
+      if (watch.knownCount() > 0 || shown.stream().anyMatch(each -> each.isNew() != null)) {
+        next = "Those that are not known, or new, come first. ";
+      }
       page.sentence(next + "--limit shows more at once, and --json has them all.");
     }
   }

@@ -39,19 +39,26 @@ public final class TextReport {
     return page.text.toString();
   }
 
+  public static String of(Comparison comparison) {
+    TextPage page = new TextPage("");
+    new Layout(page, MAX_ROWS).comparison(comparison);
+    return page.text.toString();
+  }
+
   public static String of(RunError error) {
     return "ERROR: " + SafeText.of(error.message()) + "\n";
   }
 
   /** Only the verdicts, for a reader who has seen the detections arrive. */
   public static String verdicts(Report report) {
-    Table table = new Table("watch", "verdict", "detections", "gaps");
+    Table table = new Table("watch", "verdict", "detections", "gaps", "result");
     for (WatchReport watch : report.watches()) {
       table.add(
           watch.name(),
           watch.verdict().toString(),
           Units.number(watch.detectionCount()),
-          watch.gaps().isEmpty() ? "" : Units.number(watch.gaps().size()));
+          watch.gaps().isEmpty() ? "" : Units.number(watch.gaps().size()),
+          Layout.result(watch));
     }
     return table.text("") + "\n" + summary(report);
   }

@@ -10,6 +10,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -31,6 +32,7 @@ final class CatalogLimit {
   private static final int ROSTER_NAME_BYTES = 64;
   private static final int HISTORY_BYTES = 300;
   private static final int ARMING_BYTES = 600;
+  private static final int KNOWN_VALUE_BYTES = 300;
 
   private final LedgerView ledger;
   private final long heapBytes;
@@ -140,7 +142,16 @@ final class CatalogLimit {
   private static long armingBytes(WatchSpec watch) {
     return ARMING_BYTES
         + bytesOf(watch.name())
+        + knownBytes(watch.known())
         + COPIES_OF_A_CONDITION * copyBytes(watch.condition());
+  }
+
+  private static long knownBytes(@Nullable List<Map<String, String>> known) {
+    return known == null
+        ? 0
+        : known.stream()
+            .mapToLong(entry -> (1L + entry.size()) * KNOWN_VALUE_BYTES + bytesOf(entry.toString()))
+            .sum();
   }
 
   private static long bytesOf(String text) {

@@ -4,6 +4,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.KnownBindings;
 import io.cutwatch.watch.Names;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +35,13 @@ public final class Inputs {
       throw new BadInputException("a watch needs a name and a condition");
     }
     watches.forEach(Inputs::checkCondition);
-    return watches.stream()
-        .map(
-            watch -> new WatchSpec(watchName(watch.name()), watch.condition(), watch.sinceMicros()))
-        .toList();
+    return watches.stream().map(watch -> watch.named(watchName(watch.name()))).toList();
   }
 
   /** The ledger must go on taking what earlier releases did, so it refuses less. */
   private static void checkCondition(WatchSpec watch) {
     try {
-      ConditionParser.parseNew(watch.condition());
+      KnownBindings.of(watch, ConditionParser.parseNew(watch.condition()));
     } catch (BadInputException e) {
       throw new BadInputException("watch " + Names.excerpt(watch.name()) + ": " + e.getMessage());
     }

@@ -4,6 +4,7 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Headline;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.Result;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.ledger.LedgerView;
@@ -87,16 +88,25 @@ final class Reports {
         gaps = GapList.join(gaps, List.of(Gap.late(Gap.WHOLE_RUN, "run not finished")));
       }
     }
+    Verdict verdict = Verdict.valueOf(watch.verdict().name());
     return new WatchReport(
         watch.name(),
         watch.spec().condition(),
         watch.spec().sinceMicros(),
-        Verdict.valueOf(watch.verdict().name()),
+        watch.spec().expect(),
+        watch.spec().known(),
+        verdict,
+        Result.of(
+            verdict,
+            watch.spec().expect() != null,
+            watch.knownDetections() == watch.detections(),
+            gaps),
         gaps,
         terms,
         conclusion == null ? 0 : conclusion.takeovers(),
         run.facts().clocks().breachesAndJumpsIn(Long.MIN_VALUE, Long.MAX_VALUE),
         watch.detections(),
+        watch.knownDetections(),
         List.of());
   }
 

@@ -120,14 +120,7 @@ final class DetectionSearch {
   private boolean hasProcess(Detection detection) {
     Glob wanted = process;
     return wanted == null
-        || detection.cut().stream().map(DetectionSearch::name).anyMatch(wanted::matches);
-  }
-
-  /** Without the history, which a cut adds to a name that two of its processes share. */
-  private static String name(CutEntry entry) {
-    String label = entry.process();
-    String suffix = "#" + entry.history();
-    return label.endsWith(suffix) ? label.substring(0, label.length() - suffix.length()) : label;
+        || detection.cut().stream().map(CutEntry::processName).anyMatch(wanted::matches);
   }
 
   /** The condition of a removed watch is gone, so any of its bindings may be a key. */

@@ -4,9 +4,11 @@ import io.cutwatch.api.Bookmark;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Subscription;
+import io.cutwatch.model.Detection;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Hands a run's detections to a printer as they come, each once and in order. */
 public final class LiveDetections implements AutoCloseable {
@@ -14,16 +16,17 @@ public final class LiveDetections implements AutoCloseable {
 
   private final Debugger debugger;
   private final String run;
-  private final boolean onlyTheFirst;
+  private final Predicate<Detection> isLast;
   private final Consumer<Reported> printer;
   private final Subscription subscription;
   private volatile Bookmark printed;
+  private volatile boolean hasEnough;
 
   public LiveDetections(
-      Debugger debugger, String run, long after, boolean onlyTheFirst, Consumer<Reported> printer) {
+      Debugger debugger, String run, long after, boolean stopAtFirst, Consumer<Reported> printer) {
     this.debugger = debugger;
     this.run = run;
-    this.onlyTheFirst = onlyTheFirst;
+    isLast = stopAtFirst ? FirstDetection.test(debugger, run) : any -> false;
     this.printer = printer;
     printed = Bookmark.startingAfter(after);
     subscription = debugger.follow(run, after, this::print);
@@ -36,11 +39,7 @@ public final class LiveDetections implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    return hasEnough();
-  }
-
-  private boolean hasEnough() {
-    return onlyTheFirst && printed.sequence() > printed.start();
+    return hasEnough;
   }
 
   /** Prints what is committed but has not arrived yet, and then no more. */
@@ -49,7 +48,7 @@ public final class LiveDetections implements AutoCloseable {
     long after = subscription.lastSequence();
     Bookmark.Pages<RuntimeException> pages =
         (from, limit) -> debugger.detections(run, null, from, limit);
-    while (!hasEnough()) {
+    while (!hasEnough) {
       List<Reported> page = pages.read(after, PAGE);
       if (page.isEmpty()) {
         printed.requireAllKept(run, pages);
@@ -62,9 +61,10 @@ public final class LiveDetections implements AutoCloseable {
   }
 
   private void print(Reported detection) {
-    if (!hasEnough()) {
+    if (!hasEnough) {
       printer.accept(detection);
       printed = printed.then(detection);
+      hasEnough = isLast.test(detection.detection());
     }
   }
 

@@ -20,6 +20,15 @@ public final class ReportOptions {
   public @Nullable Path html;
 
   @Option(
+      names = "--baseline",
+      paramLabel = "FILE",
+      description = "Say which detections are new since this earlier report from --json.")
+  @Nullable Path baselineFile;
+
+  /** Read by {@link #validate}. */
+  public @Nullable Baseline baseline;
+
+  @Option(
       names = "--limit",
       paramLabel = "N",
       description = "Detections shown for each watch. Default: 5, and 50 in HTML and XML.")
@@ -31,7 +40,9 @@ public final class ReportOptions {
       description = "Show the detections that come after detection N.")
   public long after;
 
-  @Option(names = "--stop-at-first", description = "Stop as soon as something is detected.")
+  @Option(
+      names = "--stop-at-first",
+      description = "Stop at the first detection that is neither expected nor known.")
   public boolean stopAtFirst;
 
   @Option(
@@ -59,6 +70,7 @@ public final class ReportOptions {
     requireWritable(shiviz);
     requireWritable(junit);
     requireWritable(html);
+    baseline = baselineFile == null ? null : Baseline.read(baselineFile);
   }
 
   public static void requireWritable(@Nullable Path file) {

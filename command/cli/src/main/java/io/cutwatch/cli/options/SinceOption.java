@@ -46,9 +46,7 @@ public final class SinceOption {
 
   public List<WatchSpec> applyTo(List<Watch> watches) {
     Long since = micros();
-    return watches.stream()
-        .map(watch -> new WatchSpec(watch.spec().name(), watch.spec().condition(), since))
-        .toList();
+    return watches.stream().map(watch -> watch.spec().since(since)).toList();
   }
 
   private static long micros(Instant instant) {

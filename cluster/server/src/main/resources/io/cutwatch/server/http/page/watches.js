@@ -3,12 +3,15 @@
 import { advice, badge, html, steady, update } from "./dom.js";
 import { awaitsRoster, NO_ROSTER } from "./health.js";
 import { linkTo } from "./place.js";
-import { bytes, count, date, time } from "./units.js";
+import { bytes, count, date, number, time } from "./units.js";
 
 // Each watch may have a gap for each of thousands of processes.
 export const GAPS_FETCHED = 20;
 
 const MAX_GAPS = 3;
+
+// A verdict has the colour of what it means for the job, so an expected detection is not red.
+const COLOURS = { passed: "never-held", incomplete: "incomplete", failed: "detected" };
 
 export const removedDetections = (report) =>
   report.watches.reduce((rest, watch) => rest - watch.detection_count, report.last_sequence);
@@ -41,8 +44,9 @@ export function showRuns(runs, here) {
 // While the debugger is blind to some of the run, no watch may pass for one that has not held.
 export function showWatches(report, status, isBlind, here) {
   const checked = status?.runs.find((run) => run.name === report.run)?.watches ?? [];
-  const detectedFirst = (a, b) => (b.detection_count > 0) - (a.detection_count > 0);
-  const rows = steady("watches", report.watches.toSorted(detectedFirst)).map((watch) =>
+  const urgency = (watch) => (watch.result === "failed" ? 2 : Math.sign(watch.detection_count));
+  const urgentFirst = (a, b) => urgency(b) - urgency(a);
+  const rows = steady("watches", report.watches.toSorted(urgentFirst)).map((watch) =>
     watchRow(
       report,
       watch,
@@ -63,6 +67,8 @@ function watchRow(report, watch, progress, isBlind, here) {
   const atLeast = watch.gaps.length === GAPS_FETCHED ? "at least " : "";
   const facts = [
     watch.detection_count > 0 && count(watch.detection_count, "detection"),
+    watch.known_count > 0 && `${number(watch.known_count)} known`,
+    watch.expect !== undefined && `expected to be ${watch.expect}`,
     watch.since_micros !== undefined && `since ${time(watch.since_micros)}`,
     !report.settled &&
       (progress?.lag_bytes > 0 || (chosen && !isBlind && progress)) &&
@@ -82,7 +88,7 @@ function watchRow(report, watch, progress, isBlind, here) {
         { class: "line" },
         html("bdi", { class: "name" }, watch.name),
         !isWatching
-          ? badge(watch.verdict, watch.verdict)
+          ? badge(COLOURS[watch.result], watch.verdict)
           : isBlind
             ? badge("incomplete", "not known")
             : badge("quiet", "not so far"),

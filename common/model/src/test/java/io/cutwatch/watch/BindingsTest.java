@@ -1,0 +1,77 @@
+package io.cutwatch.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is known, and what counts as the same detection in another run. */
+class BindingsTest {
+  private static final String PAIR = "lock[$k]@$a AND lock[$k]@$b";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          lock[$k]@$a AND lock[$k]@$b => [{k: 17}] => true
+          lock[$k]@$a AND lock[$k]@$b => [{k: 017}] => false
+          lock[$k]@$a AND lock[$k]@$b => [{k: 2}, {$k: 1*}] => true
+          lock[$k]@$a AND lock[$k]@$b => [{a: west, b: east}] => true
+          lock[$k]@$a AND lock[$k]@$b => [{a: west, b: west}] => false
+          lock[$k]@$a AND lock[$k]@$b => [{k: east}] => false
+          lock[$k]@$a AND lock[$k]@$b => [{k: 17, a: north}] => false
+          lock[$k]@$a AND lock[$k]@$b => [{}] => true
+          lock[$k]@$a AND lock[$k]@$b => [] => false
+          read[$k]@$a AND write[$k]@$b => [{a: west}] => false
+          read[$k]@$a AND write[$k]@$b => [{a: east}] => true
+          lock[$k]@$a AND lock[$j]@$b => [{a: west, k: 18}] => true
+          lock[$k]@$a AND lock[$j]@$b => [{a: west, k: 17}] => false
+          """)
+  void anEntryMayExchangeOnlyVariablesThatGiveTheSameTerms(
+      String when, String known, boolean covered) {
+    Watch watch = WatchesFile.parse("w:\n  when: " + when + "\n  known: " + known, "w").get(0);
+
+    assertThat(
+            KnownBindings.of(watch.spec(), watch.condition())
+                .covers(found("w", "17", "east", "west")))
+        .isEqualTo(covered);
+  }
+
+  @Test
+  void anIdDependsOnlyOnTheWatchsNameAndItsBoundTerms() {
+    String id = id(PAIR, found("w", "17", "east", "west"));
+
+    assertThat(id).as("users keep it in baselines").isEqualTo("9f06f0770550ca5a");
+    assertThat(id(PAIR, found("w", "17", "west", "east"))).isEqualTo(id);
+    assertThat(id(PAIR, found("w", "17", "east#00ab", "west"))).isEqualTo(id);
+    assertThat(id(PAIR + " WITHIN 1s", found("w", "17", "east", "west"))).isEqualTo(id);
+    assertThat(id(PAIR, found("w", "18", "east", "west"))).isNotEqualTo(id);
+    assertThat(id(PAIR, found("v", "17", "east", "west"))).isNotEqualTo(id);
+    String roles = "\"$b \\\"\"[$k]@$a AND write[$k]@$b";
+    assertThat(id(roles, found("w", "17", "east", "west")))
+        .isNotEqualTo(id(roles, found("w", "17", "west", "east")));
+  }
+
+  private static String id(String condition, Detection found) {
+    return new StableIds(ConditionParser.parse(condition)).of(found);
+  }
+
+  private static Detection found(String watch, String key, String a, String b) {
+    var first =
+        new CutEntry(a, "00ab", 1, 1, 2, Map.of(), false, false, false, null, null, null, 0);
+    return new Detection(
+        watch,
+        "",
+        Map.of("k", key, "j", "18", "a", a, "b", b),
+        List.of(first),
+        null,
+        null,
+        List.of());
+  }
+}
