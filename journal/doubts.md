@@ -92,3 +92,19 @@ The open interval of a killed process could bring a needless gap. While any hist
 Random runs with kills never met a takeover that only a missing stamp could disprove, so that property passed with nothing to check until it counted its cases. It now has runs that are made for it.
 
 `VerifyingDoubtsTest` shows `verify` the detections of a checker that ignores doubts and lost records. It must accept none that they could rule out.
+
+## A gap under `AT LEAST` waits as a match does
+
+A sweep named a doubtful choice as soon as it met one. A late history could then show a proved match that comes first, and a checker that had it from the start never got that far.
+`ScoutsTest` had left these gaps out of its comparison. With them back in, seed 54 failed.
+
+| option | why not, or why |
+| --- | --- |
+| Withdraw the gap when the match is reported | A gap that `status` or a base has shown would go away again |
+| Name every doubtful choice, also after the match | There are exponentially many, and no answer depends on them |
+| Stop the sweep at the choice until every process has got past it | Chosen. A match waits there already, so no detection is later for it. The gap comes about 0.1 s later |
+
+Choices that lost history or the clocks leave open wait in the same way.
+
+I then compared the gaps' words too, and seed 4 failed: a gap began with whichever of its intervals had the history that appeared first. They now go by name.
+One difference is left, under any watch. If several doubts could each have ruled a match out, the gap blames the first that the search meets. To blame the latest, it would have to wait for all late history.

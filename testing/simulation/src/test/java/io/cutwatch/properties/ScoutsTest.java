@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -179,17 +180,8 @@ class ScoutsTest {
       host.buildUpBacklog();
       host.play(watches, List.of(last));
       watches.forEach(watch -> punctual.addAll(gapsOf(host.conclusion(watch.name()))));
-      assertThat(comparable(answers)).containsExactlyInAnyOrderElementsOf(comparable(punctual));
+      assertThat(answers).containsExactlyInAnyOrderElementsOf(punctual);
       requireNamedDoubts();
-    }
-
-    /** Which doubtful choices a count tries before its match depends on the order of arrival. */
-    private List<String> comparable(Set<String> all) {
-      return all.stream()
-          .map(each -> each.contains(COUNT) ? each.replace(" after " + A_DOUBT, "") : each)
-          .filter(each -> !(each.contains(COUNT) && each.endsWith(A_DOUBT)))
-          .distinct()
-          .toList();
     }
 
     private String describe(Detection found) {
@@ -203,11 +195,17 @@ class ScoutsTest {
           + (found.afterGaps().stream().anyMatch(Gap::hasADoubt) ? " after " + A_DOUBT : "");
     }
 
-    /** Which of several doubts are named depends on the order in which history comes. */
+    /** Of several doubts that may each rule a match out, a gap blames the one that is met first. */
     private List<String> gapsOf(Conclusion conclusion) {
-      return conclusion.gaps().stream()
-          .map(gap -> isOfDoubts(gap) ? A_DOUBT : gap.toString())
-          .map(gap -> conditions.get(conclusion.watch()) + " " + gap)
+      String watch = conditions.get(conclusion.watch());
+      List<Gap> gaps = conclusion.gaps();
+      Stream<String> doubtfulMatches =
+          watch.contains(COUNT) && !gaps.contains(Gap.FURTHER_DOUBTS)
+              ? gaps.stream().filter(Gap::hasADoubt).map(Gap::reason)
+              : Stream.empty();
+      return Stream.concat(
+              gaps.stream().map(gap -> isOfDoubts(gap) ? A_DOUBT : gap.toString()), doubtfulMatches)
+          .map(gap -> watch + " " + gap)
           .toList();
     }
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,8 +81,12 @@ public final class Elimination {
     return eliminate(parts, 0, true);
   }
 
-  /** Null if these very heads match. A part may lose its head. */
-  public @Nullable Obstacle judge(List<? extends Intervals> parts) {
+  /**
+   * Null if these very heads match. A part may lose its head.
+   *
+   * @param mayPassOver whether heads that can never be decided are to leave their gap
+   */
+  public @Nullable Obstacle judge(List<? extends Intervals> parts, BooleanSupplier mayPassOver) {
     starts.clear(parts.size());
     latestStartWall = HistoryFormat.NO_WALL;
     parts.forEach(this::findHead);
@@ -90,7 +95,7 @@ public final class Elimination {
         return Obstacle.ruledOut(part);
       }
     }
-    return prove(parts) ? null : Objects.requireNonNull(obstacle);
+    return prove(parts, mayPassOver) ? null : Objects.requireNonNull(obstacle);
   }
 
   /**
@@ -130,7 +135,7 @@ public final class Elimination {
         return Outcome.STARVED;
       }
       if (!changed) {
-        boolean proved = prove(parts);
+        boolean proved = prove(parts, () -> true);
         if (!changed) {
           return proved ? Outcome.MATCHED : Outcome.UNDECIDED;
         }
@@ -274,7 +279,7 @@ public final class Elimination {
   /**
    * Whether nothing unknown could undo the match. Drops a head of which that can never be shown.
    */
-  private boolean prove(List<? extends Intervals> parts) {
+  private boolean prove(List<? extends Intervals> parts, BooleanSupplier mayPassOver) {
     unseen = null;
     diedTooSoon = null;
     obstacle = null;
@@ -291,19 +296,21 @@ public final class Elimination {
       }
       List<Obstacle> found = hazard.examine(heads);
       found.stream().filter(each -> each.gap() != null).forEach(undecidable::add);
-      if (meet(found.stream().filter(each -> each.gap() == null).toList())) {
+      if (meet(found.stream().filter(each -> each.gap() == null).toList(), mayPassOver)) {
         return false;
       }
     }
-    if (obstacle == null) {
-      undecidable.forEach(each -> Objects.requireNonNull(each.gap()).run());
-      meet(undecidable);
+    if (obstacle == null && !undecidable.isEmpty()) {
+      if (mayPassOver.getAsBoolean()) {
+        undecidable.forEach(each -> Objects.requireNonNull(each.gap()).run());
+      }
+      meet(undecidable, mayPassOver);
     }
     return obstacle == null;
   }
 
   /** Drops the closed heads that no further history can save, and returns whether it had any. */
-  private boolean meet(List<Obstacle> found) {
+  private boolean meet(List<Obstacle> found, BooleanSupplier mayPassOver) {
     Set<Intervals> hopeless = new LinkedHashSet<>();
     for (Obstacle each : found) {
       Intervals head = each.head();
@@ -315,7 +322,7 @@ public final class Elimination {
       unseen = unseen == null ? each.sighting() : unseen;
       if (each.tooSoon() != Answer.LATE && !head.isOpen()) {
         hopeless.add(head);
-        if (each.isLostHistory()) {
+        if (each.isLostHistory() && mayPassOver.getAsBoolean()) {
           watch.skippedCandidate();
         }
       } else if (each.tooSoon() == Answer.YES && head.timeline().hasEnded()) {

@@ -7,7 +7,9 @@ import io.cutwatch.checker.causality.HiddenCauses;
 import io.cutwatch.checker.causality.RealTime;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.pattern.LeastBinding;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The hazard that a stamp which is missing would have put an end before a start. */
@@ -24,10 +26,14 @@ final class MissingStamps implements Hazard {
 
   @Override
   public List<Obstacle> examine(Heads heads) {
-    List<? extends Intervals> parts = heads.parts();
-    if (parts.size() == 1 || parts.stream().noneMatch(MissingStamps::isTainted)) {
+    if (heads.parts().size() == 1 || heads.parts().stream().noneMatch(MissingStamps::isTainted)) {
       return List.of();
     }
+    // The first obstacle is named, so it must not depend on which history appeared first.
+    List<? extends Intervals> parts =
+        heads.parts().stream()
+            .sorted(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME))
+            .toList();
     hidden.clear();
     parts.stream().filter(MissingStamps::isTainted).forEach(p -> hidden.addStart(p.timedStart()));
     List<Obstacle> found = new ArrayList<>();

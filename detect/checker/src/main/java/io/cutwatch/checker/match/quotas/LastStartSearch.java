@@ -22,6 +22,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +76,14 @@ final class LastStartSearch {
    * What a search and its branches have in common.
    *
    * @param toBeat if given, a match that the new one must precede
+   * @param mayPassOver whether a choice that can never be decided may leave its gap now
    */
-  record Goal(Tools tools, CandidateSources sources, Sweep.Start last, @Nullable Match toBeat) {
+  record Goal(
+      Tools tools,
+      CandidateSources sources,
+      Sweep.Start last,
+      @Nullable Match toBeat,
+      BooleanSupplier mayPassOver) {
     /** Whether the span ended before the checker's base, or began after the watch was re-armed. */
     boolean isOutOfScope(Span span) {
       return span.end <= tools.watch.origin().floor(span.timeline)
@@ -144,17 +151,10 @@ final class LastStartSearch {
   private @Nullable Match match;
   private @Nullable Timeline awaited;
   private boolean passedOver;
+  private boolean premature;
 
-  /** {@code toBeat}, if given, is a match that the new one must precede. */
-  LastStartSearch(
-      Tools tools,
-      CandidateSources candidateSources,
-      Sweep.Start last,
-      Span span,
-      @Nullable Match toBeat) {
-    this(
-        new Goal(tools, candidateSources, last, toBeat),
-        Scope.of(new Selection.Candidate(last.source().demand(), span)));
+  LastStartSearch(Goal goal, Span span) {
+    this(goal, Scope.of(new Selection.Candidate(goal.last.source().demand(), span)));
     finished = span.deadline < span.startWall || goal.isOutOfScope(span);
   }
 
@@ -204,6 +204,11 @@ final class LastStartSearch {
    */
   boolean passedOver() {
     return passedOver;
+  }
+
+  /** Whether it stopped at a choice that it may not pass over yet. */
+  boolean isPremature() {
+    return premature;
   }
 
   private void gather() {
@@ -275,7 +280,8 @@ final class LastStartSearch {
       match = branch.match;
       awaited = branch.awaited;
       passedOver |= branch.passedOver;
-      finished = match != null || awaited != null;
+      premature = branch.premature;
+      finished = match != null || awaited != null || premature;
       branch = null;
     }
   }
@@ -327,7 +333,7 @@ final class LastStartSearch {
       return;
     }
     List<TrackedIntervals> parts = candidateSources.partsOf(chosen);
-    Obstacle obstacle = tools.elimination.judge(parts);
+    Obstacle obstacle = tools.elimination.judge(parts, goal.mayPassOver);
     if (obstacle == null) {
       match = new Match(chosen, parts);
       finished = true;
@@ -335,6 +341,11 @@ final class LastStartSearch {
     }
     if (obstacle.awaited() != null && !(obstacle.head().isOpen() && candidateSources.isAllRead())) {
       awaited = obstacle.awaited();
+      finished = true;
+      return;
+    }
+    if (obstacle.tooSoon() == Answer.LOST && !goal.mayPassOver.getAsBoolean()) {
+      premature = true;
       finished = true;
       return;
     }

@@ -154,10 +154,19 @@ final class Sweep {
       pass(next);
     } else {
       searchEffort = 0;
-      lastStartSearch =
-          new LastStartSearch(
-              tools, candidateSources, next.start, candidateSources.span(0, part), best);
+      var goal =
+          new LastStartSearch.Goal(
+              tools, candidateSources, next.start, best, () -> mayPassOver(next.start.moment));
+      lastStartSearch = new LastStartSearch(goal, candidateSources.span(0, part));
     }
+  }
+
+  /**
+   * A gap waits for the other processes as a match does. Their history may show a match that comes
+   * first, and a checker that has it never gets this far.
+   */
+  private boolean mayPassOver(SweepPosition last) {
+    return !canonical || best != null || candidateSources.isKnownThrough(last.wall());
   }
 
   private void conclude(LastStartSearch done, Cursor current) {
@@ -165,20 +174,20 @@ final class Sweep {
     LastStartSearch.Match match = done.match();
     SweepPosition moment = current.start.moment;
     passedOver |= done.passedOver();
-    if (match != null || done.awaited() != null || done.passedOver()) {
+    if (match != null || done.awaited() != null || done.passedOver() || done.isPremature()) {
       retryFrom = SweepPosition.earlier(retryFrom, moment);
     }
     if (done.awaited() != null) {
       awaited = done.awaited();
       best = null;
       finished = true;
-    } else if (match == null) {
-      cover.earn(searchEffort);
-      pass(current);
-    } else if (canonical && !isSafe(match, moment)) {
+    } else if (match == null ? done.isPremature() : canonical && !isSafe(match, moment)) {
       best = null;
       finished = true;
       awaitsOthers = true;
+    } else if (match == null) {
+      cover.earn(searchEffort);
+      pass(current);
     } else {
       best = match;
       finished = !canonical;
@@ -218,7 +227,9 @@ final class Sweep {
     return awaited;
   }
 
-  /** Whether the sweep has a match, but history that is yet to arrive could show an earlier one. */
+  /**
+   * Whether it has a match or a gap, but history that is yet to arrive could show an earlier match.
+   */
   boolean awaitsOthers() {
     return awaitsOthers;
   }
