@@ -6,14 +6,17 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lays the pieces of bases out in the table, among the keys of their run's {@link DetectionTable}.
+ * Lays the pieces of bases, and {@link Evidence}, out in the table, among the keys of their run's
+ * {@link DetectionTable}.
  *
  * <pre>
  * run 'B' draft offset -> bytes
+ * run 'E' sequence 0   -> evidence
  * </pre>
  */
 final class BaseTable {
   private static final byte BY_DRAFT = 'B';
+  private static final byte BY_DETECTION = 'E';
 
   private final Table table;
 
@@ -22,22 +25,37 @@ final class BaseTable {
   }
 
   void put(long run, long draft, long offset, byte[] bytes) {
-    table.putAll(List.of(Map.entry(key(run, draft, offset), bytes)));
+    table.putAll(List.of(Map.entry(key(run, BY_DRAFT, draft, offset), bytes)));
   }
 
   byte @Nullable [] get(long run, long draft, long offset) {
-    return table.get(key(run, draft, offset));
+    return table.get(key(run, BY_DRAFT, draft, offset));
   }
 
   void delete(long run, long draft) {
-    table.deleteRange(key(run, draft, 0), key(run, draft, Long.MAX_VALUE));
+    table.deleteRange(key(run, BY_DRAFT, draft, 0), key(run, BY_DRAFT, draft, Long.MAX_VALUE));
   }
 
-  private static byte[] key(long run, long draft, long offset) {
+  /** Returns false if the detection has some already. */
+  boolean putEvidence(long run, long sequence, byte[] bytes) {
+    byte[] key = key(run, BY_DETECTION, sequence, 0);
+    boolean first = table.get(key) == null;
+    if (first) {
+      table.putAll(List.of(Map.entry(key, bytes)));
+    }
+    return first;
+  }
+
+  byte @Nullable [] evidenceFrom(long run, long sequence) {
+    return table.first(
+        key(run, BY_DETECTION, sequence, 0), key(run, BY_DETECTION, Long.MAX_VALUE, 1));
+  }
+
+  private static byte[] key(long run, byte kind, long number, long offset) {
     return ByteBuffer.allocate(3 * Long.BYTES + 1)
         .putLong(run)
-        .put(BY_DRAFT)
-        .putLong(draft)
+        .put(kind)
+        .putLong(number)
         .putLong(offset)
         .array();
   }

@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.NarrowShare.class),
   @JsonSubTypes.Type(Command.PutBasePiece.class),
   @JsonSubTypes.Type(Command.CommitBase.class),
+  @JsonSubTypes.Type(Command.KeepEvidence.class),
   @JsonSubTypes.Type(Command.Trim.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.PutMembers.class),
@@ -347,6 +348,10 @@ public sealed interface Command {
       long nowMicros,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> sources)
       implements OfRetention {}
+
+  /** Stores a detection's encoded {@link Evidence}, unless it has some. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record KeepEvidence(String run, long sequence, byte[] bytes) implements OfRetention {}
 
   /** Gives up, for good, the history before a base. Refused while a new watch may need it. */
   record Trim(String run, long base) implements OfRetention {}

@@ -183,7 +183,7 @@ public final class LedgerState implements LedgerView {
       catalog.handover.verified(word);
     } else if (command instanceof Command.OfRetention change) {
       catalog.run(change.run()).changeRetention(change, bases);
-      if (!(command instanceof Command.PutBasePiece)) {
+      if (command instanceof Command.CommitBase || command instanceof Command.Trim) {
         news.add(listener -> listener.runChanged(change.run()));
       }
     } else {
@@ -533,5 +533,17 @@ public final class LedgerState implements LedgerView {
     RunRecord record = shown().runs.get(run);
     Long draft = record == null || record.retention == null ? null : record.retention.draftOf(base);
     return record == null || draft == null ? null : bases.get(record.id, draft, offset);
+  }
+
+  @Override
+  public Optional<Evidence> evidenceFrom(String run, long sequence) {
+    RunRecord record;
+    synchronized (this) {
+      requireWholeTable();
+      record = shown().runs.get(run);
+    }
+    return Optional.ofNullable(record)
+        .map(found -> bases.evidenceFrom(found.id, Math.max(1, sequence)))
+        .map(stored -> Codec.decode(stored, Evidence.class));
   }
 }

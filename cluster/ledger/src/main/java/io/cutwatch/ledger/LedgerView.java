@@ -117,4 +117,22 @@ public interface LedgerView {
 
   /** The piece of a base that was put at this offset; null if the base is no longer kept. */
   byte @Nullable [] basePiece(String run, long base, long offset);
+
+  /** The evidence of the first detection, from this sequence number on, that has some. */
+  Optional<Evidence> evidenceFrom(String run, long sequence);
+
+  /** How many of a watch's detections have at most this sequence number. */
+  default long detectionsUpTo(String run, RunWatch watch, long sequence) {
+    long low = 0;
+    long high = Math.min(sequence, watch.detections());
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (detections(run, watch.name(), middle, 1).get(0).sequence() <= sequence) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
 }

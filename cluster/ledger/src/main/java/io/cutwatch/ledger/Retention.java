@@ -6,8 +6,9 @@ import java.util.List;
  * How much history a run keeps, and where checking can start.
  *
  * @param bases oldest first, and never empty. History before the first has been trimmed
+ * @param evidenceBytes of all the run's {@link Evidence}
  */
-public record Retention(long retainMillis, List<StoredBase> bases) {
+public record Retention(long retainMillis, List<StoredBase> bases, long evidenceBytes) {
   /** A shorter retention would leave no time to make a base. */
   public static final long MIN_MILLIS = 1_000;
 
@@ -20,8 +21,10 @@ public record Retention(long retainMillis, List<StoredBase> bases) {
    * @param number rises with each base. 0 is the start of the run, which has no bytes
    * @param madeMicros all history in the cut is older than this
    * @param lastWatchId no watch with an id up to this still needs the history in the cut
+   * @param detections how many the run had by then, which includes those that lie in the cut
    */
-  public record StoredBase(long number, long bytes, long madeMicros, long lastWatchId) {
+  public record StoredBase(
+      long number, long bytes, long madeMicros, long lastWatchId, long detections) {
     public boolean covers(RunWatch watch) {
       return watch.id() <= lastWatchId;
     }

@@ -39,6 +39,8 @@ final class RetentionRecord {
   /** The bytes of each unfinished base. If one displaced another, slow makers would never end. */
   private final Map<Long, Long> open = new TreeMap<>();
 
+  private long evidenceBytes;
+
   @JsonCreator
   private RetentionRecord(@JsonProperty("retainMillis") long retainMillis) {
     this.retainMillis = retainMillis;
@@ -54,7 +56,7 @@ final class RetentionRecord {
       throw new BadInputException("a retention is from 1 s to 100 years, not " + millis + " ms");
     }
     var record = new RetentionRecord(millis);
-    record.bases.add(new StoredBase(0, 0, start.nowMicros(), 0));
+    record.bases.add(new StoredBase(0, 0, start.nowMicros(), 0, 0));
     return record;
   }
 
@@ -64,7 +66,12 @@ final class RetentionRecord {
     if (command instanceof Command.PutBasePiece piece) {
       put(piece, run.id, table);
     } else if (command instanceof Command.CommitBase commit) {
-      commit(commit, now.watches(), run.id, table);
+      commit(commit, now, run.id, table);
+    } else if (command instanceof Command.KeepEvidence keep) {
+      require(
+          keep.sequence() > 0 && keep.sequence() <= now.detections(), "there is no such detection");
+      evidenceBytes +=
+          table.putEvidence(run.id, keep.sequence(), keep.bytes()) ? keep.bytes().length : 0;
     } else {
       long number = ((Command.Trim) command).base();
       require(!toRetention().hasLatecomer(now.watches()), "a watch was added since the last base");
@@ -87,13 +94,17 @@ final class RetentionRecord {
     open.put(piece.draft(), piece.offset() + piece.bytes().length);
   }
 
-  private void commit(
-      Command.CommitBase commit, List<RunWatch> watches, long run, BaseTable table) {
+  private void commit(Command.CommitBase commit, Run now, long run, BaseTable table) {
+    List<RunWatch> watches = now.watches();
     Retention before = toRetention();
     long bytes = open.getOrDefault(commit.draft(), 0L);
     var base =
         new StoredBase(
-            before.newest().number() + 1, bytes, commit.nowMicros(), commit.lastWatchId());
+            before.newest().number() + 1,
+            bytes,
+            commit.nowMicros(),
+            commit.lastWatchId(),
+            now.detections());
     require(bytes > 0, OVERTAKEN);
     require(
         before.startFor(watches).number() == commit.parent()
@@ -134,6 +145,6 @@ final class RetentionRecord {
   }
 
   Retention toRetention() {
-    return new Retention(retainMillis, List.copyOf(bases));
+    return new Retention(retainMillis, List.copyOf(bases), evidenceBytes);
   }
 }

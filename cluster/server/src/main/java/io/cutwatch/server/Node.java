@@ -137,10 +137,16 @@ public final class Node implements AutoCloseable {
             saved,
             MemoryAccount.ofNode());
     host = resources.add(new CheckerHost(checkers, context, standby::jobs, standby::isFirst));
+    var changes = new LedgerChanges();
+    ledger.addListener(changes);
+    var departures = new Departures(this::remove);
+    var debugger =
+        new LocalDebugger(
+            new LocalDebugger.Parts(ledger, changes, peers, departures::await), UUID::randomUUID);
     retainer =
         resources.add(
             new Retainer(
-                new Retainer.Parts(ledger, store, peers, plans, scheduler, background),
+                new Retainer.Parts(ledger, store, peers, plans, scheduler, background, debugger),
                 data.baseAges()));
     var recorder = resources.add(new LengthRecorder(self.toString(), ledger, store.account()));
     var verifier = resources.add(new CopyVerifier(self.toString(), ledger, store.account()));
@@ -152,12 +158,6 @@ public final class Node implements AutoCloseable {
             scheduler.wakerOf("lengths", recorder),
             scheduler.wakerOf("verifier", verifier),
             scheduler.wakerOf("absences", absences));
-    var changes = new LedgerChanges();
-    ledger.addListener(changes);
-    var departures = new Departures(this::remove);
-    var debugger =
-        new LocalDebugger(
-            new LocalDebugger.Parts(ledger, changes, peers, departures::await), UUID::randomUUID);
     serveHttp(debugger, local);
     resources.add(changes);
     resources.add(departures);

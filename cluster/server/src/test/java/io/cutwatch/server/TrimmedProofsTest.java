@@ -3,8 +3,8 @@ package io.cutwatch.server;
 import static io.cutwatch.node.Patience.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.cutwatch.api.Explanation;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.model.CutEntry;
@@ -31,6 +31,7 @@ class TrimmedProofsTest {
   private Probe b;
   private long rounds;
   private CutEntry beforeTrim;
+  private Explanation explainedAtOnce;
   private CutEntry afterTrim;
   private CutEntry ofLateWatch;
   private CutEntry ofLateWatchOfTwoTerms;
@@ -51,6 +52,7 @@ class TrimmedProofsTest {
     a.accept(b.stamp());
     a.flag("second").set(true);
     beforeTrim = overlap("first");
+    explainedAtOnce = cluster.client.explainDetection(RUN, 1, List.of());
     takeTurnsPastATrim();
     b.flag("second").set(true);
     afterTrim = awaitIntervalOfA("second");
@@ -98,12 +100,11 @@ class TrimmedProofsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the history around a detection is trimmed like any other",
-      withExceptions = AssertionError.class)
   void anOldDetectionCanBeExplained() {
-    assertThatCode(() -> cluster.client.explainDetection(RUN, 1, List.of()))
-        .doesNotThrowAnyException();
+    Explanation kept = cluster.client.explainDetection(RUN, 1, List.of());
+
+    assertThat(kept.keptMicros()).isNotNull();
+    assertThat(kept.excerpt().heard()).isNotEmpty().isEqualTo(explainedAtOnce.excerpt().heard());
   }
 
   private static WatchSpec watch(String flag) {

@@ -11,6 +11,7 @@ import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Prelude;
+import io.cutwatch.api.Recheck;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
@@ -19,11 +20,13 @@ import io.cutwatch.api.StoredHistory;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.report.TextReport;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
@@ -93,8 +96,7 @@ class TrimmingTest {
     cluster.start(2, NodeConfig.Start.RESTART);
     app.runUntil("all are back", this::isHealthy);
 
-    assertThatThrownBy(() -> client.explainDetection("faults", 1, List.of()))
-        .hasMessageContaining("has been trimmed");
+    assertThatEvidenceStandsIn("faults", 1);
     Prelude prelude = client.preludes("faults").get(0);
     assertThatThrownBy(
             () -> client.readHistory("faults", HistoryIds.parse(prelude.history()), 0, 1))
@@ -386,6 +388,38 @@ class TrimmingTest {
     assertThat(app.finish().watches())
         .extracting(WatchReport::verdict)
         .containsExactly(DETECTED, NEVER_HELD);
+  }
+
+  @Test
+  void aDetectionIsExplainedAndVerifiedAfterItsTrimWhicheverNodeIsDown() {
+    var app = new App("evidence", Duration.ofSeconds(1));
+    for (int node = 0; node < 3; node++) {
+      app.round();
+      app.clash(node);
+      cluster.stop(node);
+      app.runPastATrim();
+      assertThatEvidenceStandsIn("evidence", node + 1);
+      cluster.start(node, NodeConfig.Start.RESTART);
+      app.runUntil("it is back", this::isHealthy);
+    }
+    app.finish();
+
+    assertThat(client.rechecks("evidence", 0))
+        .extracting(Recheck::sequence)
+        .containsExactly(1L, 2L, 3L);
+    assertThat(TextReport.of(client.explainDetection("evidence", 1, List.of("a"))))
+        .contains("b -> c -> a", "This is what was known at");
+    assertThatThrownBy(() -> client.explainDetection("evidence", 1, List.of("c")))
+        .hasMessageContaining("the cut of detection 1 has no");
+  }
+
+  private void assertThatEvidenceStandsIn(String run, long sequence) {
+    Explanation explanation = client.explainDetection(run, sequence, List.of());
+    assertThat(explanation.keptMicros()).isNotNull();
+    assertThat(explanation.excerpt().heard()).hasSize(2).allMatch(Excerpt.News::exact);
+    assertThat(client.rechecks(run, sequence - 1).get(0))
+        .returns(sequence, Recheck::sequence)
+        .returns("verified", Recheck::outcome);
   }
 
   private boolean isHealthy() {

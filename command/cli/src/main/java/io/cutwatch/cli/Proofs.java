@@ -2,17 +2,21 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Prelude;
+import io.cutwatch.api.Recheck;
 import io.cutwatch.api.Reported;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.report.Units;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
 import io.cutwatch.watch.Names;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -27,6 +31,9 @@ final class Proofs {
   private final String run;
   private final Map<String, String> conditions = new HashMap<>();
   private final Map<String, Long> firstSequences = new HashMap<>();
+
+  private final Map<Long, Recheck> rechecks = new HashMap<>();
+  private long rechecksThrough;
 
   Proofs(Debugger debugger, String run) {
     this.debugger = debugger;
@@ -49,8 +56,38 @@ final class Proofs {
             .filter(this::hasWatch)
             .map(found -> new Verifier.Claim(watchOf(found), found.detection()))
             .toList();
-    Iterator<Verification> results = derive(verifier -> verifier.verify(claims)).iterator();
-    return detections.stream().map(found -> hasWatch(found) ? results.next() : REMOVED).toList();
+    Iterator<Verification> results =
+        claims.isEmpty()
+            ? Collections.emptyIterator()
+            : derive(verifier -> verifier.verify(claims)).iterator();
+    return detections.stream()
+        .map(found -> orKept(found, hasWatch(found) ? results.next() : REMOVED))
+        .toList();
+  }
+
+  /**
+   * For want of history, what a node found before it trimmed that. Call it in order of sequence.
+   */
+  private Verification orKept(Reported found, Verification now) {
+    if (now.outcome() != Verification.Outcome.UNPROVEN) {
+      return now;
+    }
+    if (found.sequence() > rechecksThrough) {
+      rechecks.clear();
+      debugger
+          .rechecks(run, found.sequence() - 1)
+          .forEach(each -> rechecks.put(each.sequence(), each));
+      rechecksThrough = rechecks.isEmpty() ? Long.MAX_VALUE : Collections.max(rechecks.keySet());
+    }
+    Recheck kept = rechecks.get(found.sequence());
+    return kept == null
+        ? now
+        : new Verification(
+            Verification.Outcome.valueOf(kept.outcome().toUpperCase(Locale.ROOT)),
+            "rechecked by a node at "
+                + Units.time(kept.micros())
+                + ", before its history was trimmed: "
+                + kept.reason());
   }
 
   /** False if its watch was removed, even if another now has that name. */

@@ -179,6 +179,12 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public List<Recheck> rechecks(String run, long afterSequence) {
+    return List.of(
+        get(Recheck[].class, target("/api/rechecks", "run", run, "after", afterSequence)));
+  }
+
+  @Override
   public void forgetHost(String host) {
     change("DELETE", "/api/hosts", null, "host", host);
   }

@@ -121,6 +121,9 @@ public interface Debugger extends AutoCloseable {
   /** What stands for the start of each history that has been trimmed. Mostly there is none. */
   List<Prelude> preludes(String run);
 
+  /** A page of those for the detections after {@code afterSequence}. An empty page is the last. */
+  List<Recheck> rechecks(String run, long afterSequence);
+
   /**
    * Leaves a host whose shipper is away out of the runs that start from now on. It is a host again
    * once its shipper returns. Runs that have started still wait for it.

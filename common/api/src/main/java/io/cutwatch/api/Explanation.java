@@ -11,18 +11,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param detection with the ends that have become known since it was reported
  * @param trimmedMicros if history has been trimmed, the wall time up to which it has
+ * @param keptMicros if the detection's own history has been trimmed since, when this was worked out
  */
 public record Explanation(
     @Nullable Reported detection,
     @Nullable WatchReport watch,
     List<Insight.PartCount> parts,
     @Nullable Excerpt excerpt,
-    @Nullable Long trimmedMicros) {
+    @Nullable Long trimmedMicros,
+    @Nullable Long keptMicros) {
   public Explanation(
       @Nullable Reported detection,
       @Nullable WatchReport watch,
       List<Insight.PartCount> parts,
       @Nullable Excerpt excerpt) {
-    this(detection, watch, parts, excerpt, null);
+    this(detection, watch, parts, excerpt, null, null);
   }
 }

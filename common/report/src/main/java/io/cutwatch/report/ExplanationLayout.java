@@ -34,6 +34,13 @@ final class ExplanationLayout {
 
   void explanation(Explanation explanation) {
     body(explanation);
+    Long kept = explanation.keptMicros();
+    if (kept != null) {
+      page.sentence(
+          "This is what was known at "
+              + Units.time(kept)
+              + ", when the detection's history was trimmed.");
+    }
     Long trimmed = explanation.trimmedMicros();
     if (trimmed != null) {
       page.sentence(

@@ -74,15 +74,7 @@ public final class FinalOverlaps {
     if (stored == null) {
       // Asked first, so that it holds for the lengths that follow.
       whole = debugger.report(run, 0).settled();
-      StoredRun all = StoredRun.of(debugger, run);
-      stored =
-          new StoredRun(
-              all.roster(),
-              all.finished(),
-              all.lengths(),
-              this::read,
-              all.preludes(),
-              all.clocks());
+      stored = StoredRun.of(debugger, run).readingFrom(this::read);
     }
     return stored;
   }

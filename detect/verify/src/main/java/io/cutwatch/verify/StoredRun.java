@@ -62,6 +62,11 @@ public record StoredRun(
         info.clocks());
   }
 
+  /** The same run, with another way to its bytes. */
+  public StoredRun readingFrom(Reader other) {
+    return new StoredRun(roster, finished, lengths, other, preludes, clocks);
+  }
+
   long trimmedEvents(long history) {
     Prelude prelude = preludes.get(history);
     return prelude == null ? 0 : prelude.trimmedEvents();

@@ -9,9 +9,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
-import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.peers.Job;
@@ -200,13 +198,11 @@ final class CheckSession {
   /** Throws {@link BadInputException} if one of the detection's intervals has been trimmed. */
   Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {
     Base oldest = checker.bases().oldest();
-    for (CutEntry entry : detection.cut()) {
-      if (entry.until() <= oldest.cutoff(HistoryIds.parse(entry.history())).position()) {
-        throw new BadInputException(
-            "the history of that detection has been trimmed, up to "
-                + Instant.EPOCH.plus(oldest.latestWall(), ChronoUnit.MICROS)
-                + "; its report still has its intervals and clocks");
-      }
+    if (oldest.hasAnIntervalOf(detection)) {
+      throw new BadInputException(
+          "the history of that detection has been trimmed, up to "
+              + Instant.EPOCH.plus(oldest.latestWall(), ChronoUnit.MICROS)
+              + ", and no explanation was kept, as in a flood; its report still has its intervals and clocks");
     }
     return checker.explain(detection, condition, detailed);
   }

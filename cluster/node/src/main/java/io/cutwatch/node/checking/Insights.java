@@ -14,7 +14,6 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
-import io.cutwatch.watch.Names;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -98,12 +97,7 @@ public final class Insights {
       return session -> session.explain(watch);
     }
     Detection detection = detection(question);
-    for (String process : question.processes()) {
-      if (detection.cut().stream().noneMatch(entry -> entry.process().equals(process))) {
-        throw new BadInputException(
-            "the cut of detection " + question.detection() + " has no " + Names.excerpt(process));
-      }
-    }
+    question.checkProcessesOf(detection);
     String condition = conditionOf(question, detection.watch());
     return session -> session.explain(detection, condition, question.processes());
   }

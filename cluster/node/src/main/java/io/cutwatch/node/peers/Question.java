@@ -2,6 +2,7 @@ package io.cutwatch.node.peers;
 
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.watch.Names;
 import java.time.Duration;
@@ -24,6 +25,16 @@ public record Question(String run, @Nullable String watch, long detection, List<
     }
     watch = watch == null ? null : Names.normalize(watch, "a watch's name");
     processes = processes.stream().map(name -> Names.normalize(name, "a process name")).toList();
+  }
+
+  /** Refuses a process that is not in the cut. */
+  public void checkProcessesOf(Detection asked) {
+    for (String process : processes) {
+      if (asked.cut().stream().noneMatch(entry -> entry.process().equals(process))) {
+        throw new BadInputException(
+            "the cut of detection " + detection + " has no " + Names.excerpt(process));
+      }
+    }
   }
 
   String target(String path, Job job) {

@@ -6,6 +6,7 @@ import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Headline;
 import io.cutwatch.api.OrderedDelivery;
 import io.cutwatch.api.Prelude;
+import io.cutwatch.api.Recheck;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
@@ -48,6 +49,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ public class LocalDebugger implements Debugger {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(5);
   private static final Duration WAIT_SLICE = Duration.ofMillis(500);
   public static final int STREAM_PAGE = 500;
+  private static final int RECHECKS_PAGE = 200;
 
   /** A node reads this much history well within the time that a client waits for a report. */
   private static final int OVERLAPS_MEBIBYTES = 128;
@@ -296,8 +299,8 @@ public class LocalDebugger implements Debugger {
 
   public Explanation explain(Question question) {
     Run run = caughtUp().run(question.run());
-    Explanation explanation = new Explanations(ledger.view(), peers, reports).of(run, question);
-    return trimmings(run.name()).mention(explanation);
+    return trimmings(run.name())
+        .explain(question, () -> new Explanations(ledger.view(), peers, reports).of(run, question));
   }
 
   /** The detections of a run or of one watch, after the first so many. */
@@ -361,6 +364,21 @@ public class LocalDebugger implements Debugger {
   public List<Prelude> preludes(String run) {
     caughtUp();
     return trimmings(run).preludes();
+  }
+
+  @Override
+  public List<Recheck> rechecks(String run, long afterSequence) {
+    Inputs.checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE - 1);
+    LedgerView view = caughtUp();
+    String name = view.run(run).name();
+    return Stream.iterate(
+            view.evidenceFrom(name, afterSequence + 1),
+            Optional::isPresent,
+            last -> view.evidenceFrom(name, last.orElseThrow().sequence() + 1))
+        .limit(RECHECKS_PAGE)
+        .map(Optional::orElseThrow)
+        .map(kept -> new Recheck(kept.sequence(), kept.keptMicros(), kept.outcome(), kept.reason()))
+        .toList();
   }
 
   private Trimmings trimmings(String run) {

@@ -143,7 +143,11 @@ final class Reports {
   List<RecordedDetection> page(String run, @Nullable String watch, long afterSequence, int limit) {
     return watch == null
         ? ledger.detections(run, afterSequence, limit)
-        : ledger.detections(run, watch, countUpTo(run, watch, afterSequence), limit);
+        : ledger.detections(
+            run,
+            watch,
+            ledger.detectionsUpTo(run, ledger.run(run).watch(watch), afterSequence),
+            limit);
   }
 
   List<Headline> headlines(String run, @Nullable String watch, long skip, int limit) {
@@ -152,21 +156,6 @@ final class Reports {
             ? ledger.detections(run, skip, limit)
             : ledger.detections(run, watch, skip, limit);
     return page.stream().map(Reports::reported).map(Headline::of).toList();
-  }
-
-  /** How many of a watch's detections have at most this sequence number. */
-  private long countUpTo(String run, String watch, long sequence) {
-    long low = 0;
-    long high = Math.min(sequence, ledger.run(run).watch(watch).detections());
-    while (low < high) {
-      long middle = (low + high) >>> 1;
-      if (ledger.detections(run, watch, middle, 1).get(0).sequence() <= sequence) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 
   static List<Reported> reported(List<RecordedDetection> page) {

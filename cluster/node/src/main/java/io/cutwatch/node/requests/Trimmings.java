@@ -2,6 +2,7 @@ package io.cutwatch.node.requests;
 
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Prelude;
+import io.cutwatch.api.Reported;
 import io.cutwatch.api.Status;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.Cutoff;
@@ -11,12 +12,16 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.UnavailableException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class Trimmings {
   private static final int MAX_HOLDS = 8;
 
+  private final LedgerView ledger;
   private final Run run;
   private final Base base;
 
   Trimmings(LedgerView ledger, Run run) {
+    this.ledger = ledger;
     this.run = run;
     base = Bases.oldest(ledger, run.name());
   }
@@ -55,9 +62,37 @@ final class Trimmings {
     }
   }
 
-  Explanation mention(Explanation plain) {
+  /** From the history while that is kept, and then from the detection's evidence. */
+  Explanation explain(Question question, Supplier<Explanation> fromHistory) {
+    Optional<Explanation> kept = fromEvidence(question, base::hasAnIntervalOf);
+    try {
+      return kept.orElseGet(() -> mention(fromHistory.get()));
+    } catch (BadInputException perhapsTrimmedMeanwhile) {
+      return fromEvidence(question, any -> true).orElseThrow(() -> perhapsTrimmedMeanwhile);
+    }
+  }
+
+  private Optional<Explanation> fromEvidence(Question question, Predicate<Detection> wanted) {
+    return ledger
+        .evidenceFrom(run.name(), question.detection())
+        .filter(kept -> question.watch() == null && kept.sequence() == question.detection())
+        .filter(kept -> wanted.test(kept.latest()))
+        .map(
+            kept -> {
+              question.checkProcessesOf(kept.latest());
+              return new Explanation(
+                  new Reported(kept.sequence(), kept.latest()),
+                  null,
+                  List.of(),
+                  kept.excerpt(),
+                  kept.trimmedMicros(),
+                  kept.keptMicros());
+            });
+  }
+
+  private Explanation mention(Explanation plain) {
     return new Explanation(
-        plain.detection(), plain.watch(), plain.parts(), plain.excerpt(), trimmedMicros());
+        plain.detection(), plain.watch(), plain.parts(), plain.excerpt(), trimmedMicros(), null);
   }
 
   /** Null if the run has no retention. */

@@ -76,11 +76,11 @@ final class BaseAges {
   /** One that has just been reviewed, with each base dated by when this node first saw it. */
   Retention bySteadyClock(Retention retention) {
     List<StoredBase> dated = retention.bases().stream().map(this::redated).toList();
-    return new Retention(retention.retainMillis(), dated);
+    return new Retention(retention.retainMillis(), dated, retention.evidenceBytes());
   }
 
   private StoredBase redated(StoredBase base) {
     long seen = Objects.requireNonNull(firstSeen.get(base.madeMicros()));
-    return new StoredBase(base.number(), base.bytes(), seen, base.lastWatchId());
+    return new StoredBase(base.number(), base.bytes(), seen, base.lastWatchId(), base.detections());
   }
 }

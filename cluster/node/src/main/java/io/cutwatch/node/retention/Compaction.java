@@ -15,7 +15,6 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
-import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
@@ -46,7 +45,7 @@ final class Compaction {
   private final Ledger ledger;
   private final Peers peers;
   private final Plans plans;
-  private final Histories store;
+  private final Retainer.Parts parts;
   private final Run run;
   private final StoredBase parent;
   private final StoredBase newest;
@@ -60,7 +59,7 @@ final class Compaction {
     ledger = parts.ledger();
     peers = parts.peers();
     plans = parts.plans();
-    store = parts.store();
+    this.parts = parts;
     this.run = run;
     wallMicros = parts.scheduler()::wallMicros;
     cutMicros = nowMicros;
@@ -204,11 +203,7 @@ final class Compaction {
     if (now == null || !now.newest().equals(newest)) {
       throw new BadInputException("another node has made the base meanwhile");
     }
-    try {
-      store.read(run.name(), history, offset, into, length);
-    } catch (UncheckedIOException notHere) {
-      System.arraycopy(peers.read(run.name(), history, offset, length), 0, into, 0, length);
-    }
+    parts.read(run.name(), history, offset, into, length);
   }
 
   /**

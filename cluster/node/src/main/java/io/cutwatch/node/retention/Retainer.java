@@ -1,5 +1,6 @@
 package io.cutwatch.node.retention;
 
+import io.cutwatch.api.Debugger;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
@@ -27,14 +28,24 @@ public final class Retainer implements Agent, AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Retainer.class.getName());
   private static final long REVIEW_NANOS = 200_000_000;
 
-  /** {@code background} makes the bases. */
+  /** {@code background} makes the bases, and takes evidence. */
   public record Parts(
       Ledger ledger,
       StoredHistories store,
       Peers peers,
       Plans plans,
       Scheduler scheduler,
-      Executor background) {}
+      Executor background,
+      Debugger debugger) {
+    /** From this node's store if it can. */
+    void read(String run, long history, long offset, byte[] into, int length) {
+      try {
+        store.read(run, history, offset, into, length);
+      } catch (UncheckedIOException notHere) {
+        System.arraycopy(peers.read(run, history, offset, length), 0, into, 0, length);
+      }
+    }
+  }
 
   private final Parts parts;
   private final BaseAges ages;

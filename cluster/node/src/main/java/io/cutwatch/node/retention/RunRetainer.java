@@ -3,6 +3,7 @@ package io.cutwatch.node.retention;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Retention;
+import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
@@ -11,6 +12,7 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.HostId;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -18,12 +20,15 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node does about one run's retention. The run's first checker acts at once, and the other
  * nodes only when it has not. The ledger refuses whichever of two comes second.
  */
 final class RunRetainer {
+  private static final System.Logger LOG = System.getLogger(RunRetainer.class.getName());
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private static final int TRIES_PER_RETENTION = 8;
@@ -33,6 +38,12 @@ final class RunRetainer {
 
   /** Bases should take no more of the ledger than 256 KB a second, if the retention allows. */
   private static final long MICROS_PER_BASE_BYTE = 4;
+
+  /** Evidence takes longer than the other nodes would wait under a short retention. */
+  private static final long EVIDENCE_WAIT_MICROS = 5_000_000;
+
+  /** A trim goes ahead after failures for so long, since it may be what frees a full disk. */
+  private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
 
   private final Retainer.Parts parts;
   private final Executor background;
@@ -46,12 +57,17 @@ final class RunRetainer {
   private volatile long notBeforeMicros = Long.MIN_VALUE;
   private volatile boolean making;
   private volatile boolean hostWasAway;
+  private volatile boolean takingEvidence;
+  private volatile @Nullable Failure evidenceFailure;
   private volatile Held held = Held.NOTHING;
 
   /** What held back a try at a base, as of this time, after the base with this number. */
   private record Held(long micros, long after, List<Needs.Hold> holds) {
     static final Held NOTHING = new Held(0, 0, List.of());
   }
+
+  /** Why evidence could not be taken for the trim after this base, and since when. */
+  private record Failure(long after, long sinceMicros, Needs.Hold hold) {}
 
   RunRetainer(Retainer.Parts parts, Executor background, Lock turn, BaseAges ages) {
     this.ages = ages;
@@ -82,7 +98,7 @@ final class RunRetainer {
       beginBase(run, retention, lead, nowMicros);
     }
     if (!latecomer) {
-      trim(run, dated, nowMicros - waitMicros);
+      trim(run, retention, dated, nowMicros, waitMicros);
     }
   }
 
@@ -94,11 +110,61 @@ final class RunRetainer {
         Math.min(retainMicros, MICROS_PER_BASE_BYTE * retention.newest().bytes()));
   }
 
-  private void trim(Run run, Retention retention, long nowMicros) {
-    long expired = retention.expiredBy(nowMicros).number();
-    if (expired > retention.oldest().number()) {
-      Threads.await(parts.ledger().submit(new Command.Trim(run.name(), expired)), PATIENCE);
+  private void trim(
+      Run run, Retention retention, Retention dated, long nowMicros, long waitMicros) {
+    StoredBase oldest = dated.oldest();
+    boolean hasDetections =
+        dated.expiredBy(nowMicros - waitMicros).detections() > oldest.detections();
+    long longer = hasDetections && waitMicros > 0 ? EVIDENCE_WAIT_MICROS : 0;
+    StoredBase expired = dated.expiredBy(nowMicros - waitMicros - longer);
+    if (takingEvidence || expired.number() <= oldest.number()) {
+      return;
     }
+    if (expired.detections() <= oldest.detections()) {
+      commitTrim(run, expired);
+      return;
+    }
+    takingEvidence = true;
+    background.execute(
+        () -> {
+          try {
+            takeEvidence(run, retention, expired, nowMicros);
+            commitTrim(run, expired);
+          } finally {
+            takingEvidence = false;
+          }
+        });
+  }
+
+  private void commitTrim(Run run, StoredBase expired) {
+    Threads.await(parts.ledger().submit(new Command.Trim(run.name(), expired.number())), PATIENCE);
+  }
+
+  private void takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros) {
+    try {
+      new EvidenceTaker(parts, run, retention).takeBefore(expired, turn);
+    } catch (RuntimeException e) {
+      Failure before = failureAfter(retention.oldest());
+      long sinceMicros = before == null ? nowMicros : before.sinceMicros();
+      // Time without a ledger does not count: a checker needs a moment once it is back.
+      evidenceFailure = null;
+      Threads.await(parts.ledger().barrier(), PATIENCE);
+      String reason = "detections cannot be explained before their history goes: " + e.getMessage();
+      evidenceFailure =
+          new Failure(
+              retention.oldest().number(),
+              sinceMicros,
+              new Needs.Hold(reason, retention.oldest().madeMicros()));
+      if (nowMicros - sinceMicros < EVIDENCE_PATIENCE_MICROS) {
+        throw e;
+      }
+      LOG.log(Level.WARNING, "Run {0} is trimmed, though {1}", run.name(), reason);
+    }
+  }
+
+  private @Nullable Failure failureAfter(StoredBase oldest) {
+    Failure latest = evidenceFailure;
+    return latest != null && latest.after() == oldest.number() ? latest : null;
   }
 
   /** Only the few nodes that check the lead job try, since each try reads the history. */
@@ -152,8 +218,15 @@ final class RunRetainer {
     return !heard.containsAll(parts.ledger().view().awaitedHosts(run.name()));
   }
 
-  /** What keeps history that is older than the last base should have been. */
   List<Needs.Hold> holds(Retention retention) {
+    return Stream.concat(
+            Stream.ofNullable(failureAfter(retention.oldest())).map(Failure::hold),
+            holdsOfBases(retention).stream())
+        .toList();
+  }
+
+  /** What keeps history that is older than the last base should have been. */
+  private List<Needs.Hold> holdsOfBases(Retention retention) {
     Held latest = held;
     long oldMicros = latest.micros() - retention.retainMillis() * 1_000 / 2;
     boolean overtaken =

@@ -46,7 +46,7 @@ class CompactionTest {
       ledger.submit(new Command.StartRun("r", null, List.of(), List.of(), 1, false, 6_000L)).join();
       Run run = ledger.view().run("r");
       Scheduler clock = answering(Scheduler.class, micros::get);
-      var parts = new Retainer.Parts(ledger, null, peers, null, clock, Runnable::run);
+      var parts = new Retainer.Parts(ledger, null, peers, null, clock, Runnable::run, null);
       var compaction = new Compaction(parts, run, run.retention(), micros.get(), true);
 
       compaction.make(new ReentrantLock());

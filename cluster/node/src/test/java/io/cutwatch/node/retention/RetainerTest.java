@@ -136,6 +136,7 @@ class RetainerTest {
     var plans = new Plans(SELF, ledger.view(), () -> List.of(SELF));
     retainer =
         new Retainer(
-            new Retainer.Parts(ledger, null, null, plans, clock, task -> {}), root.resolve("ages"));
+            new Retainer.Parts(ledger, null, null, plans, clock, task -> {}, null),
+            root.resolve("ages"));
   }
 }

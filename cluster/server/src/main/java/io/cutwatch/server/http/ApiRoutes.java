@@ -114,6 +114,7 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/shortage", query(r -> debugger.shortage(address(r))));
     routes.get("/api/timings", query(r -> debugger.timings(run(r))));
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
+    routes.get("/api/rechecks", query(r -> debugger.rechecks(run(r), number(r, "after", 0))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get("/api/processes", query(r -> debugger.processes(run(r))));
     routes.get("/api/seen-roster", query(r -> debugger.seenRoster(run(r))));

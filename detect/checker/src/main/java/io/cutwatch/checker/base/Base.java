@@ -3,7 +3,9 @@ package io.cutwatch.checker.base;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
@@ -361,5 +363,11 @@ public final class Base {
   CountsWriter nextCounts(Forgetting forgetting, Output out) {
     return new CountsWriter(
         contents.counts(), Contents.latestWall(contents.histories()), forgetting, bytes, out);
+  }
+
+  /** Whether all that the detection knows of one of its intervals is in the cut. */
+  public boolean hasAnIntervalOf(Detection detection) {
+    return detection.cut().stream()
+        .anyMatch(entry -> entry.until() <= cutoff(HistoryIds.parse(entry.history())).position());
   }
 }

@@ -80,6 +80,7 @@ public final class LongRun implements Findings {
     this.freshKeys = freshKeys;
     this.memoryBytes = memoryBytes;
     recording = Recording.read(recorded);
+    Map<String, Long> standIns = new HashMap<>();
     for (int next = 0; next < recording.processes(); next++) {
       int place = next;
       long id = recording.histories().get(place).id();
@@ -88,7 +89,7 @@ public final class LongRun implements Findings {
           recording.lengths().stream()
               .mapToInt(all -> place < all.length ? all[place] : 0)
               .toArray();
-      histories.put(id, new LoopedHistory(id, bytes, lengths, freshKeys));
+      histories.put(id, new LoopedHistory(id, bytes, lengths, freshKeys, standIns));
     }
     LoopedHistory.closeLaps(List.copyOf(histories.values()));
     facts = new RunFacts(1, recording.roster(), false, List.of(), List.of(), List.of());

@@ -16,19 +16,21 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;
 
 /**
  * A recorded history made endless: its declarations, and then its other records, lap after lap.
  * Records hold only differences, so a lap can repeat once it ends with all flags down, and with all
- * clocks equally far on. It needs direct stamps, keys that are numbers, and no restart.
+ * clocks equally far on. It needs direct stamps, and no restart.
  */
 final class LoopedHistory {
   /** A key that is new in each lap has this much added to it for each. */
   private static final int LAP_SHIFT = 28;
 
   private static final int KEY_BYTES = 7;
+  private static final long FIRST_STAND_IN = 1L << (LAP_SHIFT - 1);
 
   private record Up(int lowering, long flag, long key) {}
 
@@ -41,6 +43,7 @@ final class LoopedHistory {
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final IntArrayList keyPlaces = new IntArrayList();
   private final boolean freshKeys;
+  private final Map<String, Long> standIns;
   private byte[] declarations = {};
   private byte[] lap = {};
   private int[] keys = {};
@@ -48,7 +51,10 @@ final class LoopedHistory {
   private long time;
   private long elapsedMicros;
 
-  LoopedHistory(long id, byte[] recorded, int[] lengths, boolean freshKeys) {
+  /** {@code standIns}, which all histories share, gets a small number for each other key. */
+  LoopedHistory(
+      long id, byte[] recorded, int[] lengths, boolean freshKeys, Map<String, Long> standIns) {
+    this.standIns = standIns;
     this.id = id;
     this.freshKeys = freshKeys;
     shipmentEnds = new int[lengths.length];
@@ -76,7 +82,7 @@ final class LoopedHistory {
       case OPEN, PEER, FLAG -> head.write(recorded, from, record.offset() - from);
       case MARK -> markAlive(elapsed);
       case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> {
-        long key = type >= RAISE_KEY ? record.keyNumber() : 0;
+        long key = type >= RAISE_KEY ? smallKey(record) : 0;
         var flag = new Up(type >= RAISE_KEY ? LOWER_KEY : LOWER, record.argument(), key);
         up.remove(flag);
         if (type != flag.lowering) {
@@ -88,13 +94,17 @@ final class LoopedHistory {
     }
   }
 
+  private long smallKey(HistoryDecoder change) {
+    long key = change.keyNumber();
+    return key >= 0 && key < FIRST_STAND_IN
+        ? key
+        : standIns.computeIfAbsent(change.key(), text -> FIRST_STAND_IN + standIns.size());
+  }
+
   private void change(int type, long flag, long elapsed, long key) {
     number(32 * flag + 2L * type + 1);
     number(elapsed);
     if (type >= RAISE_KEY) {
-      if (key < 0 || (freshKeys && key >>> LAP_SHIFT != 0)) {
-        throw new IllegalArgumentException("only keys that are small numbers can be looped");
-      }
       if (freshKeys) {
         keyPlaces.addInt(body.size());
       }
