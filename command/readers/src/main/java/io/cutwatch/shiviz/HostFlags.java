@@ -2,7 +2,6 @@ package io.cutwatch.shiviz;
 
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Term;
-import io.cutwatch.watch.Variable;
 import io.cutwatch.watch.Watch;
 import java.util.Collection;
 import java.util.HashSet;
@@ -129,7 +128,7 @@ final class HostFlags {
 
   private static boolean settles(CompiledFlag.Effect effect, Term term) {
     return effect.lowersTheRest()
-        || (!(term.key() instanceof Variable)
+        || (term.keyVariables().isEmpty()
             && (effect.raised().stream().anyMatch(term::isAbout)
                 || effect.lowered().stream().anyMatch(term::isAbout)));
   }

@@ -37,6 +37,16 @@ public record Gap(
     return new Gap(process, OF_A_DOUBT + match, true, history, micros, micros);
   }
 
+  static final String OF_A_KEY = "an order needs a whole number of 64 bits in ";
+
+  /** Stands for such keys beyond those that gaps name. */
+  public static final Gap FURTHER_KEYS = ofKey(WHOLE_RUN, "further keys", null);
+
+  /** The process raised a flag whose key a watch cannot compare. */
+  public static Gap ofKey(String process, String flag, @Nullable Long micros) {
+    return new Gap(process, OF_A_KEY + flag, true, null, micros, micros);
+  }
+
   private static final String CLOCKS = "a match depends on the hosts' clocks";
 
   public static Gap late(String process, String reason) {

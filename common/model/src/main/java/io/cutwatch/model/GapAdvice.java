@@ -90,6 +90,10 @@ final class GapAdvice {
                   + " opened its probe after the finish."
                   + FOR_GOOD),
           rule(
+              Gap.OF_A_KEY + ".*",
+              "Give that part of the key as decimal digits, or leave such keys out of the watch, as"
+                  + " with `$x != none`, and add the watch again."),
+          rule(
               "it died unseen.*",
               "Keep a shipper running beside each process, so that it sees the time of death."
                   + " It looks ten times a second, so no verdict can turn on a finer time."

@@ -23,6 +23,11 @@ public record Condition(
 
   /** {@code $left < $right + constant} and the like, on keys that are whole numbers. */
   public record Order(Variable left, Relation relation, @Nullable Variable right, long constant) {
+    /** With no variable on the right, its value is 0. */
+    public boolean holds(long leftValue, long rightValue) {
+      return relation.holds(leftValue, rightValue, constant);
+    }
+
     public List<Variable> variables() {
       return right == null ? List.of(left) : List.of(left, right);
     }
@@ -53,6 +58,13 @@ public record Condition(
     return sides().anyMatch(term -> term.process().equals(variable));
   }
 
+  /** Those after IN that limit a process, and not a key. */
+  public Stream<Glob> globsOfProcessVariables() {
+    return restrictions.stream()
+        .filter(each -> standsForProcess(each.variable))
+        .flatMap(each -> each.anyOf.stream());
+  }
+
   public boolean standsForKey(Variable variable) {
     return sides().anyMatch(term -> term.keyVariables().contains(variable));
   }
@@ -62,9 +74,10 @@ public record Condition(
     return terms.stream().flatMap(term -> term.sides().stream());
   }
 
-  /** Whether a conjunct asks more of a key than to differ from another. */
-  public boolean comparesKeys() {
-    return !orders.isEmpty()
+  /** Whether it asks more of a key than to be, or to differ from, another. */
+  public boolean looksIntoKeys() {
+    return sides().anyMatch(term -> term.key() instanceof KeyParts)
+        || !orders.isEmpty()
         || !exclusions.isEmpty()
         || restrictions.stream().anyMatch(each -> !standsForProcess(each.variable));
   }
@@ -76,7 +89,9 @@ public record Condition(
         return false;
       }
     }
-    return term.appliesTo(process);
+    return term.appliesTo(process)
+        && !(term.process() instanceof Variable variable
+            && exclusions.contains(new Exclusion(variable, process)));
   }
 
   /** The globs that limit which processes can stand for the operand. */

@@ -38,6 +38,6 @@ public record FlagName(String name, @Nullable String key) {
 
   @Override
   public String toString() {
-    return Names.spell(name) + (key == null ? "" : "[" + Names.spell(key) + "]");
+    return Names.spell(name) + (key == null ? "" : "[" + Names.spellKey(key) + "]");
   }
 }

@@ -2,14 +2,21 @@ package io.cutwatch.watch;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.AtLeast.Counted;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Refuses forms that have no meaning together, or that could not be checked in polynomial time. */
 final class FormCheck {
+  private static final int MAX_PARTS = 16;
+  private static final int MAX_LINKED_KEYS = 6;
+
   private FormCheck() {}
 
   static void check(Condition condition) {
     List<Term> terms = condition.terms();
+    checkKeys(condition);
     if (terms.stream().filter(FormCheck::counts).count() > ConditionParser.MAX_AT_LEAST) {
       throw new BadInputException(
           "the condition has more than "
@@ -33,6 +40,38 @@ final class FormCheck {
             "TWICE takes no " + condition.wallKeyword() + ", since its holds never end");
       }
     }
+  }
+
+  private static void checkKeys(Condition condition) {
+    Set<Operand> linked = new HashSet<>();
+    Set<Variable> ordered = new HashSet<>();
+    condition
+        .orders()
+        .forEach(order -> ordered.addAll(order.right() == null ? List.of() : order.variables()));
+    for (Term term : condition.sides().toList()) {
+      Operand key = term.key();
+      if (key instanceof KeyParts divided && divided.parts().size() > MAX_PARTS) {
+        throw new BadInputException(
+            "a key of " + Names.spell(term.flag()) + " has more than " + MAX_PARTS + " parts");
+      }
+      if (!term.negated()
+          && (key instanceof KeyParts || (key instanceof Variable && ordered.contains(key)))) {
+        linked.add(key);
+      }
+    }
+    if (linked.stream().map(FormCheck::variablesOf).distinct().count() > MAX_LINKED_KEYS) {
+      throw new BadInputException(
+          "the condition has more than "
+              + MAX_LINKED_KEYS
+              + " keys that have parts or are ordered, and differ in"
+              + " their variables: finding keys that fit each other is NP-complete, and each can multiply the work");
+    }
+  }
+
+  private static Set<Operand> variablesOf(Operand key) {
+    return KeyParts.partsOf(key).stream()
+        .filter(Variable.class::isInstance)
+        .collect(Collectors.toSet());
   }
 
   private static boolean counts(Term term) {

@@ -1,6 +1,7 @@
 package io.cutwatch.watch;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -11,6 +12,20 @@ import java.util.stream.Collectors;
 public record KeyParts(List<Operand> parts) implements Operand {
   public static List<String> split(String key) {
     return List.of(key.split(",", -1));
+  }
+
+  /** Any other key is its own only part. */
+  public static List<Operand> partsOf(Operand key) {
+    return key instanceof KeyParts divided ? divided.parts : List.of(key);
+  }
+
+  /** The text of a name, a variable or a key with parts, given the values of the variables. */
+  public static String textOf(Operand key, Function<Variable, String> values) {
+    return partsOf(key).stream()
+        .map(
+            part ->
+                part instanceof Variable variable ? values.apply(variable) : ((Name) part).text())
+        .collect(Collectors.joining(","));
   }
 
   /** Whether some values of its variables make it this key. */

@@ -45,6 +45,11 @@ public final class Names {
     return isBare(name) ? name : '"' + escape(name) + '"';
   }
 
+  /** As {@link #spell}, but commas between bare parts need no quotes. */
+  public static String spellKey(String key) {
+    return KeyParts.split(key).stream().allMatch(Names::isBare) ? key : spell(key);
+  }
+
   /** The start of a user's text in quotes, short enough for an error message. */
   public static String excerpt(String text) {
     if (text.codePointCount(0, text.length()) <= EXCERPT_CHARS) {

@@ -49,9 +49,7 @@ public final class RosterCheck {
         check(most.glob());
       }
     }
-    condition.restrictions().stream()
-        .filter(restriction -> condition.standsForProcess(restriction.variable()))
-        .forEach(restriction -> restriction.anyOf().forEach(this::check));
+    condition.globsOfProcessVariables().forEach(this::check);
   }
 
   /**

@@ -58,6 +58,11 @@ public record Term(
     return key instanceof Variable variable ? List.of(variable) : List.of();
   }
 
+  /** Whether its key is a name or has parts, so that it is about only some of its flag's keys. */
+  public boolean selectsKeys() {
+    return key instanceof Name || key instanceof KeyParts;
+  }
+
   /** The term, and the other gauge if it compares two. */
   public List<Term> sides() {
     Term other = comparison == null ? null : comparison.other();
@@ -83,7 +88,9 @@ public record Term(
         + (process instanceof AllBut most ? "AT MOST " + most.count() + " " : "")
         + (negated != (process instanceof AllBut) ? "NOT " : "")
         + Names.spell(flag)
-        + (key == null ? "" : "[" + key + "]")
+        + (key == null
+            ? ""
+            : "[" + (key instanceof Name name ? Names.spellKey(name.text()) : key) + "]")
         + "@"
         + process
         + (comparison == null ? "" : " " + comparison);

@@ -8,11 +8,7 @@ final class Unbuilt {
   private Unbuilt() {}
 
   static void refuse(Condition condition) {
-    refuse(condition.comparesKeys(), "a conjunct on keys, other than $x != $y,");
-
     for (Term term : condition.terms()) {
-      refuse(term.key() instanceof KeyParts, "a key with parts");
-
       refuse(term.comparison() != null, "a gauge");
 
       refuse(term.process() instanceof AllBut, "AT MOST");

@@ -7,7 +7,9 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
@@ -15,7 +17,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -91,14 +92,10 @@ final class Parts {
   }
 
   private static void checkConstraints(Condition condition, Detection detection) {
-    Set<Operand> keys =
-        condition.terms().stream()
-            .map(Term::key)
-            .filter(Objects::nonNull)
-            .collect(Collectors.toSet());
     for (Condition.Difference pair : condition.differences()) {
       // Two process variables get different entries of the cut, though those may share a name.
-      boolean onlyProcesses = !keys.contains(pair.one()) && !keys.contains(pair.other());
+      boolean onlyProcesses =
+          !condition.standsForKey(pair.one()) && !condition.standsForKey(pair.other());
       if (!onlyProcesses
           && valueOf(pair.one(), detection).equals(valueOf(pair.other(), detection))) {
         throw Objection.refuted(pair.one() + " and " + pair.other() + " are bound alike");
@@ -107,6 +104,19 @@ final class Parts {
     for (Condition.Restriction limit : condition.restrictions()) {
       if (!limit.admits(valueOf(limit.variable(), detection))) {
         throw Objection.refuted(limit.variable() + " is not in " + limit.anyOf().get(0));
+      }
+    }
+    for (Condition.Exclusion exclusion : condition.exclusions()) {
+      if (exclusion.text().equals(valueOf(exclusion.variable(), detection))) {
+        throw Objection.refuted(exclusion.variable() + " is bound to what the watch leaves out");
+      }
+    }
+    for (Condition.Order order : condition.orders()) {
+      Long left = Names.wholeNumber(valueOf(order.left(), detection));
+      Long right =
+          Names.wholeNumber(order.right() == null ? "0" : valueOf(order.right(), detection));
+      if (left == null || right == null || !order.holds(left, right)) {
+        throw Objection.refuted(order + " does not hold");
       }
     }
   }
@@ -154,9 +164,10 @@ final class Parts {
   }
 
   private static String valueOf(Operand operand, Detection detection) {
-    if (!(operand instanceof Variable variable)) {
-      return ((Name) operand).text();
-    }
+    return KeyParts.textOf(operand, variable -> boundTo(variable, detection));
+  }
+
+  private static String boundTo(Variable variable, Detection detection) {
     String value = detection.bindings().get(variable.name());
     if (value == null) {
       throw Objection.refuted(variable + " is not bound");

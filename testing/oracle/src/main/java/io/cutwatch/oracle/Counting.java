@@ -92,7 +92,7 @@ public final class Counting {
                     t.atLeast(),
                     t.negated(),
                     t.flag(),
-                    t.key() == null ? null : value.apply(t.key()),
+                    t.keyBy(value),
                     value.apply(t.process())))
         .collect(Collectors.toSet());
   }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Lists a watch's instances by trying every binding. It skips those that need an unraised flag. */
 final class Instances {
@@ -21,12 +22,21 @@ final class Instances {
   private final Map<Watch.Term, List<String>> namedProcesses = new HashMap<>();
   private final Map<String, String> binding = new HashMap<>();
   private final Map<Set<Fact>, List<Map<String, String>>> found = new LinkedHashMap<>();
+  private long triesLeft = Long.MAX_VALUE;
 
   /** Each instance's facts, with every binding that gives them. Variables lose their {@code $}. */
   static Map<Set<Fact>, List<Map<String, String>>> of(Execution execution, Watch watch) {
     Instances instances = new Instances(execution, watch);
     instances.bindFrom(0);
     return instances.found;
+  }
+
+  /** Whether so many are enough, and a few tries for each. */
+  static boolean areAtMost(int most, Execution execution, Watch watch) {
+    Instances instances = new Instances(execution, watch);
+    instances.triesLeft = 20L * most;
+    instances.bindFrom(0);
+    return instances.triesLeft > 0 && instances.found.size() <= most;
   }
 
   private Instances(Execution execution, Watch watch) {
@@ -49,6 +59,9 @@ final class Instances {
   }
 
   private void bindFrom(int next) {
+    if (triesLeft-- <= 0) {
+      return;
+    }
     Set<Fact> facts = factsSoFar();
     if (!watch.constraints().stream().allMatch(constraint -> constraint.allows(binding))
         || facts.stream()
@@ -63,7 +76,7 @@ final class Instances {
     }
     String variable = variables.get(next);
     boolean isProcess = processVariables.contains(variable);
-    for (String value : isProcess ? execution.roster() : keys) {
+    for (String value : isProcess ? execution.roster() : keysFor(variable)) {
       if (!isProcess || processVariables.stream().noneMatch(v -> value.equals(binding.get(v)))) {
         binding.put(variable, value);
         bindFrom(next + 1);
@@ -72,11 +85,26 @@ final class Instances {
     }
   }
 
+  /** For a part of a key, the values that it has in the keys that were raised. */
+  private Set<String> keysFor(String variable) {
+    for (Watch.Term term : watch.terms()) {
+      List<String> parts = term.keyParts();
+      if (!term.negated() && parts.size() > 1 && parts.contains(variable)) {
+        return keys.stream()
+            .map(key -> key.split(",", -1))
+            .filter(values -> values.length == parts.size())
+            .map(values -> values[parts.indexOf(variable)])
+            .collect(Collectors.toCollection(TreeSet::new));
+      }
+    }
+    return keys;
+  }
+
   private Set<Fact> factsSoFar() {
     Set<Fact> facts = new HashSet<>();
     for (Watch.Term term : watch.terms()) {
       if (binding.keySet().containsAll(term.variables())) {
-        FlagId flag = new FlagId(term.flag(), term.key() == null ? null : valueOf(term.key()));
+        FlagId flag = new FlagId(term.flag(), term.keyBy(this::valueOf));
         for (String process : namedProcesses.getOrDefault(term, List.of(valueOf(term.process())))) {
           facts.add(new Fact(process, flag, !term.negated()));
         }

@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 
 /** Makes scenarios. The same seed and shape always give the same one. */
 public final class Scenarios {
+  /** From this seed on, keys have parts, and watches have conjuncts on them. */
+  public static final long WITH_TOKENS = 1_000_000_000_000L;
+
   private Scenarios() {}
 
   /** Its watches have every form but AT LEAST. The last two have the less common ones. */
@@ -35,6 +38,15 @@ public final class Scenarios {
     Scenario unwatched = new Scenario(steps, List.of());
     WatchGenerator generator =
         new WatchGenerator(random, new Vocabulary(unwatched.roster(), vocabulary.keys()), steps);
+    if (seed >= WITH_TOKENS) {
+      var divided = new Scenario(new Tokens(random).addTo(steps), List.of());
+      var onTokens = new TokenWatches(random, divided);
+      return new Scenario(
+          divided.steps(),
+          IntStream.range(0, shape.watches())
+              .mapToObj(i -> onTokens.generate(() -> watches.apply(generator, i)))
+              .toList());
+    }
     return new Scenario(
         steps,
         IntStream.range(0, shape.watches()).mapToObj(i -> watches.apply(generator, i)).toList());

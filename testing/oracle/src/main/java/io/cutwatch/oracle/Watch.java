@@ -1,11 +1,13 @@
 package io.cutwatch.oracle;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,26 +29,54 @@ public record Watch(
     this(name, terms, List.of(), withinMicros, null, false, sinceMicros);
   }
 
-  /**
-   * {@code variable != other} if the other is a variable too, and else {@code variable IN other}.
-   */
-  public record Constraint(String variable, String other) {
+  /** {@code variable relation other + offset}, where the relation is IN, != or an order. */
+  public record Constraint(String variable, String relation, String other, long offset) {
+    /** With != if the other is a variable too, and else with IN. */
+    public Constraint(String variable, String other) {
+      this(variable, isVariable(other) ? "!=" : "IN", other, 0);
+    }
+
     /** True as well while one of its variables has no value. */
     public boolean allows(Map<String, String> binding) {
       String value = binding.get(variable);
-      return value == null
-          || (isVariable(other) ? !value.equals(binding.get(other)) : glob(other).test(value));
+      String others = isVariable(other) ? binding.get(other) : other;
+      if (value == null || others == null) {
+        return true;
+      }
+      if (!isOrder()) {
+        return relation.equals("IN") ? glob(other).test(value) : !value.equals(others);
+      }
+      if (!isNumber(value) || !isNumber(others)) {
+        return false;
+      }
+      int sign =
+          new BigInteger(value).compareTo(new BigInteger(others).add(BigInteger.valueOf(offset)));
+      return relation.contains(sign < 0 ? "<" : sign > 0 ? ">" : "=");
+    }
+
+    boolean isOrder() {
+      return !relation.equals("IN") && !relation.equals("!=");
+    }
+
+    private static boolean isNumber(String text) {
+      return text.matches("-?[0-9]+") && new BigInteger(text).bitLength() < Long.SIZE;
     }
 
     @Override
     public String toString() {
-      return variable + (isVariable(other) ? " != " + other : " IN " + Syntax.name(other));
+      return variable
+          + " "
+          + relation
+          + " "
+          + Term.spell(other)
+          + (offset == 0 ? "" : (offset > 0 ? " +" : " ") + offset);
     }
   }
 
   /**
    * {@code [ALL] [NOT] flag[key]@process}. A key or process that starts with {@code $} is a
-   * variable. With {@code all}, or with {@code atLeast} above 0, the process is a glob.
+   * variable, and so is such a part of a key, between commas. With {@code all}, or with {@code
+   * atLeast} above 0, the process is a glob.
    */
   public record Term(
       boolean all,
@@ -65,8 +95,23 @@ public record Watch(
       return new Term(false, negated, flag, key, other);
     }
 
+    public Term withKey(@Nullable String other) {
+      return new Term(all, atLeast, negated, flag, other, process);
+    }
+
     public List<String> variables() {
-      return Stream.of(key, process).filter(text -> text != null && isVariable(text)).toList();
+      return Stream.concat(keyParts().stream(), Stream.of(process))
+          .filter(Watch::isVariable)
+          .toList();
+    }
+
+    List<String> keyParts() {
+      return key == null ? List.of() : List.of(key.split(",", -1));
+    }
+
+    /** With each part replaced by its value. */
+    @Nullable String keyBy(Function<String, String> values) {
+      return key == null ? null : keyParts().stream().map(values).collect(Collectors.joining(","));
     }
 
     /** The processes of the roster that this term, with no variable as its process, is about. */
@@ -80,7 +125,7 @@ public record Watch(
           + (atLeast > 0 ? "AT LEAST " + atLeast + " " : "")
           + (negated ? "NOT " : "")
           + Syntax.name(flag)
-          + (key == null ? "" : "[" + spell(key) + "]")
+          + (key == null ? "" : "[" + keyBy(Term::spell) + "]")
           + "@"
           + spell(process);
     }
@@ -127,7 +172,7 @@ public record Watch(
         + (withinMicros == null ? "" : " WITHIN " + withinMicros + "us");
   }
 
-  /** Whether a run with this roster must accept the watch. */
+  /** True only if a run with this roster must accept the watch. */
   public boolean isValidFor(Collection<String> roster) {
     Set<String> bound = new HashSet<>();
     terms.stream().filter(term -> !term.negated()).forEach(term -> bound.addAll(term.variables()));
@@ -141,8 +186,10 @@ public record Watch(
       boolean valid =
           isVariable(constraint.other)
               ? bound.contains(constraint.other) && !constraint.other.equals(constraint.variable)
-              : roster.stream().anyMatch(glob(constraint.other))
-                  && terms.stream().anyMatch(term -> term.process.equals(constraint.variable));
+              : !constraint.relation.equals("IN")
+                  || (terms.stream().anyMatch(term -> term.process.equals(constraint.variable))
+                      ? roster.stream().anyMatch(glob(constraint.other))
+                      : terms.stream().anyMatch(term -> term.keyParts().size() > 1));
       if (!valid || !bound.contains(constraint.variable)) {
         return false;
       }

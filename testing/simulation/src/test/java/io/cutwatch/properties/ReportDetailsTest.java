@@ -48,7 +48,7 @@ class ReportDetailsTest {
       for (int i = 0; i < terms.size(); i++) {
         Watch.Term term = terms.get(i);
         // Every key that was never set is down, so that count has no exact value.
-        if (!(term.negated() && isVariable(term.key()))) {
+        if (!(term.negated() && hasKeyVariable(term))) {
           assertThat(counts.get(i).held())
               .as("count of %s", term)
               .isEqualTo(intervals(watch, term, scenario, judge.answer(watch.name()).execution()));
@@ -73,11 +73,12 @@ class ReportDetailsTest {
   private static long intervals(
       Watch watch, Watch.Term term, Scenario scenario, Execution execution) {
     List<FlagId> flags =
-        isVariable(term.key())
+        hasKeyVariable(term)
             ? scenario.steps().stream()
                 .filter(step -> step.op() instanceof Step.SetFlag)
                 .map(step -> ((Step.SetFlag) step.op()).flag())
                 .filter(flag -> flag.name().equals(term.flag()) && flag.key() != null)
+                .filter(flag -> fits(term.key(), flag.key()))
                 .distinct()
                 .toList()
             : List.of(new FlagId(term.flag(), term.key()));
@@ -96,6 +97,14 @@ class ReportDetailsTest {
       }
     }
     return count;
+  }
+
+  private static boolean hasKeyVariable(Watch.Term term) {
+    return term.key() != null && term.key().contains("$");
+  }
+
+  private static boolean fits(String shape, String key) {
+    return !shape.contains(",") || key.matches(shape.replaceAll("\\$.", "[^,]*"));
   }
 
   private static boolean isVariable(String operand) {

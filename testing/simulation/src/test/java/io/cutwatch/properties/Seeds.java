@@ -34,8 +34,7 @@ final class Seeds {
 
   static void check(int count, LongFunction<Scenario> generator, Property property) {
     Long only = Long.getLong("seed");
-    LongStream seeds =
-        only == null ? LongStream.range(0, count * Long.getLong("scale", 1)) : LongStream.of(only);
+    LongStream seeds = only == null ? seeds(count * Long.getLong("scale", 1)) : LongStream.of(only);
     long[] failed =
         seeds
             .parallel()
@@ -56,6 +55,12 @@ final class Seeds {
       throw new AssertionError(
           "seed " + seed + ", shrunk to " + smallest.steps().size() + " steps:\n" + shown, cause);
     }
+  }
+
+  /** So many, and a sixth as many whose scenarios have keys with parts. */
+  private static LongStream seeds(long count) {
+    return LongStream.range(0, count + count / 6)
+        .map(i -> i < count ? i : Scenarios.WITH_TOKENS + i - count);
   }
 
   private static Throwable failure(Property property, Scenario scenario, long seed) {

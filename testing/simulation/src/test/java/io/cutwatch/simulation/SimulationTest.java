@@ -2,6 +2,7 @@ package io.cutwatch.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.oracle.Scenarios;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,12 @@ class SimulationTest {
     runSeeds(Story.SILENT_HOLDERS, 200);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ANY_FAULT", "SPREADING"})
+  void watchesOnKeysWithPartsKeepThePromises(Story story) {
+    runSeeds(story, Scenarios.WITH_TOKENS, 80);
+  }
+
   @Test
   void catchesCopiesThatShareAZone() {
     assertThat(Campaign.shows(" zones", 500, Story.SILENT_HOLDERS, PlantedBug.ZONES_IGNORED))
@@ -39,7 +46,11 @@ class SimulationTest {
   }
 
   private static void runSeeds(Story story, long usually) {
-    long first = Long.getLong("simulation.first", 0);
+    runSeeds(story, 0, usually);
+  }
+
+  private static void runSeeds(Story story, long from, long usually) {
+    long first = Long.getLong("simulation.first", from);
     long seeds = Long.getLong("simulation.seeds", usually);
 
     Campaign.Outcome outcome = Campaign.run(first, seeds, story, PlantedBug.NONE);

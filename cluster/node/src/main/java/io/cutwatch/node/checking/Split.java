@@ -64,7 +64,7 @@ public final class Split {
 
   private static LongFunction<@Nullable Long> bucketById(String condition) {
     List<Term> terms = ConditionParser.parse(condition).terms();
-    if (terms.stream().anyMatch(term -> term.key() instanceof Variable)) {
+    if (terms.stream().anyMatch(term -> !term.keyVariables().isEmpty())) {
       return id -> null;
     }
     if (terms.stream().noneMatch(term -> term.process() instanceof Variable)) {

@@ -11,7 +11,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Glob;
-import io.cutwatch.watch.Name;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,14 +140,16 @@ final class DetectionSearch {
         .map(DetectionSearch::keysOf);
   }
 
+  /** A key with parts is found by any of them too. */
   private static List<Operand> keysOf(RunWatch watch) {
     return ConditionParser.parse(watch.spec().condition()).terms().stream()
         .map(Term::key)
-        .filter(Objects::nonNull)
+        .filter(key -> key != null && !(key instanceof Glob))
+        .flatMap(key -> Stream.concat(Stream.of(key), KeyParts.partsOf(key).stream()))
         .toList();
   }
 
-  private static @Nullable String value(Operand key, Map<String, String> bindings) {
-    return key instanceof Variable variable ? bindings.get(variable.name()) : ((Name) key).text();
+  private static String value(Operand key, Map<String, String> bindings) {
+    return KeyParts.textOf(key, variable -> bindings.getOrDefault(variable.name(), ""));
   }
 }

@@ -34,7 +34,7 @@ final class IntervalCounter {
   private final Collection<PartShape> allShapes;
   private final Totals totals;
   private final Map<FlagKind, List<PartShape>> shapesByFlag = new HashMap<>();
-  private final Map<FlagKind, Set<String>> up = new HashMap<>();
+  private final Map<FlagKind, RaisedKeys> up = new HashMap<>();
   private final ByKind<Flag> flags = new ByKind<>(this::flagOf);
   private boolean inGap;
   private boolean lacksKeys;
@@ -84,7 +84,7 @@ final class IntervalCounter {
     String key = replay.key();
     boolean raised = replay.raises();
     List<PartShape> shapes = changed.shapes;
-    if (shapes.isEmpty() || !(raised ? keysUp(flag).add(key) : keysUp(flag).remove(key)) || inGap) {
+    if (shapes.isEmpty() || !keysUp(flag).set(key, raised) || inGap) {
       return;
     }
     for (PartShape shape : shapes) {
@@ -159,7 +159,11 @@ final class IntervalCounter {
       keys.add(PartShape.ANY);
       for (Slot slot : shape.slots()) {
         if (slot.variable() == variable && slot.negated() == shape.isUnbound(variable)) {
-          keys.addAll(keysUp(slot.flag()));
+          RaisedKeys raised = keysUp(slot.flag());
+          keys.addAll(
+              shape.links().areAny()
+                  ? shape.links().candidates(variable, chosen(sofar, changed, changedKey), raised)
+                  : raised.all());
         }
       }
     }
@@ -168,6 +172,16 @@ final class IntervalCounter {
       bind(shape, sofar, changed, changedKey, found);
       sofar.remove(variable);
     }
+  }
+
+  private static Map<Integer, String> chosen(
+      List<String> sofar, int changed, @Nullable String changedKey) {
+    Map<Integer, String> chosen = new HashMap<>();
+    sofar.forEach(key -> chosen.put(chosen.size(), key));
+    if (changed >= 0 && changedKey != null) {
+      chosen.put(changed, changedKey);
+    }
+    return chosen;
   }
 
   /** Each binding gets what its generalisations do not account for, by inclusion and exclusion. */
@@ -190,14 +204,14 @@ final class IntervalCounter {
   private boolean holds(PartShape shape, List<String> binding) {
     for (Slot slot : shape.slots()) {
       boolean hidden = lacksKeys && slot.negated() && slot.flag().keyed();
-      if (hidden || keysUp(slot.flag()).contains(slot.keyIn(binding)) == slot.negated()) {
+      if (hidden || keysUp(slot.flag()).all().contains(slot.keyIn(binding)) == slot.negated()) {
         return false;
       }
     }
     return true;
   }
 
-  private Set<String> keysUp(FlagKind flag) {
-    return up.computeIfAbsent(flag, absent -> new HashSet<>());
+  private RaisedKeys keysUp(FlagKind flag) {
+    return up.computeIfAbsent(flag, absent -> new RaisedKeys());
   }
 }

@@ -1,9 +1,9 @@
 package io.cutwatch.checker.base;
 
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.KeyParts;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +54,14 @@ public final class IntervalNumbers {
 
   private @Nullable Bound bind(String process, Set<GroundTerm> part, Map<String, String> bindings) {
     for (PartShape shape : PartShape.of(condition, process)) {
-      if (!bindings.keySet().containsAll(shape.variables())) {
-        continue;
-      }
+      // No part has the key that a missing binding gives.
       List<String> keys =
-          shape.variables().stream().map(key -> Objects.requireNonNull(bindings.get(key))).toList();
+          shape.variables().stream()
+              .map(
+                  key ->
+                      KeyParts.textOf(
+                          key, each -> bindings.getOrDefault(each.name(), PartShape.ANY)))
+              .toList();
       if (part.equals(ground(shape, keys))) {
         return new Bound(shape, keys);
       }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * A local part whose keys may be variables. A <em>binding</em> gives a key for each variable, in
- * their order.
+ * their order. A key with parts counts as one variable.
  *
  * <p>A variable that only negated terms use has endless keys for which the part holds. Those are
  * counted together under {@link #ANY}, and a key that was ever up only has the difference.
@@ -34,14 +34,15 @@ final class PartShape {
     }
   }
 
-  private final List<String> variables = new ArrayList<>();
+  private final List<Operand> variables = new ArrayList<>();
   private final List<Slot> slots;
+  private final KeyLinks links;
   private final String text;
 
   /** A bit for each variable that only negated terms use. */
   private final long unbound;
 
-  private PartShape(List<Term> terms) {
+  private PartShape(List<Term> terms, List<Condition.Order> orders) {
     slots =
         terms.stream()
             .sorted(Comparator.comparing(Term::flag).thenComparing(Term::negated))
@@ -55,17 +56,19 @@ final class PartShape {
       spelled.text(slot.key).signed(slot.variable);
       bound |= slot.negated || slot.variable < 0 ? 0 : 1L << slot.variable;
     }
+    links = new KeyLinks(variables, orders);
+    links.spell(spelled);
     text = spelled.toString(ISO_8859_1);
     unbound = ((1L << variables.size()) - 1) & ~bound;
   }
 
   private Slot slotOf(Term term) {
     int variable = -1;
-    if (term.key() instanceof Variable key) {
-      if (!variables.contains(key.name())) {
-        variables.add(key.name());
+    if (!term.keyVariables().isEmpty()) {
+      if (!variables.contains(term.key())) {
+        variables.add(term.key());
       }
-      variable = variables.indexOf(key.name());
+      variable = variables.indexOf(term.key());
     }
     String key = term.key() instanceof Name name ? name.text() : "";
     return new Slot(term.negated(), FlagKind.of(term), key, variable);
@@ -95,7 +98,7 @@ final class PartShape {
           .forEach(part -> parts.add(Stream.concat(part.stream(), Stream.of(term)).toList()));
       parts.add(List.of(term));
     }
-    return parts.stream().map(PartShape::new).toList();
+    return parts.stream().map(part -> new PartShape(part, condition.orders())).toList();
   }
 
   /** That of a part with no variable left. */
@@ -104,7 +107,8 @@ final class PartShape {
     return new PartShape(
         part.stream()
             .map(t -> new Term(t.negated(), t.flag(), t.keyed() ? new Name(t.key()) : null, anyone))
-            .toList());
+            .toList(),
+        List.of());
   }
 
   /** Equal for shapes that differ only in the names of their variables. It is stored. */
@@ -116,7 +120,11 @@ final class PartShape {
     return slots;
   }
 
-  List<String> variables() {
+  KeyLinks links() {
+    return links;
+  }
+
+  List<Operand> variables() {
     return variables;
   }
 

@@ -6,7 +6,7 @@ import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
-import io.cutwatch.watch.Name;
+import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,26 +55,26 @@ final class PreludeMaker {
     List<Term> terms = conditions.stream().flatMap(each -> each.terms().stream()).toList();
     for (Condition condition : conditions) {
       Map<Term, long[]> own = uncounted.computeIfAbsent(condition, first -> new HashMap<>());
-      condition.terms().stream()
-          .filter(t -> t.key() instanceof Name)
-          .forEach(t -> own.put(t, new long[1]));
+      condition.terms().stream().filter(Term::selectsKeys).forEach(t -> own.put(t, new long[1]));
     }
     wanted =
         new Prelude.Wanted(
             flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), cut.silent());
   }
 
-  /** Parts follow from the terms alone, and hundreds of watches may have the same. */
+  /** Parts follow from the terms and orders alone, and hundreds of watches may have the same. */
   private static List<Condition> oneForEachListOfTerms(Stream<Condition> conditions) {
-    Set<List<Term>> seen = new HashSet<>();
-    return conditions.filter(condition -> seen.add(condition.terms())).toList();
+    Set<List<?>> seen = new HashSet<>();
+    return conditions
+        .filter(condition -> seen.add(List.of(condition.terms(), condition.orders())))
+        .toList();
   }
 
   private static Set<FlagKind> flagsOf(Stream<Term> terms) {
     return terms.map(FlagKind::of).collect(Collectors.toSet());
   }
 
-  /** For each term, if it has a literal key: how many more of its changes are now in no prelude. */
+  /** For each term, if it selects keys: how many more of its changes are now in no prelude. */
   List<Long> uncounted(Condition condition) {
     Map<Term, long[]> own = uncounted.getOrDefault(condition, Map.of());
     return condition.terms().stream().map(term -> own.getOrDefault(term, new long[1])[0]).toList();
@@ -221,7 +221,6 @@ final class PreludeMaker {
   }
 
   private static boolean comesToHold(Term term, String key, boolean raised) {
-    return term.negated() != raised
-        && !(term.key() instanceof Name name && !name.text().equals(key));
+    return term.negated() != raised && term.isAbout(new FlagName(term.flag(), key));
   }
 }

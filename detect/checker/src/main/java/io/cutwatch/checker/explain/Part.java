@@ -6,6 +6,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
@@ -54,8 +55,8 @@ record Part(List<Term> terms) {
   }
 
   private static Operand bind(Operand operand, Map<String, String> bindings) {
-    return operand instanceof Variable variable
-        ? new Name(bindings.getOrDefault(variable.name(), ""))
+    return operand instanceof Variable || operand instanceof KeyParts
+        ? new Name(KeyParts.textOf(operand, each -> bindings.getOrDefault(each.name(), "")))
         : operand;
   }
 

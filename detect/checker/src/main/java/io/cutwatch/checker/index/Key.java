@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class Key {
   private static final long[] NO_WORDS = {};
   private static final int MAX_DIGITS = 19;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+  private static final long COMMAS = 0x2c2c_2c2c_2c2c_2c2cL;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -43,12 +45,13 @@ public final class Key {
   }
 
   public static Key of(String text) {
-    long number = numberOf(text);
-    if (number >= 0) {
-      return of(number);
-    }
     byte[] utf8 = text.getBytes(UTF_8);
-    return ofWords(pack(utf8, 0, utf8.length));
+    return of(utf8, 0, utf8.length);
+  }
+
+  private static Key of(byte[] utf8, int from, int length) {
+    long number = numberOf(utf8, from, length);
+    return number >= 0 ? of(number) : ofWords(pack(utf8, from, length));
   }
 
   /** The key of the change of this flag that was just read. */
@@ -62,14 +65,47 @@ public final class Key {
   private static Key ofText(HistoryDecoder record) {
     byte[] bytes = record.keyBytes();
     int length = record.keyLength();
-    long[] words = pack(bytes, record.keyOffset(), length);
+    Key key = of(bytes, record.keyOffset(), length);
+    long[] words = key.words;
     long all = 0;
     for (int i = TEXT; i < words.length; i++) {
       all |= words[i];
     }
-    boolean maybeNumber = length > 0 && length <= MAX_DIGITS && bytes[record.keyOffset()] <= '9';
     // Bytes that are no UTF-8 must give the same key as the text that is shown for them.
-    return maybeNumber || (all & HIGH_BITS) != 0 ? of(record.text()) : ofWords(words);
+    return (all & HIGH_BITS) != 0 ? of(record.text()) : key;
+  }
+
+  /** The key that has these {@link #parts}. */
+  public static Key ofParts(Key[] parts) {
+    return of(Arrays.stream(parts).map(Key::text).collect(Collectors.joining(",")));
+  }
+
+  public int partCount() {
+    int count = 1;
+    for (int i = TEXT; i < words.length; i++) {
+      long differences = words[i] ^ COMMAS;
+      count +=
+          Long.bitCount(~(((differences & ~HIGH_BITS) + ~HIGH_BITS) | differences) & HIGH_BITS);
+    }
+    return count;
+  }
+
+  /** What its commas divide it into. */
+  public Key[] parts() {
+    Key[] parts = new Key[partCount()];
+    if (parts.length == 1) {
+      parts[0] = this;
+      return parts;
+    }
+    byte[] utf8 = paddedBytes();
+    int length = (int) words[LENGTH];
+    for (int at = 0, from = 0, count = 0; at <= length; at++) {
+      if (at == length || utf8[at] == ',') {
+        parts[count++] = of(utf8, from, at - from);
+        from = at + 1;
+      }
+    }
+    return parts;
   }
 
   /** Takes over what {@link #word} gave. */
@@ -102,14 +138,13 @@ public final class Key {
   }
 
   /** Negative unless the text is how {@link Long#toString} writes a number from 0 up. */
-  private static long numberOf(String text) {
-    int digits = text.length();
-    if (digits == 0 || digits > MAX_DIGITS || (digits > 1 && text.charAt(0) == '0')) {
+  private static long numberOf(byte[] text, int from, int digits) {
+    if (digits == 0 || digits > MAX_DIGITS || (digits > 1 && text[from] == '0')) {
       return -1;
     }
     long number = 0;
     for (int i = 0; i < digits; i++) {
-      int digit = text.charAt(i) - '0';
+      int digit = text[from + i] - '0';
       if (digit < 0 || digit > 9) {
         return -1;
       }
@@ -134,14 +169,17 @@ public final class Key {
   }
 
   public String text() {
-    if (words.length == 0) {
-      return Long.toString(number);
-    }
+    return words.length == 0
+        ? Long.toString(number)
+        : new String(paddedBytes(), 0, (int) words[LENGTH], UTF_8);
+  }
+
+  private byte[] paddedBytes() {
     byte[] padded = new byte[Long.BYTES * (words.length - TEXT)];
     for (int i = TEXT; i < words.length; i++) {
       WORD.set(padded, Long.BYTES * (i - TEXT), words[i]);
     }
-    return new String(padded, 0, (int) words[LENGTH], UTF_8);
+    return padded;
   }
 
   public long hash(long seed) {

@@ -44,6 +44,21 @@ class FreeingTest implements Findings {
         "lock[$k]@$x AND idle[$k]@$y AND $x IN a AND open@b"
       })
   void itsScratchStaysLevelAndItsNumbersGoOn(String condition) {
+    play(condition, "order-", "again");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lock[$k,$i]@a AND lock[$k,$j]@b AND $i <= $j",
+        "lock[$k,$i]@a AND lock[$j,$i]@b",
+        "lock[$k,$i]@a AND AT LEAST 1 lock[$k,$j]@b* AND $i <= $j"
+      })
+  void soTheyDoIfKeysHaveParts(String condition) {
+    play(condition, "order,", "again,0");
+  }
+
+  private void play(String condition, String prefix, String again) {
     checker.factsChanged(
         new RunFacts(1, List.of("a", "b"), false, List.of(), List.of(), List.of()));
     checker.addWatch(new WatchSpec("w", condition, null));
@@ -51,9 +66,9 @@ class FreeingTest implements Findings {
     long early = 0;
     for (int round = 0; round < 40; round++) {
       for (int key = 0; key < KEYS_PER_BASE; key++) {
-        takeTurns("order-" + (round * KEYS_PER_BASE + key));
+        takeTurns(prefix + (round * KEYS_PER_BASE + key));
       }
-      takeTurns("again");
+      takeTurns(again);
       check();
       makeBase();
       early = round < 20 ? file.bytes() : early;
@@ -62,9 +77,9 @@ class FreeingTest implements Findings {
     assertThat(found).isEmpty();
 
     b.probe().flag("open").set(true);
-    a.probe().keyedFlag("lock").set("again", true);
-    b.probe().keyedFlag("lock").set("again", true);
-    b.probe().keyedFlag("idle").set("again", true);
+    a.probe().keyedFlag("lock").set(again, true);
+    b.probe().keyedFlag("lock").set(again, true);
+    b.probe().keyedFlag("idle").set(again, true);
     finish();
     assertThat(found).hasSize(1);
     assertThat(found.get(0).cut().get(0).interval()).isEqualTo(41);

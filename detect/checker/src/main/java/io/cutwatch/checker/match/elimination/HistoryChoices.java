@@ -62,7 +62,7 @@ public final class HistoryChoices {
     if (run.facts().roster() != null) {
       unmatched.forEach(term -> addGap("the roster has no process for " + term));
       Stream.concat(
-              condition.restrictions().stream().flatMap(each -> each.anyOf().stream()),
+              condition.globsOfProcessVariables(),
               terms.stream()
                   .flatMap(
                       t ->

@@ -7,15 +7,20 @@ import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.KeyShape;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.pattern.Symmetry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Which instances of a pattern with variables are this checker's. They are shared out by the first
- * key variable if there is one, so that changes of the other keys can be passed over.
+ * key variable if there is one, so that changes of the other keys can be passed over. If keys have
+ * parts, it is the first variable that most terms have.
  */
 public final class Share {
   private final WatchContext watch;
@@ -25,15 +30,15 @@ public final class Share {
   /** The flags whose key is always that variable. */
   private final BitSet sharedOut = new BitSet();
 
+  /** Where a key with so many parts has that variable, or -1. */
+  private record Place(int index, int among) {}
+
+  /** By flag, if it is the same in all its terms. */
+  private final Int2ObjectHashMap<Place> places = new Int2ObjectHashMap<>();
+
   public Share(WatchContext watch, Pattern pattern) {
     this.watch = watch;
-    variable =
-        pattern
-            .allAtoms()
-            .mapToInt(Atom::keyVariable)
-            .filter(key -> key != NO_VARIABLE)
-            .findFirst()
-            .orElse(NO_VARIABLE);
+    variable = sharedBy(pattern);
     peers = pattern.symmetry().peersOf(Symmetry.bit(variable));
     if (variable != NO_VARIABLE) {
       pattern.allAtoms().forEach(atom -> sharedOut.set(atom.flag()));
@@ -41,7 +46,49 @@ public final class Share {
           .allAtoms()
           .filter(atom -> atom.keyVariable() != variable)
           .forEach(atom -> sharedOut.clear(atom.flag()));
+      pattern
+          .allAtoms()
+          .filter(pattern::hasFamilies)
+          .forEach(atom -> places.put(atom.flag(), placeIn(pattern, atom)));
+      pattern
+          .allAtoms()
+          .filter(atom -> !placeIn(pattern, atom).equals(places.get(atom.flag())))
+          .forEach(atom -> places.remove(atom.flag()));
     }
+  }
+
+  private static int sharedBy(Pattern pattern) {
+    Stream<Atom> keyed = pattern.allAtoms().filter(atom -> atom.keyVariable() != NO_VARIABLE);
+    if (pattern.dividedShapes().isEmpty()) {
+      return keyed.mapToInt(Atom::keyVariable).findFirst().orElse(NO_VARIABLE);
+    }
+    int[] uses = new int[pattern.variables().size()];
+    keyed
+        .map(pattern::termOf)
+        .distinct()
+        .flatMap(term -> term.keyVariables().stream())
+        .forEach(each -> uses[pattern.variables().indexOf(each.name())]++);
+    return IntStream.range(0, uses.length)
+        .reduce((a, b) -> uses[b] > uses[a] ? b : a)
+        .orElseThrow();
+  }
+
+  private Place placeIn(Pattern pattern, Atom atom) {
+    if (atom.keyVariable() >= NO_VARIABLE) {
+      return new Place(-1, 1);
+    }
+    KeyShape shape = pattern.shapeOf(atom);
+    return new Place(shape.placeOf(variable), shape.size());
+  }
+
+  /** False for a key whose part is another share's. */
+  public boolean needs(int flag, Key key) {
+    Place place = watch.assignment().shares() == 1 ? null : places.get(flag);
+    if (place == null || place.index < 0) {
+      return true;
+    }
+    Key[] parts = key.parts();
+    return parts.length == place.among && owns(parts[place.index]);
   }
 
   /** False if all the flag's changes in this bucket of keys are other shares'. */

@@ -53,6 +53,7 @@ public final class WatchContext {
   private final WallGaps wallGaps;
   private final Outages outages;
   private final DoubtGaps doubtGaps;
+  private final KeyGaps keyGaps = new KeyGaps(this);
   private final RivalGaps rivalGaps = new RivalGaps();
   private HashIndex detected;
 
@@ -119,6 +120,10 @@ public final class WatchContext {
     return wallGaps;
   }
 
+  public KeyGaps keyGaps() {
+    return keyGaps;
+  }
+
   public Outages outages() {
     return outages;
   }
@@ -138,6 +143,7 @@ public final class WatchContext {
     doubtGaps.all().forEach(gaps::add);
     rivalGaps.all().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
     gaps.addAll(outages.trimmedBlackouts());
+    gaps.addAll(keyGaps.gaps());
     if (hadOversized) {
       gaps.add(OVERSIZED);
     }
@@ -370,6 +376,7 @@ public final class WatchContext {
 
   private void saveGaps(Saver out) {
     out.put(skipped).put(hadOversized).put(mergedNamesakes);
+    keyGaps.save(out);
     wallGaps.save(out);
     doubtGaps.save(out);
     rivalGaps.save(out);
@@ -386,6 +393,7 @@ public final class WatchContext {
     hadOversized = in.nextBoolean();
     mergedNamesakes = in.nextBoolean();
 
+    keyGaps.load(in);
     wallGaps.load(in);
     doubtGaps.load(in);
     rivalGaps.load(in);

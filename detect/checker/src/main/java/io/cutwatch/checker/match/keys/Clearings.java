@@ -12,7 +12,7 @@ import org.agrona.collections.Long2LongHashMap;
  * interval that is not in a track learns of one when its key is next used, so nothing has to list
  * the keys that are held.
  */
-final class Clearings {
+public final class Clearings {
   private final RunIndex run;
 
   // Of each timeline's last one.
@@ -36,7 +36,7 @@ final class Clearings {
   }
 
   /** The time of the first after a {@link PackedPoint}, or 0. */
-  long firstAfter(long point) {
+  public long firstAfter(long point) {
     long last = count == 0 ? 0 : times.get(PackedPoint.timeline(point));
     if (last <= PackedPoint.time(point)) {
       return 0;
@@ -50,7 +50,7 @@ final class Clearings {
   }
 
   /** A wall time that is not before any of those on the point's timeline. */
-  long lastWall(long point) {
+  public long lastWall(long point) {
     return walls.get(PackedPoint.timeline(point));
   }
 

@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.keys;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Outages;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The on-disk index of a pattern with variables: who held which key, and when. */
 public final class KeyIndex {
+  /** Keeps intervals that the index has not been told of. */
+  public interface Backlog {
+    /** Must {@link #addInterval} those of this key, on this process or else on all. */
+    void enter(@Nullable Timeline process, int flag, Key key);
+  }
+
   private static final BitSet NO_FLAGS = new BitSet();
   private static final int MAX_PREFETCHED_FLAGS = 16;
 
@@ -45,6 +52,7 @@ public final class KeyIndex {
   private final Numbering numbering;
   private List<Change> prefetched = List.of();
   private int nextPrefetched;
+  private Backlog backlog = (process, flag, key) -> {};
 
   /** The flags whose holders are looked up by key. */
   private final BitSet contested = new BitSet();
@@ -320,16 +328,47 @@ public final class KeyIndex {
         && (rivalry == null || !rivalry.isOnlyWithItself() || groups.isCrowded(group));
   }
 
+  /** Whether a rise may be compared with the flag's other holders, so that none can be put off. */
+  public boolean comparesHoldersOf(int flag) {
+    return inRivalries.get(flag);
+  }
+
+  public void beforeUse(Backlog kept) {
+    backlog = kept;
+  }
+
+  private long upToDate(@Nullable Timeline process, int flag, Key key) {
+    backlog.enter(process, flag, key);
+    return groups.find(flag, key);
+  }
+
+  /** The start is a {@link PackedPoint}. An end of 0 leaves it open. */
+  public void addInterval(int flag, Key key, long start, long end, long deadline) {
+    long group = groups.find(flag, key);
+    long track =
+        tracks.findOrCreate(
+            group == NULL ? groups.create(flag, key) : group, PackedPoint.timeline(start));
+    // The rise of a flag that is up is no event.
+    if (!tracks.isUp(track) && tracks.lastTime(track) <= PackedPoint.time(start)) {
+      tracks.addInterval(track, PackedPoint.time(start), end, deadline);
+      succession.admit(track);
+    }
+  }
+
+  public Clearings clearings() {
+    return clearings;
+  }
+
   /** NULL if the process has never raised it. */
   public long track(Timeline process, int flag, String key) {
-    long group = groups.find(flag, Key.of(key));
+    long group = upToDate(process, flag, Key.of(key));
     enterInTracks(group);
     return groups.track(group, process.number());
   }
 
   /** {@code done} has timelines that hold the key, but need no visit. */
   public void forEachRival(int flag, String key, BitSet done, LongConsumer action) {
-    long group = groups.find(flag, Key.of(key));
+    long group = upToDate(null, flag, Key.of(key));
     if (!mayHaveEnoughHolders(group, flag)) {
       return;
     }

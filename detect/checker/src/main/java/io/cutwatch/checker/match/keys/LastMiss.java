@@ -4,9 +4,12 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
+import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.Pattern;
@@ -15,6 +18,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -25,6 +29,8 @@ import java.util.function.ToLongFunction;
 public final class LastMiss {
   private static final int CHANGES_BACK = 6;
   private static final int INTERVALS_PER_PART = 5;
+
+  private static final Key[] NO_PARTS = {};
 
   private final RunIndex run;
   private final Groups groups;
@@ -39,6 +45,10 @@ public final class LastMiss {
    */
   private long group = NULL;
 
+  /** In place of a group: the flag, and the parts of a key that may have none. Else empty. */
+  private int flag;
+
+  private Key[] parts = NO_PARTS;
   private int holder;
   private long holderEnd;
   private List<Literal> literals = List.of();
@@ -54,8 +64,22 @@ public final class LastMiss {
       riser = process;
       riseTime = time;
       group = missedGroup;
+      parts = NO_PARTS;
       holder = missedHolder;
       holderEnd = end;
+    }
+  }
+
+  /** The same for a key of a family. The rise and the end are {@link PackedPoint} words. */
+  public void missed(long rise, int missedFlag, Key[] missedParts, long end) {
+    if (PackedPoint.timeline(rise) != PackedPoint.timeline(end) && PackedPoint.time(rise) > 0) {
+      riser = PackedPoint.timeline(rise);
+      riseTime = PackedPoint.time(rise);
+      group = NULL;
+      flag = missedFlag;
+      parts = missedParts;
+      holder = PackedPoint.timeline(end);
+      holderEnd = PackedPoint.time(end);
     }
   }
 
@@ -71,6 +95,7 @@ public final class LastMiss {
   public void starved(Instance instance, long time) {
     riseTime = time;
     group = NULL;
+    parts = NO_PARTS;
     literals = instance.literals();
   }
 
@@ -78,11 +103,11 @@ public final class LastMiss {
   public List<KeptInterval> intervals(
       Pattern pattern, KeyIndex index, ToLongFunction<Timeline> indexedThrough) {
     List<KeptInterval> found = new ArrayList<>();
-    if (group != NULL && riseTime <= index.floor(run.numbered(riser))) {
+    boolean ofAKey = group != NULL || parts.length > 0;
+    if (ofAKey && riseTime <= index.floor(run.numbered(riser))) {
       return found;
     }
-    for (List<Literal> part :
-        Instance.partsOf(group == NULL ? literals : holderAndNewcomer(pattern))) {
+    for (List<Literal> part : Instance.partsOf(ofAKey ? holderAndNewcomer(pattern) : literals)) {
       Timeline process = part.get(0).process();
       var intervals = new TrackedIntervals(part, index, indexedThrough.applyAsLong(process));
       intervals.moveTo(
@@ -101,7 +126,10 @@ public final class LastMiss {
   }
 
   private List<Literal> holderAndNewcomer(Pattern pattern) {
-    Literal held = literal(run.numbered(holder), false, groups.flag(group), groups.key(group));
+    Literal held =
+        group == NULL
+            ? literal(run.numbered(holder), false, flag, Key.ofParts(parts).text())
+            : literal(run.numbered(holder), false, groups.flag(group), groups.key(group));
     Timeline process = run.numbered(riser);
     var event = new EventCursor(process, process.positionAt(riseTime) - 1);
     if (event.flag() != FlagNames.NONE) {
@@ -111,21 +139,24 @@ public final class LastMiss {
     return pattern
         .allAtoms()
         .filter(atom -> atom.negated() && pattern.termOf(atom).appliesTo(process.process()))
+        .filter(atom -> atom.keyVariable() >= Atom.NO_VARIABLE)
         .findFirst()
         .map(
-            atom -> List.of(held, literal(process, true, atom.flag(), keyOf(pattern.termOf(atom)))))
+            atom ->
+                List.of(
+                    held, literal(process, true, atom.flag(), keyOf(pattern.termOf(atom), held))))
         .orElse(List.of());
   }
 
-  private String keyOf(Term term) {
+  private static String keyOf(Term term, Literal held) {
     if (term.key() instanceof Name key) {
       return key.text();
     }
-    return term.key() == null ? "" : groups.key(group);
+    return term.key() == null ? "" : held.key();
   }
 
-  private Literal literal(Timeline process, boolean negated, int flag, String key) {
-    return new Literal(process, negated, flag, run.flagNames().name(flag), key);
+  private Literal literal(Timeline process, boolean negated, int number, String key) {
+    return new Literal(process, negated, number, run.flagNames().name(number), key);
   }
 
   private long shortlyBefore(KeyIndex index, Literal literal) {
@@ -136,6 +167,8 @@ public final class LastMiss {
   }
 
   void save(Saver out) {
+    out.put(flag).put(parts.length);
+    Arrays.stream(parts).forEach(part -> out.put(part.text()));
     out.put(riser).put(riseTime).put(group).put(holder).put(holderEnd).put(literals.size());
     for (Literal literal : literals) {
       out.put(literal.process().number()).put(literal.negated());
@@ -144,6 +177,9 @@ public final class LastMiss {
   }
 
   void load(Loader in) {
+    flag = in.nextInt();
+    parts = new Key[in.nextInt()];
+    Arrays.setAll(parts, place -> Key.of(in.nextText()));
     riser = in.nextInt();
     riseTime = in.nextLong();
     group = in.nextLong();

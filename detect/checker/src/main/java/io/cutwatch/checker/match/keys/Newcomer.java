@@ -82,7 +82,7 @@ public final class Newcomer {
   }
 
   /** The point is a {@link PackedPoint} word, here and in the next. */
-  boolean follows(long point) {
+  public boolean follows(long point) {
     return follows(PackedPoint.timeline(point), PackedPoint.time(point));
   }
 
@@ -122,17 +122,17 @@ public final class Newcomer {
   }
 
   /** See {@link Deadlines}. */
-  boolean isPast(long deadline) {
+  public boolean isPast(long deadline) {
     return limits.isPast(deadline, wall);
   }
 
   /** That of the life in which an interval began, at this {@link PackedPoint}. */
-  long deadlineOfLife(long rise) {
+  public long deadlineOfLife(long rise) {
     return limits.deadlineOfLife(run.numbered(PackedPoint.timeline(rise)), PackedPoint.time(rise));
   }
 
   /** Of all of a track's intervals. It is the nearest only as far as this newcomer needs. */
-  long deadlineOf(long track) {
+  public long deadlineOf(long track) {
     if (!limits.setDeadlines()) {
       return WallLimits.UNLIMITED;
     }
@@ -149,6 +149,11 @@ public final class Newcomer {
 
   int timeline() {
     return process;
+  }
+
+  /** Its start, as a {@link PackedPoint}. */
+  public long point() {
+    return PackedPoint.of(process, start);
   }
 
   public long wall() {

@@ -7,6 +7,7 @@ import io.cutwatch.model.Arming;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.List;
@@ -71,7 +72,9 @@ public record Assignment(Arming arming, int share, int shares, int part, int par
   public boolean dividesByKey() {
     List<Term> terms = ConditionParser.parse(spec().condition()).terms();
     // With two key variables, the bindings of one instance could fall into different parts.
-    return terms.stream().map(Term::key).filter(Variable.class::isInstance).distinct().count() == 1;
+    // Changes are routed by their whole keys, which say nothing of a variable within one.
+    return terms.stream().noneMatch(term -> term.key() instanceof KeyParts)
+        && terms.stream().map(Term::key).filter(Variable.class::isInstance).distinct().count() == 1;
   }
 
   public void save(Saver out) {

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param term which of the watch's terms it comes from
  * @param key empty if the flag has no key, or if the key is a variable
- * @param keyVariable the variable's number, or {@link #NO_VARIABLE}; so too {@code processVariable}
+ * @param keyVariable the variable's number, or {@link #NO_VARIABLE}; so too {@code
+ *     processVariable}. A key with parts has a number below that, and {@link Binding} treats it
+ *     like a variable
  */
 public record Atom(
     int term,

@@ -4,7 +4,10 @@ import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.KeyParts;
+import java.util.List;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,9 @@ public final class Binding {
   }
 
   public boolean bindText(int variable, String text) {
+    if (variable < NO_VARIABLE) {
+      return bindParts(pattern.partsOf(variable), KeyParts.split(text));
+    }
     if (texts[variable] != null) {
       return text.equals(texts[variable]);
     }
@@ -67,12 +73,24 @@ public final class Binding {
         return false;
       }
     }
-    if (!constraints.admits(variable, text)) {
+    if (!constraints.admits(variable, text) || !constraints.isInOrder(variable, text, texts)) {
       return false;
     }
     texts[variable] = text;
     trail[trailSize++] = variable;
     return true;
+  }
+
+  private boolean bindParts(KeyShape shape, List<String> parts) {
+    boolean fits = parts.size() == shape.size();
+    for (int place = 0; fits && place < shape.size(); place++) {
+      int variable = shape.variableAt(place);
+      fits =
+          variable == NO_VARIABLE
+              ? shape.constantAt(place).text().equals(parts.get(place))
+              : bindText(variable, parts.get(place));
+    }
+    return fits;
   }
 
   public boolean bindProcess(int variable, Timeline process) {
@@ -101,7 +119,20 @@ public final class Binding {
   }
 
   public @Nullable String text(int variable) {
-    return texts[variable];
+    return variable < NO_VARIABLE ? joined(pattern.partsOf(variable)) : texts[variable];
+  }
+
+  private @Nullable String joined(KeyShape shape) {
+    var key = new StringJoiner(",");
+    for (int place = 0; place < shape.size(); place++) {
+      int variable = shape.variableAt(place);
+      String part = variable == NO_VARIABLE ? shape.constantAt(place).text() : texts[variable];
+      if (part == null) {
+        return null;
+      }
+      key.add(part);
+    }
+    return key.toString();
   }
 
   public @Nullable Timeline process(int variable) {
@@ -109,7 +140,7 @@ public final class Binding {
   }
 
   public @Nullable String keyOf(Atom atom) {
-    return atom.keyVariable() == NO_VARIABLE ? atom.key() : texts[atom.keyVariable()];
+    return atom.keyVariable() == NO_VARIABLE ? atom.key() : text(atom.keyVariable());
   }
 
   public @Nullable Timeline processOf(Atom atom) {

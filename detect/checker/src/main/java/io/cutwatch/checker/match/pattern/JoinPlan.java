@@ -245,10 +245,10 @@ public final class JoinPlan {
 
   private int choice(Atom atom, BitSet bound) {
     if (pattern.isLoose(atom)) {
-      return isFree(atom.keyVariable(), bound) ? 3 : pattern.count(atom) > 1 ? 1 : 0;
+      return hasFreeKey(atom, bound) ? 1 + keyChoice(atom, bound) : pattern.count(atom) > 1 ? 1 : 0;
     }
     int processes = atom.flag() == Atom.EXISTS ? 4 : 1;
-    return (isFree(atom.keyVariable(), bound) ? 2 : 0)
+    return (hasFreeKey(atom, bound) ? keyChoice(atom, bound) : 0)
         + (isFree(atom.processVariable(), bound) ? processes : 0);
   }
 
@@ -256,11 +256,23 @@ public final class JoinPlan {
     return variable != NO_VARIABLE && !bound.get(variable);
   }
 
-  private static void bind(Atom atom, BitSet bound) {
-    for (int variable : new int[] {atom.keyVariable(), atom.processVariable()}) {
-      if (variable != NO_VARIABLE) {
-        bound.set(variable);
-      }
+  private boolean hasFreeKey(Atom atom, BitSet bound) {
+    return !keyVariables(atom).stream().allMatch(bound::get);
+  }
+
+  private BitSet keyVariables(Atom atom) {
+    return BitSet.valueOf(new long[] {pattern.keyVariablesOf(atom)});
+  }
+
+  /** A key with parts of which none is known waits for those that may bind some. */
+  private int keyChoice(Atom atom, BitSet bound) {
+    return atom.keyVariable() < NO_VARIABLE && !keyVariables(atom).intersects(bound) ? 4 : 2;
+  }
+
+  private void bind(Atom atom, BitSet bound) {
+    bound.or(keyVariables(atom));
+    if (atom.processVariable() != NO_VARIABLE) {
+      bound.set(atom.processVariable());
     }
   }
 }

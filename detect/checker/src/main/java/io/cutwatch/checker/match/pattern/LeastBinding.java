@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.KeyParts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -51,6 +52,9 @@ public final class LeastBinding {
       terms.addAll(spelling.of(quota));
       sortedKeys.add(quota.value().key());
     }
+    if (!pattern.dividedShapes().isEmpty()) {
+      List.copyOf(sortedKeys).forEach(key -> sortedKeys.addAll(KeyParts.split(key)));
+    }
     processes = new ArrayList<>(sortedProcesses);
     keys = new ArrayList<>(sortedKeys);
     binding = new Binding(pattern);
@@ -90,6 +94,20 @@ public final class LeastBinding {
     return search.extend(0) ? search.binding : null;
   }
 
+  /** Without this, each variable of a key would try every part before any is found wrong. */
+  private boolean mayBePart(int variable, String text) {
+    for (KeyShape shape : pattern.dividedShapes()) {
+      int place = shape.placeOf(variable);
+      if (place >= 0
+          && keys.stream()
+              .map(KeyParts::split)
+              .noneMatch(parts -> parts.size() == shape.size() && parts.get(place).equals(text))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private boolean extend(int variable) {
     if (tries++ > MAX_TRIES) {
       return false;
@@ -117,7 +135,7 @@ public final class LeastBinding {
       boolean bound =
           isProcess
               ? binding.bindProcess(variable, processes.get(i))
-              : binding.bindText(variable, keys.get(i));
+              : mayBePart(variable, keys.get(i)) && binding.bindText(variable, keys.get(i));
       if (bound && extend(variable + 1)) {
         return true;
       }

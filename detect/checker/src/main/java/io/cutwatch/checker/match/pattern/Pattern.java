@@ -9,6 +9,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
@@ -32,6 +33,8 @@ public final class Pattern {
 
   private final Condition condition;
   private final List<String> variables;
+  private final List<Operand> dividedKeys;
+  private final List<KeyShape> dividedShapes;
   private final List<Loose> loose = new ArrayList<>();
   private final List<Atom> atoms = new ArrayList<>();
   private final List<Atom> looseAtoms = new ArrayList<>();
@@ -48,11 +51,14 @@ public final class Pattern {
     List<Term> terms = condition.terms();
     variables =
         terms.stream()
-            .flatMap(term -> Stream.of(term.key(), term.process()))
+            .flatMap(term -> Stream.concat(term.keyVariables().stream(), Stream.of(term.process())))
             .filter(operand -> operand instanceof Variable)
             .map(operand -> ((Variable) operand).name())
             .distinct()
             .toList();
+    dividedKeys =
+        terms.stream().map(Term::key).filter(KeyParts.class::isInstance).distinct().toList();
+    dividedShapes = dividedKeys.stream().map(key -> new KeyShape(key, variables)).toList();
     constraints = new Constraints(condition, variables);
     symmetry = new Symmetry(condition, variables, constraints);
     for (int i = 0; i < terms.size(); i++) {
@@ -110,6 +116,9 @@ public final class Pattern {
   }
 
   private int number(@Nullable Operand operand) {
+    if (operand instanceof KeyParts) {
+      return NO_VARIABLE - 1 - dividedKeys.indexOf(operand);
+    }
     return operand instanceof Variable variable ? variables.indexOf(variable.name()) : NO_VARIABLE;
   }
 
@@ -142,9 +151,46 @@ public final class Pattern {
   }
 
   /** The watch's own variables that the atom has, as bits. */
-  long variablesOf(Atom atom) {
-    return Symmetry.bit(atom.keyVariable())
-        | (isLoose(atom) ? 0 : Symmetry.bit(atom.processVariable()));
+  public long variablesOf(Atom atom) {
+    return keyVariablesOf(atom) | processVariableOf(atom);
+  }
+
+  long keyVariablesOf(Atom atom) {
+    int key = atom.keyVariable();
+    return key < NO_VARIABLE ? partsOf(key).variables() : Symmetry.bit(key);
+  }
+
+  long processVariableOf(Atom atom) {
+    return isLoose(atom) ? 0 : Symmetry.bit(atom.processVariable());
+  }
+
+  /** Those of its keys with parts. */
+  public List<KeyShape> dividedShapes() {
+    return dividedShapes;
+  }
+
+  /** For the number of a key with parts. */
+  KeyShape partsOf(int key) {
+    return dividedShapes.get(NO_VARIABLE - 1 - key);
+  }
+
+  /** For an atom that has a key. */
+  public KeyShape shapeOf(Atom atom) {
+    int key = atom.keyVariable();
+    return key < NO_VARIABLE
+        ? partsOf(key)
+        : new KeyShape(requireNonNull(termOf(atom).key()), variables);
+  }
+
+  /** Whether a join finds the atom's keys by their parts or their order, and not one by one. */
+  public boolean hasFamilies(Atom atom) {
+    int key = atom.keyVariable();
+    return key < NO_VARIABLE || (key != NO_VARIABLE && constraints.isOrdered(key));
+  }
+
+  /** Whether some instance puts the atom's term on a process of this one's name. */
+  public boolean applies(Atom atom, Timeline process) {
+    return condition.applies(termOf(atom), process.process());
   }
 
   boolean isProcess(int variable) {

@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.pattern;
 import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
@@ -42,7 +43,7 @@ public final class Symmetry {
     this.constraints = constraints;
     terms =
         condition.terms().stream()
-            .filter(term -> term.key() instanceof Variable || term.process() instanceof Variable)
+            .filter(term -> !term.keyVariables().isEmpty() || term.process() instanceof Variable)
             .collect(Collectors.toSet());
     List<Role> roles = roles(condition);
     long taken = 0;
@@ -66,19 +67,24 @@ public final class Symmetry {
     return variable == NO_VARIABLE ? 0 : 1L << variable;
   }
 
-  /** None has a variable that is both a key and a process. */
+  /** None has a variable that is both a key and a process, or that is a part of a key. */
   private List<Role> roles(Condition condition) {
     List<Role> all =
         condition.terms().stream()
             .map(t -> new Role(number(t.process()), number(t.key())))
             .toList();
+    Set<Integer> parts =
+        condition.terms().stream()
+            .filter(term -> term.key() instanceof KeyParts)
+            .flatMap(term -> term.keyVariables().stream().map(this::number))
+            .collect(Collectors.toSet());
     return Stream.of(
             all.stream().map(role -> new Role(role.process, NO_VARIABLE)),
             all.stream().map(role -> new Role(NO_VARIABLE, role.key)),
             all.stream())
         .flatMap(Function.identity())
         .distinct()
-        .filter(role -> role.variables() != 0)
+        .filter(role -> role.variables() != 0 && !parts.contains(role.key))
         .filter(role -> role.process == NO_VARIABLE || !constraints.isKey(role.process))
         .filter(role -> role.key == NO_VARIABLE || !constraints.isProcess(role.key))
         .toList();

@@ -12,9 +12,11 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.pattern.Interests;
+import io.cutwatch.checker.match.pattern.KeyShape;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import java.util.ArrayDeque;
@@ -33,12 +35,14 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Counts how often each of a watch's terms with a literal key came to hold. The index counts only
+ * Counts how often each of a watch's terms that select keys came to hold. The index counts only
  * whole flags. So this scans what had been read when the watch began, and is told of the rest.
  */
 public final class KeyCounts {
-  /** The change that makes a term hold. */
-  private record Onset(int flag, Key key, boolean raises) {}
+  /** The change that makes a term hold. Its key is a {@link Key}, or else {@link KeyParts}. */
+  private record Onset(int flag, Object key, boolean raises) {}
+
+  private record Divided(Onset onset, KeyShape shape, Long2LongHashMap byTimeline) {}
 
   /** The events of a process that were read before these flags were followed. */
   private record Scan(Timeline process, BitSet flags, EventCursor cursor, long lastPosition) {}
@@ -51,6 +55,7 @@ public final class KeyCounts {
   /** By timeline. A late roster may leave some out. */
   private final Map<Onset, Long2LongHashMap> counts = new LinkedHashMap<>();
 
+  private final List<Divided> divided = new ArrayList<>(0);
   private final Int2ObjectHashMap<Interest> followed = new Int2ObjectHashMap<>();
   private final List<Runnable> unfollowers = new ArrayList<>();
   private final Queue<Scan> scans = new ArrayDeque<>(0);
@@ -60,7 +65,7 @@ public final class KeyCounts {
     run = shard.run();
     effort = shard.effort();
     this.condition = condition;
-    this.terms = terms.stream().filter(term -> term.key() instanceof Name).toList();
+    this.terms = terms.stream().filter(Term::selectsKeys).toList();
   }
 
   /** Returns whether the effort ran out before the counts were up to date. */
@@ -96,7 +101,7 @@ public final class KeyCounts {
                         && among.test(flagOf(term))
                         && !followed.containsKey(flagOf(term)))
             .toList();
-    fresh.forEach(term -> counts.put(onsetOf(term), new Long2LongHashMap(0)));
+    fresh.forEach(this::startCount);
     var flags = new BitSet();
     for (Interest interest : Interests.of(condition, fresh, run.flagNames())) {
       int flag = interest.flag();
@@ -107,6 +112,13 @@ public final class KeyCounts {
               .tell(interest, (timeline, key, raises) -> count(flag, timeline, key, raises)));
     }
     return flags;
+  }
+
+  private void startCount(Term term) {
+    var byTimeline = new Long2LongHashMap(0);
+    if (counts.putIfAbsent(onsetOf(term), byTimeline) == null && term.key() instanceof KeyParts) {
+      divided.add(new Divided(onsetOf(term), KeyShape.of(term), byTimeline));
+    }
   }
 
   private void planScans(BitSet flags) {
@@ -125,9 +137,15 @@ public final class KeyCounts {
   }
 
   private void count(int flag, int timeline, Key key, boolean raises) {
-    Long2LongHashMap byTimeline = counts.get(new Onset(flag, key, raises));
+    Long2LongHashMap byTimeline =
+        counts.size() == divided.size() ? null : counts.get(new Onset(flag, key, raises));
     if (byTimeline != null) {
       byTimeline.put(timeline, byTimeline.get(timeline) + 1);
+    }
+    for (Divided each : divided) {
+      if (each.onset.flag == flag && each.onset.raises == raises && each.shape.fits(key)) {
+        each.byTimeline.put(timeline, each.byTimeline.get(timeline) + 1);
+      }
     }
   }
 
@@ -137,12 +155,14 @@ public final class KeyCounts {
 
   private Onset onsetOf(Term term) {
     return new Onset(
-        flagOf(term), Key.of(((Name) requireNonNull(term.key())).text()), !term.negated());
+        flagOf(term),
+        term.key() instanceof Name name ? Key.of(name.text()) : requireNonNull(term.key()),
+        !term.negated());
   }
 
-  /** 0 for a term with no literal key. */
+  /** 0 for a term that selects no keys. */
   long of(Term term) {
-    Long2LongHashMap byTimeline = term.key() instanceof Name ? counts.get(onsetOf(term)) : null;
+    Long2LongHashMap byTimeline = term.selectsKeys() ? counts.get(onsetOf(term)) : null;
     long[] sum = {0};
     if (byTimeline != null) {
       byTimeline.forEachLong(

@@ -41,12 +41,12 @@ public final class Tally {
     long raisedTwice = 0;
     int name = run.flagNames().find(term.flag(), false);
     for (Timeline process : processes()) {
-      held += term.key() instanceof Name ? 0 : process.totalChanges(flag(), !term.negated());
+      held += term.selectsKeys() ? 0 : process.totalChanges(flag(), !term.negated());
       held += term.negated() ? process.breaks().freshStarts() : 0;
       raisedTwice += process.raisedTwice(name);
     }
     return new TermCount(
-        term.toString(), held, blind && term.key() instanceof Name, suggestion, raisedTwice);
+        term.toString(), held, blind && term.selectsKeys(), suggestion, raisedTwice);
   }
 
   /** It compares the name with every other, so it is made again only when there are more. */

@@ -21,6 +21,7 @@ import java.util.List;
  */
 final class Gate {
   private final List<Atom> atoms;
+  private final Pattern pattern;
   private final long variables;
   private final Join join;
   private final Overlaps overlaps;
@@ -30,9 +31,10 @@ final class Gate {
 
   Gate(Join.Context context, List<Atom> atoms) {
     this.atoms = atoms;
+    pattern = context.pattern();
     index = context.index();
     spare = new Binding(context.pattern());
-    variables = atoms.stream().mapToLong(Gate::variablesOf).reduce(0, (a, b) -> a | b);
+    variables = atoms.stream().mapToLong(pattern::variablesOf).reduce(0, (a, b) -> a | b);
     join = new Join(context, new JoinPlan(context.pattern(), atoms), this::note);
     overlaps =
         new Overlaps(
@@ -46,33 +48,29 @@ final class Gate {
     }
     List<Long> sets = new ArrayList<>();
     for (Atom atom : pattern.triggers()) {
-      long own = variablesOf(atom) | differingFrom(atom, pattern);
+      long own = pattern.variablesOf(atom) | comparedWith(atom, pattern);
       long joined = sets.stream().filter(set -> (set & own) != 0).reduce(own, (a, b) -> a | b);
       sets.removeIf(set -> set == own || (set & own) != 0);
       sets.add(joined);
     }
     return sets.stream()
-        .map(set -> pattern.triggers().stream().filter(a -> (variablesOf(a) & set) != 0).toList())
+        .map(
+            set ->
+                pattern.triggers().stream()
+                    .filter(a -> (pattern.variablesOf(a) & set) != 0)
+                    .toList())
         .filter(atoms -> sets.size() > 1 && atoms.size() > 1)
         .toList();
   }
 
-  private static long differingFrom(Atom atom, Pattern pattern) {
-    return BitSet.valueOf(new long[] {variablesOf(atom)}).stream()
-        .mapToLong(pattern.constraints()::different)
+  private static long comparedWith(Atom atom, Pattern pattern) {
+    return BitSet.valueOf(new long[] {pattern.variablesOf(atom)}).stream()
+        .mapToLong(pattern.constraints()::comparedWith)
         .reduce(0, (a, b) -> a | b);
   }
 
-  private static long variablesOf(Atom atom) {
-    return bit(atom.keyVariable()) | bit(atom.processVariable());
-  }
-
-  private static long bit(int variable) {
-    return variable == Atom.NO_VARIABLE ? 0 : 1L << variable;
-  }
-
   boolean has(Atom trigger) {
-    return (variablesOf(trigger) & variables) != 0;
+    return (pattern.variablesOf(trigger) & variables) != 0;
   }
 
   /** Call for each newcomer, before its {@link #join} is given it as each trigger that this has. */

@@ -8,6 +8,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.families.Families;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.Tracks;
@@ -58,6 +59,7 @@ public final class Join {
       WatchContext watch,
       Pattern pattern,
       KeyIndex index,
+      Families families,
       ToLongFunction<Timeline> indexedThrough,
       Predicate<Instance> isKnown) {}
 
@@ -205,6 +207,10 @@ public final class Join {
       Atom atom = order[at];
       String key = binding.keyOf(atom);
       effort.spend(LOOKUP_EFFORT);
+      if (key == null && pattern.hasFamilies(atom)) {
+        push(new FamilyChoice(context, binding, atom), at);
+        return;
+      }
       if (pattern.isLoose(atom)) {
         if (key == null || pattern.count(atom) > 1) {
           chooseLoose(at, key);

@@ -17,6 +17,8 @@ import io.cutwatch.checker.match.elimination.Matcher;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.families.Families;
+import io.cutwatch.checker.match.families.Screening;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.match.pattern.Atom;
@@ -63,6 +65,8 @@ public final class VariableMatcher implements Matcher {
   private final EventOrder order;
   private final ChangeQueue changes;
   private final KeyIndex index;
+  private final Families families;
+  private final Screening screening;
   private final LongConsumer fell;
   private final Decisions decider;
   private final @Nullable PooledDecisions pooled;
@@ -120,7 +124,11 @@ public final class VariableMatcher implements Matcher {
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
 
-    var context = new Join.Context(watch, pattern, index, changes::through, this::isKnown);
+    var lookups = new Lookups(pattern, plan, gated);
+    families = new Families(watch, pattern, index, lookups.all());
+    screening = new Screening(watch, index, families, share, lookups.screens(families));
+    var context =
+        new Join.Context(watch, pattern, index, families, changes::through, this::isKnown);
     outset = new Outset(watch);
     pooled = members == null ? null : new PooledDecisions(context, members, outset);
     if (pooled != null) {
@@ -213,6 +221,7 @@ public final class VariableMatcher implements Matcher {
     if (collecting) {
       decider.forgetUnfinished();
     }
+    collecting |= families.collectSome(most);
     for (Gate gate : proposer.gates()) {
       gate.collectSome(most);
     }
@@ -348,7 +357,7 @@ public final class VariableMatcher implements Matcher {
 
   private void raise(Change rise) {
     proposer.countRise(rise.flag());
-    long track = index.raise(rise);
+    long track = screening.raise(rise);
     if (index.expectsTurns(rise.flag())) {
       order.countRise(track == NULL);
     }
@@ -358,7 +367,7 @@ public final class VariableMatcher implements Matcher {
   }
 
   private void lower(Change fall) {
-    index.lower(fall, fell);
+    screening.lower(fall, fell);
     if (proposer.wantsFalls(fall.flag())) {
       index.newcomer().arrive(fall);
       proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
@@ -425,6 +434,7 @@ public final class VariableMatcher implements Matcher {
   @Override
   public void rebased() {
     index.collector().floorMoved();
+    families.floorMoved();
     proposer.gates().forEach(gate -> gate.overlaps().floorMoved());
     index.numbering().clear();
     decider.forgetUnfinished();
@@ -464,6 +474,7 @@ public final class VariableMatcher implements Matcher {
   public void save(Saver out) {
     changes.save(out.put(processesSeen));
     index.save(out);
+    families.save(out);
     decider.save(out);
     outset.save(out);
     proposer.save(out.put(splitsSeen, splitsSeen.length));
@@ -474,6 +485,7 @@ public final class VariableMatcher implements Matcher {
     processesSeen = in.nextInt();
     changes.load(in);
     index.load(in);
+    families.load(in);
     decider.load(in);
     outset.load(in, changes::through);
     splitsSeen = in.nextLongs();

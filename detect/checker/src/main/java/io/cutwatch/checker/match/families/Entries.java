@@ -1,0 +1,177 @@
+package io.cutwatch.checker.match.families;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.match.elimination.WallLimits;
+import io.cutwatch.checker.match.pattern.Lookup;
+import io.cutwatch.checker.scratch.Allocator;
+import io.cutwatch.checker.scratch.Lists;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Scratch.Arena;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * The intervals of each family, in the order in which they rose.
+ *
+ * <pre>
+ * entry:  start, end, the greatest rank so far, its copy during a collection, three words for
+ *         {@link Skips}, a value for each part that is not fixed, and a deadline if ends have one
+ * value:  the part's number, or else minus the address of its words
+ * </pre>
+ */
+final class Entries {
+  static final long OPEN = 0;
+
+  /** For an end: the interval is in its key's track, which alone knows how it goes on. */
+  static final long TRACKED = -1;
+
+  private static final int END = 1;
+  private static final int GREATEST_RANK = 2;
+  private static final int COPY = 3;
+  static final int SKIP = 4;
+  private static final int VALUES = SKIP + Skips.WORDS;
+
+  private final Scratch scratch;
+  private final Allocator space;
+  private final Lists lists;
+  private final int[] freePlaces;
+  private final int[] wordByPlace;
+  private final boolean hasDeadlines;
+  private final int width;
+
+  Entries(Scratch scratch, Allocator space, Lookup lookup, boolean hasDeadlines) {
+    this.scratch = scratch;
+    this.space = space;
+    this.hasDeadlines = hasDeadlines;
+    wordByPlace = new int[lookup.shape().size()];
+    freePlaces = IntStream.range(0, wordByPlace.length).filter(at -> !lookup.fixes(at)).toArray();
+    for (int i = 0; i < freePlaces.length; i++) {
+      wordByPlace[freePlaces[i]] = VALUES + i;
+    }
+    width = VALUES + freePlaces.length + (hasDeadlines ? 1 : 0);
+    lists = new Lists(scratch, space, Arena.TRACKS, width);
+  }
+
+  long size(long family) {
+    return family == NULL ? 0 : lists.size(family);
+  }
+
+  long at(long family, long index) {
+    return lists.entry(family, index);
+  }
+
+  /** Adds an open interval, whose start is a {@link PackedPoint}. Returns its entry. */
+  long add(long family, long start, Key[] parts, long rank) {
+    long size = size(family);
+    long last = size == 0 ? NULL : at(family, size - 1);
+    long entry = lists.append(family, start);
+    scratch.set(entry + GREATEST_RANK, last == NULL ? rank : Math.max(rank, greatestRank(last)));
+    for (int place : freePlaces) {
+      // Neighbours share a text, so that equal values show equal parts.
+      boolean repeats = last != NULL && is(value(last, place), parts[place]);
+      scratch.set(entry + wordByPlace[place], repeats ? value(last, place) : store(parts[place]));
+    }
+    return entry;
+  }
+
+  /** As {@link #add}. From now on the copy ends when the entry does. */
+  void copy(long entry, long family, Key[] parts, long rank) {
+    scratch.set(entry + COPY, add(family, start(entry), parts, rank));
+    setEnd(entry, end(entry), deadline(entry));
+  }
+
+  private long store(Key part) {
+    if (part.number() >= 0) {
+      return part.number();
+    }
+    long words = space.allocate(Arena.NOTES, part.wordCount());
+    for (int i = 0; i < part.wordCount(); i++) {
+      scratch.set(words + i, part.word(i));
+    }
+    return -words;
+  }
+
+  long start(long entry) {
+    return scratch.get(entry);
+  }
+
+  int timeline(long entry) {
+    return PackedPoint.timeline(start(entry));
+  }
+
+  /** A time, {@link #OPEN} or {@link #TRACKED}. */
+  long end(long entry) {
+    return scratch.get(entry + END);
+  }
+
+  /** Of an entry that has ended. */
+  long deadline(long entry) {
+    return hasDeadlines ? scratch.get(entry + width - 1) : WallLimits.UNLIMITED;
+  }
+
+  void setEnd(long entry, long end, long deadline) {
+    for (long each = entry; each != NULL; each = scratch.get(each + COPY)) {
+      scratch.set(each + END, end);
+      if (hasDeadlines) {
+        scratch.set(each + width - 1, deadline);
+      }
+    }
+  }
+
+  /** Of this entry and all before it. */
+  long greatestRank(long entry) {
+    return scratch.get(entry + GREATEST_RANK);
+  }
+
+  /** The index of the first entry with this rank or a greater one. */
+  long firstFrom(long family, long rank) {
+    return lists.countWhile(family, GREATEST_RANK, greatest -> greatest < rank);
+  }
+
+  long value(long entry, int place) {
+    return scratch.get(entry + wordByPlace[place]);
+  }
+
+  boolean is(long value, Key part) {
+    if (value >= 0 || part.number() >= 0) {
+      return value == part.number();
+    }
+    // The first word is the length, so no word is read that the value lacks.
+    for (int i = 0; i < part.wordCount(); i++) {
+      if (scratch.get(i - value) != part.word(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasKey(long entry, Key[] parts) {
+    for (int place : freePlaces) {
+      if (!is(value(entry, place), parts[place])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Key part(long value) {
+    if (value >= 0) {
+      return Key.of(value);
+    }
+    long[] words = new long[Key.wordCount(scratch.get(-value))];
+    Arrays.setAll(words, i -> scratch.get(i - value));
+    return Key.ofWords(words);
+  }
+
+  /** All parts of the entry's key, given the fixed ones. */
+  Key[] parts(long entry, Key[] fixed) {
+    Key[] parts = fixed.clone();
+    for (int place : freePlaces) {
+      parts[place] = part(value(entry, place));
+    }
+    return parts;
+  }
+}
