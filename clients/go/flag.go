@@ -28,7 +28,13 @@ func (f Flag) Set(value bool) { f.SetWithNote(value, "") }
 func (f Flag) SetWithNote(value bool, note string) { f.named.set(format.NoKey, value, note) }
 
 // Hold keeps the flag true until the result is released.
-func (f Flag) Hold() Hold { return f.named.hold(format.NoKey) }
+func (f Flag) Hold() Hold { return f.HoldWithNote("") }
+
+// HoldWithNote is Hold with a note, which shows in explanations.
+func (f Flag) HoldWithNote(note string) Hold { return f.named.hold(format.NoKey, note) }
+
+// Mark makes a hold that ends at once, so that TWICE counts every call.
+func (f Flag) Mark() { f.Hold().Release() }
 
 // Set changes one key's flag. A repeat does nothing, and false ends no hold.
 func (f KeyedFlag) Set(key string, value bool) { f.SetWithNote(key, value, "") }
@@ -44,13 +50,27 @@ func (f KeyedFlag) SetWithNote(key string, value bool, note string) {
 // Hold keeps one key's flag true until the result is released.
 //
 //	defer lock.Hold(account).Release()
-func (f KeyedFlag) Hold(key string) Hold { return f.named.hold(format.TextKey(key)) }
+func (f KeyedFlag) Hold(key string) Hold { return f.HoldWithNote(key, "") }
 
 // HoldInt is Hold for a key that is a number.
-func (f KeyedFlag) HoldInt(key int64) Hold { return f.named.hold(format.NumberKey(key)) }
+func (f KeyedFlag) HoldInt(key int64) Hold { return f.named.hold(format.NumberKey(key), "") }
+
+// HoldWithNote is Hold with a note, which shows in explanations.
+func (f KeyedFlag) HoldWithNote(key, note string) Hold {
+	return f.named.hold(format.TextKey(key), note)
+}
+
+// Mark makes a hold that ends at once, so that TWICE counts every call.
+func (f KeyedFlag) Mark(key string) { f.Hold(key).Release() }
+
+// MarkInt is Mark for a key that is a number.
+func (f KeyedFlag) MarkInt(key int64) { f.HoldInt(key).Release() }
 
 // Release ends the hold, from any goroutine. It does nothing the second time, or for the zero Hold.
-func (h Hold) Release() { h.held.Release() }
+func (h Hold) Release() { h.held.Release("") }
+
+// ReleaseWithNote is Release with a note, which shows in explanations.
+func (h Hold) ReleaseWithNote(note string) { h.held.Release(note) }
 
 // namedFlags has no flag if its probe records nothing.
 type namedFlags struct{ flag *history.Flag }
@@ -68,9 +88,9 @@ func (n namedFlags) set(key format.Key, value bool, note string) {
 	}
 }
 
-func (n namedFlags) hold(key format.Key) Hold {
+func (n namedFlags) hold(key format.Key, note string) Hold {
 	if n.flag == nil {
 		return Hold{}
 	}
-	return Hold{n.flag.Hold(key)}
+	return Hold{n.flag.Hold(key, note)}
 }

@@ -87,7 +87,7 @@ func TestTheMarkOfARestartReplacesThatOfTheLifeBefore(t *testing.T) {
 	}
 }
 
-func TestAFlagIsTrueWhileItHasAnyHoldOrIsSet(t *testing.T) {
+func TestEachHoldBeginsAndEndsOnce(t *testing.T) {
 	probe := open(t, t.TempDir(), "a")
 	lock := probe.KeyedFlag("lock")
 	first, second := lock.Hold("17"), lock.HoldInt(17)
@@ -96,15 +96,15 @@ func TestAFlagIsTrueWhileItHasAnyHoldOrIsSet(t *testing.T) {
 	first.Release()
 	second.Release()
 	lock.Set("17", false)
-	expectClock(t, probe, 1, false)
+	expectClock(t, probe, 5, false)
 	third.Release()
-	expectClock(t, probe, 2, false)
+	expectClock(t, probe, 6, false)
 
 	lock.SetInt(17, true)
 	lock.Hold("17").Release()
-	expectClock(t, probe, 3, false)
+	expectClock(t, probe, 9, false)
 	lock.Set("17", false)
-	expectClock(t, probe, 4, false)
+	expectClock(t, probe, 10, false)
 }
 
 func TestNamesAndKeysAreComparedInNFC(t *testing.T) {
@@ -172,7 +172,7 @@ func TestManyGoroutinesLoseNoChange(t *testing.T) {
 		}(key)
 	}
 	all.Wait()
-	expectClock(t, probe, 1+2*goroutines*rounds, false)
+	expectClock(t, probe, 1+4*goroutines*rounds, false)
 }
 
 func TestNoCallAllocates(t *testing.T) {

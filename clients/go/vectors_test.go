@@ -30,9 +30,10 @@ func (*memorySink) Close()                   {}
 
 type scripted struct {
 	Probe
-	sink memorySink
-	keys format.RunKeys
-	wall int64
+	sink  memorySink
+	keys  format.RunKeys
+	wall  int64
+	holds [4]Hold
 }
 
 // play gives the stamp that the operation makes, or else what it adds to the history.
@@ -56,6 +57,13 @@ func (p *scripted) play(name, operation string, arguments []string) string {
 		} else {
 			p.Flag(flag).SetWithNote(arguments[1] == "true", arguments[2])
 		}
+	case "hold":
+		flag, key, _ := strings.Cut(strings.TrimSuffix(arguments[0], "]"), "[")
+		p.holds[must(strconv.Atoi(arguments[1]))] = p.KeyedFlag(flag).Hold(key)
+	case "release":
+		p.holds[must(strconv.Atoi(arguments[0]))].ReleaseWithNote(arguments[1])
+	case "mark":
+		p.Flag(arguments[0]).Mark()
 	case "gauge":
 		p.setGauge(arguments[0], arguments[1], arguments[2])
 	case "accept":

@@ -10,6 +10,17 @@
 """
 
 from .opening import open_probe
-from .probe import STAMP_HEADER, Channel, Flag, Gauge, KeyedFlag, KeyedGauge, Probe, key_of
+from .probe import STAMP_HEADER, Channel, Flag, Gauge, Hold, KeyedFlag, KeyedGauge, Probe, key_of
 
-__all__ = ["STAMP_HEADER", "Channel", "Flag", "Gauge", "KeyedFlag", "KeyedGauge", "Probe", "key_of", "open_probe"]
+__all__ = [
+    "STAMP_HEADER",
+    "Channel",
+    "Flag",
+    "Gauge",
+    "Hold",
+    "KeyedFlag",
+    "KeyedGauge",
+    "Probe",
+    "key_of",
+    "open_probe",
+]

@@ -43,6 +43,8 @@ class DirectRecorder(Recorder):
         before = true.get(flag) if isinstance(value, tuple) else flag in true
         if number is None or before == value or len(true) >= MAX_TRUE_FLAGS or not state.is_recording():
             return False
+        if self._held and flag in self._held:
+            return False
         self._sink.mark_timing(state.length)
         elapsed = max(0, self._wall_micros() - state.wall)
         record = change_head(number, key, value, note) + encoding.varint(elapsed) + encoding.key(key)

@@ -93,7 +93,7 @@ class State:
     unwritten_unstamped: int = 0
     first_dropped_damage: int | None = 0
     """Its time in the present gap, or None. It is 0 if a predecessor began the gap."""
-    unraised: tuple[tuple[str, str | None], ...] | None = None
+    unraised: tuple[tuple[tuple[str, str | None], Value], ...] | None = None
     """From a SKIP until its RESUME: the true flags that are still to be raised again."""
     allowance: int = 0
     """The bytes that raised them, which do not count toward the spool's limit."""

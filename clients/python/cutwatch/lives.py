@@ -19,6 +19,9 @@ class Life(Protocol):
     def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         ...
 
+    def hold(self, flag: FlagId, holder: object, begins: bool, note: str | None) -> None:
+        ...
+
     def stamp(self, link: Link | None) -> bytes:
         ...
 
@@ -51,6 +54,9 @@ class Unrecorded:
         pass
 
     def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
+        pass
+
+    def hold(self, flag: FlagId, holder: object, begins: bool, note: str | None) -> None:
         pass
 
     def stamp(self, link: Link | None) -> bytes:
@@ -112,6 +118,17 @@ class Child:
                 life.note_gap()  # The child has acted as this flag's holder, which its history does not show.
             self._parents_flags.discard((name, key))
         life.set(name, key, value, note)
+
+    def hold(self, flag: FlagId, holder: object, begins: bool, note: str | None) -> None:
+        life = self._life()
+        if (
+            isinstance(life, Recorder)
+            and not begins
+            and flag in self._parents_flags
+            and not life.has_hold(flag, holder)
+        ):
+            life.note_gap()  # The hold was its parent's.
+        life.hold(flag, holder, begins, note)
 
     def stamp(self, link: Link | None) -> bytes:
         return self._born.stamp(link) if self._born else self._bequest.stamp

@@ -57,6 +57,7 @@ class Probe(_Handle):
         self._on_close = on_close
         self._flag_type, self._keyed_flag_type = Flag, KeyedFlag
         self._gauge_type, self._keyed_gauge_type = Gauge, KeyedGauge
+        self._hold_type = Hold
         self._gauge_suffix = GAUGE_SUFFIX
         self._hears_unseen = False
         self._names: dict[str, None] = {}
@@ -157,6 +158,16 @@ class Probe(_Handle):
                 self._call(lambda life: life.set(name, key, False, text))
             raise
 
+    def _hold(self, hold: "Hold", begins: bool, note: str | None) -> "Hold":
+        flag, text = (hold._name, hold._key), None if note is None else storable(note)
+        try:
+            self._doubt_unseen()
+            self._call(lambda life: life.hold(flag, hold, begins, text))
+        except BaseException:  # As from a signal handler. Nobody could end the hold later.
+            self._call(lambda life: life.hold(flag, hold, False, text))
+            raise
+        return hold
+
     def _doubt_unseen(self) -> None:
         if self._hears_unseen:
             self._call(lambda life: life.accept_lost())
@@ -171,6 +182,10 @@ class Probe(_Handle):
     def _set_late(self, name: str, value: bool) -> None:
         if value or [*self._lives.values()][-1].has_true(name):
             self._give_up()
+
+    def _hold_late(self, name: str) -> "Hold":
+        self._give_up()
+        return self._hold_type(self, name, None)
 
     def _late_stamp(self, unreadable: AnyStr) -> AnyStr:
         return unreadable if self.enabled else unreadable[:0]
@@ -195,12 +210,39 @@ class _Named(_Handle):
         self._name = name
 
 
+class Hold(_Handle):
+    """One thread's or task's claim on a flag, which is true while it has any. Use it in a with statement."""
+
+    def __init__(self, probe: Probe, name: str, key: str | None) -> None:
+        self._probe, self._name, self._key = probe, name, key
+
+    @survives_teardown(lambda hold, note=None: hold._probe._set_late(hold._name, False))
+    def close(self, note: str | None = None) -> None:
+        """Ends the hold, from any thread. A repeat does nothing."""
+        self._probe._hold(self, False, note)
+
+    def __enter__(self) -> "Hold":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
 class Flag(_Named):
     """A named boolean. Setting the value that it has does nothing."""
 
     @survives_teardown(lambda flag, value, note=None: flag._probe._set_late(flag._name, value))
     def set(self, value: bool, note: str | None = None) -> None:
         self._probe._set(self._name, None, bool(value), note)
+
+    @survives_teardown(lambda flag, note=None: flag._probe._hold_late(flag._name))
+    def hold(self, note: str | None = None) -> Hold:
+        """Keeps the flag true until the result is closed, whatever it is set to meanwhile."""
+        return self._probe._hold(Hold(self._probe, self._name, None), True, note)
+
+    def mark(self, note: str | None = None) -> None:
+        """Makes a hold that ends at once, so that TWICE counts every call."""
+        self.hold(note).close()
 
 
 class KeyedFlag(_Named):
@@ -209,6 +251,15 @@ class KeyedFlag(_Named):
     @survives_teardown(lambda flag, key, value, note=None: flag._probe._set_late(flag._name, value))
     def set(self, key: str | int, value: bool, note: str | None = None) -> None:
         self._probe._set(self._name, storable(_text_of(key)), bool(value), note)
+
+    @survives_teardown(lambda flag, key, note=None: flag._probe._hold_late(flag._name))
+    def hold(self, key: str | int, note: str | None = None) -> Hold:
+        """Keeps one flag true until the result is closed, whatever it is set to meanwhile."""
+        return self._probe._hold(Hold(self._probe, self._name, storable(_text_of(key))), True, note)
+
+    def mark(self, key: str | int, note: str | None = None) -> None:
+        """Makes a hold that ends at once, so that TWICE counts every call."""
+        self.hold(key, note).close()
 
 
 class Gauge(_Named):

@@ -60,6 +60,12 @@ class Recorder:
         self._numbers: dict[str, int | None] = {}
         self._true: dict[FlagId, int | tuple[int] | None] = {}
         """Each with the thread that raised it, or None once a second thread has been counted. A gauge has its value."""
+        self._holds: dict[tuple[FlagId, object], int] = {}
+        """The number of each open hold, by its holder. A raise is the hold of None, once its flag has had others."""
+        self._held: dict[FlagId, tuple[int, int]] = {}
+        """For the flags that have those: how many are open, and how many have begun."""
+        self._forgetful: dict[str, bool] = {}
+        """The names of which a true key was not kept, and whether a gap has said so."""
         self.trace = Trace(identity.history)
         self._changed_after_close = False
 
@@ -106,6 +112,8 @@ class Recorder:
         flag, thread = (name, key), get_ident()
 
         def is_change(state: State) -> bool:
+            if flag in self._held:
+                return ((flag, None) in self._holds) != value
             if isinstance(value, tuple):
                 return self._true.get(flag) != value
             return not value if flag in self._true else value or (key is not None and not state.knows_all_true)
@@ -116,17 +124,65 @@ class Recorder:
                     writer.later(self._true.update, {flag: None})
                     writer.raised_twice(self._numbers[name] or 0)
                 return
+            if flag in self._held:
+                self._draft_hold(writer, flag, None, bool(value), note)
+                return
             if not value:
                 writer.later(self._true.pop, flag, None)
             elif key is None or len(self._true) < MAX_TRUE_FLAGS or flag in self._true:
                 writer.later(self._true.update, {flag: thread if value is True else value})
             else:
                 writer.state.knows_all_true = False
+                writer.later(self._forgetful.setdefault, name, False)
             number = self._number(writer, name)
             with self._events(writer):
                 writer.change(number, key, value, note)
 
-        if not self._record(draft) and is_change(self._state.peek()) and not self._changed_after_close:
+        if not self._record(draft) and is_change(self._state.peek()):
+            self._drop_change()
+
+    def hold(self, flag: FlagId, holder: object, begins: bool, note: str | None) -> None:
+        def own_up(writer: Writer) -> None:
+            writer.later(self._forgetful.update, {flag[0]: True})
+            self._gap(writer, GAP_UNRECORDED)
+
+        def draft(writer: Writer) -> None:
+            if self.has_hold(flag, holder) != begins:
+                self._draft_hold(writer, flag, holder, begins, note)
+
+        if begins and flag not in self._true and not self._forgetful.get(flag[0], True):
+            self._draft(own_up)  # A forgotten raise would hide the hold, and end with it.
+        if not self._record(draft) and self.has_hold(flag, holder) != begins:
+            self._drop_change()
+
+    def has_hold(self, flag: FlagId, holder: object) -> bool:
+        return (flag, holder) in self._holds
+
+    def _draft_hold(self, writer: Writer, flag: FlagId, holder: object, begins: bool, note: str | None) -> None:
+        value: Value
+        count, begun = self._held.get(flag, (0, 0))
+        if begins:
+            if not count and flag in self._true:
+                writer.later(self._holds.update, {(flag, None): 0})
+                count = begun = 1
+            writer.later(self._holds.update, {(flag, holder): begun})
+            writer.later(self._held.update, {flag: (count + 1, begun + 1)})
+            writer.later(self._true.setdefault, flag, None)
+            value = (begun,) if count else True
+        else:
+            writer.later(self._holds.pop, (flag, holder), None)
+            if count > 1:
+                writer.later(self._held.update, {flag: (count - 1, begun)})
+            else:
+                writer.later(self._held.pop, flag, None)
+                writer.later(self._true.pop, flag, None)
+            value = (-self._holds.get((flag, holder), 0),) if count > 1 else False
+        number = self._number(writer, flag[0])
+        with self._events(writer):
+            writer.change(number, flag[1], value, note)
+
+    def _drop_change(self) -> None:
+        if not self._changed_after_close:
             self.trace.clock_lost = True
             self._sink.report_unrecorded()
             self._changed_after_close = True
@@ -262,21 +318,29 @@ class Recorder:
         state = writer.state
         if state.dropping and self._sink.has_recovered(state):
             self._leave_gap(writer)
-            state.unraised, state.allowance = None if state.dropping else tuple(reversed(self._true)), 0
+            state.unraised, state.allowance = (None if state.dropping else self._raises_after_gap()[::-1], 0)
             return bool(writer.records)
         if state.unraised is None:
             return False
-        batch, rest = state.unraised[-_RAISES_IN_A_DRAFT:], state.unraised[:-_RAISES_IN_A_DRAFT]
+        batch, rest = (state.unraised[-_RAISES_IN_A_DRAFT:], state.unraised[:-_RAISES_IN_A_DRAFT])
         state.unraised = rest or None
         writer.overdrawing = True
         with self._events(writer):
-            for name, key in reversed(batch):
-                kept = self._true.get((name, key))
-                writer.change(self._numbers[name], key, kept if isinstance(kept, tuple) else True, None)
+            for (name, key), value in reversed(batch):
+                writer.change(self._numbers[name], key, value, None)
             if not rest:
                 writer.event(Record.RESUME, 0 if state.knows_all_true else _RESUME_KEYS_MISSING)
         state.allowance += len(writer.records)
         return True
+
+    def _raises_after_gap(self) -> tuple[tuple[FlagId, Value], ...]:
+        holds = self._holds.copy()
+        with_first = {flag for (flag, _), number in holds.items() if not number}
+        true = self._true.copy().items()
+        raises: list[tuple[FlagId, Value]] = [(flag, kept if isinstance(kept, tuple) else True) for flag, kept in true]
+        raises += [(flag, (number,)) for (flag, _), number in holds.items() if number]
+        raises += [(flag, (0,)) for flag in self._held.copy() if flag not in with_first]
+        return tuple(raises)
 
     def _gap(self, writer: Writer, cause: int) -> None:
         if not writer.state.dropping and not writer.state.closed:

@@ -8,7 +8,7 @@ from pathlib import Path
 from cutwatch import encoding
 from cutwatch.atomic import Step
 from cutwatch.history import GAP_NO_SPACE, Identity, State
-from cutwatch.probe import Probe, key_of
+from cutwatch.probe import Hold, Probe, key_of
 from cutwatch.recorder import Recorder
 
 PAGE = Path(__file__).parents[3] / "docs" / "formats.md"
@@ -76,6 +76,7 @@ class Process:
         self.recorder.open()
         self.probe = Probe(self.recorder)
         self.channel = self.probe.channel()
+        self.holds: dict[str, Hold] = {}
 
     def play(self, operation: list[str]) -> str:
         """Returns the stamp that the operation makes, or else what it adds to the history."""
@@ -94,6 +95,13 @@ class Process:
                     self.probe.keyed_flag(name).set(key, value == "true", *note)
                 else:
                     self.probe.flag(name).set(value == "true", *note)
+            case ["hold", flag, holder]:
+                name, _, key = flag.removesuffix("]").partition("[")
+                self.holds[holder] = self.probe.keyed_flag(name).hold(key)
+            case ["release", holder, *note]:
+                self.holds[holder].close(*note)
+            case ["mark", flag]:
+                self.probe.flag(flag).mark()
             case ["gauge", gauge, value, *note]:
                 self.set_gauge(gauge, None if value == "null" else int(value), *note)
             case ["accept", *stamp]:
@@ -146,7 +154,7 @@ def play(words: list[str], processes: dict[str, Process]) -> str:
 class VectorsTest(unittest.TestCase):
     def test_every_line_gives_its_bytes(self) -> None:
         scripts = re.findall(r"```vectors\n(.*?)```", PAGE.read_text("utf-8"), re.DOTALL)
-        self.assertEqual(len(scripts), 5)
+        self.assertEqual(len(scripts), 6)
         for script in scripts:
             processes: dict[str, Process] = {}
             for line in script.splitlines():

@@ -20,13 +20,14 @@ type flagTable struct {
 
 // A Flag is all the flags of one name: that with no key, and one for each key.
 type Flag struct {
-	recorder   *Recorder
-	name       string
-	number     uint64
-	keyless    claims
-	byKey      map[format.Key]claims
-	values     map[format.Key]int64 // Of a gauge.
-	forgotKeys bool
+	recorder    *Recorder
+	name        string
+	number      uint64
+	keyless     claims
+	byKey       map[format.Key]claims
+	values      map[format.Key]int64 // Of a gauge.
+	holdNumbers map[format.Key]holdNumbers
+	forgotKeys  bool
 }
 
 // claims are what keeps a flag true: a bit for a plain raise, and above it a count of holds.
@@ -42,6 +43,7 @@ func (r *Recorder) Flag(name string) *Flag {
 	flag := r.flags.byName[name]
 	if flag == nil {
 		flag = &Flag{recorder: r, name: name, number: none, byKey: map[format.Key]claims{}, values: map[format.Key]int64{}}
+		flag.holdNumbers = map[format.Key]holdNumbers{}
 		r.flags.byName[name], r.flags.inOrder = flag, append(r.flags.inOrder, flag)
 		flag.declare()
 	}
@@ -69,10 +71,10 @@ func (f *Flag) Set(key format.Key, value bool, note string) {
 		f.record(key, true, note)
 	case isUnlistedKey && !value && f.forgotKeys:
 		f.record(key, false, note)
-	case value:
-		f.update(key, before, before|plainRaise, note)
-	default:
-		f.update(key, before, before&^plainRaise, note)
+	case value && before&plainRaise == 0:
+		f.beginHold(key, before, plainRaise, note)
+	case !value && before&plainRaise != 0:
+		f.endHold(key, before, plainRaise, f.holdNumbers[key].ofPlainRaise, note)
 	}
 }
 
@@ -85,12 +87,6 @@ func (f *Flag) claimsOn(key format.Key) claims {
 		return f.keyless
 	}
 	return f.byKey[key]
-}
-
-func (f *Flag) update(key format.Key, before, after claims, note string) {
-	if f.store(key, before, after) {
-		f.record(key, after != 0, note)
-	}
 }
 
 func (f *Flag) store(key format.Key, before, after claims) (changed bool) {
@@ -147,5 +143,6 @@ func (r *Recorder) raiseTrueFlags() {
 			raise(key)
 		}
 	}
+	r.stateHoldsAgain()
 	r.out.event(typeResume, bitIf(r.flags.forgotKeys, resumeKeysMissing))
 }

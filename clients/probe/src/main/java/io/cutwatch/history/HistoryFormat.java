@@ -59,6 +59,9 @@ package io.cutwatch.history;
  *
  * <p>A gauge is a flag with a {@link #gaugeFlag name of its own}, which is true while the gauge has
  * a value. A VALUE that repeats the gauge's value changes nothing.
+ *
+ * <p>Any other flag has VALUEs only while it is true, for its holds. Its rise begins hold 0, a
+ * value n above 0 begins hold n, any other ends hold -n, and its fall ends the last.
  */
 public final class HistoryFormat {
   public static final int VERSION = 3;
@@ -106,7 +109,7 @@ public final class HistoryFormat {
    */
   public static final int RAISED_TWICE = 17;
 
-  /** Sets a gauge. A decoder gives the type of the raise in it. */
+  /** Sets a gauge, or begins or ends a hold. A decoder gives the type of the raise in it. */
   public static final int VALUE = 18;
 
   static final int LAST_TYPE = VALUE;

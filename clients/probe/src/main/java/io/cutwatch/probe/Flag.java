@@ -10,4 +10,16 @@ public interface Flag {
 
   /** Sets the flag, with a note (a term, a request id) that explanations show beside the change. */
   void set(boolean value, @Nullable String note);
+
+  /** Keeps the flag true until the result is closed, whatever it is set to meanwhile. */
+  default Hold hold() {
+    return holdWithNote(null);
+  }
+
+  Hold holdWithNote(@Nullable String note);
+
+  /** Makes a hold that ends at once, so that TWICE counts every call. */
+  default void mark() {
+    hold().close();
+  }
 }

@@ -21,6 +21,7 @@ class FormatVectorsTest {
 
   private final Map<String, ScriptedProbe> processes = new HashMap<>();
   private final Map<String, Channel> channels = new HashMap<>();
+  private final Map<String, Hold> holds = new HashMap<>();
 
   @Test
   void everyLineGivesItsBytes() throws IOException {
@@ -28,7 +29,7 @@ class FormatVectorsTest {
     List<MatchResult> scripts =
         Pattern.compile("```vectors\n(.*?)```", Pattern.DOTALL).matcher(page).results().toList();
 
-    assertThat(scripts).hasSize(5);
+    assertThat(scripts).hasSize(6);
     for (MatchResult script : scripts) {
       for (String line : script.group(1).lines().toList()) {
         String[] sides = (line + "=").split("=", -1);
@@ -64,11 +65,17 @@ class FormatVectorsTest {
     };
   }
 
-  private static void act(ScriptedProbe process, Channel channel, String[] words) {
+  private void act(ScriptedProbe process, Channel channel, String[] words) {
     Probe probe = process.probe();
     switch (words[1]) {
       case "wall" -> process.setWall(Long.parseLong(words[2]));
       case "set" -> set(probe, words);
+      case "hold" -> {
+        String[] parts = words[2].split("[\\[\\]]", -1);
+        holds.put(words[3], probe.keyedFlag(parts[0]).hold(parts[1]));
+      }
+      case "release" -> holds.get(words[2]).close(words.length > 3 ? words[3] : null);
+      case "mark" -> probe.flag(words[2]).mark();
       case "gauge" -> gauge(probe, words);
       case "accept" -> probe.accept(HEX.parseHex(words.length > 2 ? words[2] : ""));
       case "channel-accept" -> channel.accept(HEX.parseHex(words[2]));

@@ -15,6 +15,7 @@ final class Line {
   long gaugeValue;
   @Nullable String message;
   @Nullable String note;
+  @Nullable String holder;
   long micros = Steps.NO_TIME;
 
   Line(int number) {

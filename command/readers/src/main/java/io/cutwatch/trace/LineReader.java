@@ -25,7 +25,7 @@ final class LineReader {
   private static final String UNCLOSED = "broken line: its JSON object is not closed on this line";
 
   private static final List<String> FIELDS =
-      List.of("p", "op", "t", "msg", "flag", "value", "note");
+      List.of("p", "op", "t", "msg", "flag", "value", "note", "holder");
 
   private static final JsonFactory JSON =
       JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
@@ -94,6 +94,7 @@ final class LineReader {
         case "value" -> readValue(json, fields);
         case "msg" -> fields.message = messageId(json);
         case "note" -> fields.note = text(json);
+        case "holder" -> fields.holder = messageId(json);
         case "t" -> fields.micros = micros(json);
         default -> json.skipChildren();
       }

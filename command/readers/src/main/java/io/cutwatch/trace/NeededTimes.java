@@ -22,7 +22,7 @@ final class NeededTimes {
   private static final class Timeline {
     final String process;
     final List<Term> terms;
-    final Set<Integer> raised = new HashSet<>();
+    final Set<Long> raised = new HashSet<>();
     boolean timed;
     int lastLine;
 
@@ -73,9 +73,7 @@ final class NeededTimes {
       if (op == Op.RESTART) {
         requireSomeTime(timeline, keyword);
         timeline.raised.clear();
-      } else if ((op == Op.RAISE || op == Op.LOWER)
-          && changesWatchedFlag(timeline, steps.subject(step), op == Op.RAISE)
-          && !hasTime) {
+      } else if (changesWatchedFlag(timeline, step) && !hasTime) {
         throw refusal(
             timeline, keyword, "this change of " + trace.flags().get(steps.subject(step)));
       }
@@ -90,8 +88,8 @@ final class NeededTimes {
       Timeline timeline = timelines.get(steps.process(step));
       timeline.timed |= steps.micros(step) != Steps.NO_TIME;
       timeline.lastLine = steps.line(step);
-      if (!timeline.timed && steps.op(step) == Op.RAISE) {
-        changesWatchedFlag(timeline, steps.subject(step), true);
+      if (!timeline.timed && (steps.op(step) == Op.RAISE || steps.op(step) == Op.BEGIN_HOLD)) {
+        changesWatchedFlag(timeline, step);
       }
     }
     for (Timeline timeline : timelines) {
@@ -101,11 +99,19 @@ final class NeededTimes {
     }
   }
 
-  private boolean changesWatchedFlag(Timeline timeline, int flag, boolean value) {
-    FlagName name = trace.flags().get(flag);
+  private boolean changesWatchedFlag(Timeline timeline, int step) {
+    Steps steps = trace.steps();
+    Op op = steps.op(step);
+    boolean hasHolder = op == Op.BEGIN_HOLD || op == Op.END_HOLD;
+    if (!hasHolder && op != Op.RAISE && op != Op.LOWER) {
+      return false;
+    }
+    boolean value = op == Op.RAISE || op == Op.BEGIN_HOLD;
+    long claim = (hasHolder ? steps.value(step) + 1 : 0) << Integer.SIZE | steps.subject(step);
+    FlagName name = trace.flags().get(steps.subject(step));
     for (Term term : timeline.terms) {
       if (term.isAbout(name)) {
-        return value ? timeline.raised.add(flag) : timeline.raised.remove(flag);
+        return value ? timeline.raised.add(claim) : timeline.raised.remove(claim);
       }
     }
     return false;

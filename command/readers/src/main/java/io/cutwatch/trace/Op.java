@@ -4,6 +4,8 @@ package io.cutwatch.trace;
 enum Op {
   RAISE,
   LOWER,
+  BEGIN_HOLD,
+  END_HOLD,
   SET_GAUGE,
   CLEAR_GAUGE,
   SEND,

@@ -4,7 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The lines of a trace as columns, 24 bytes a line, or 32 up to the last that sets a gauge. */
+/**
+ * The lines of a trace as columns, 24 bytes a line, or 32 up to the last that sets a gauge or has a
+ * holder.
+ */
 final class Steps {
   static final long NO_TIME = Long.MIN_VALUE;
 
@@ -14,7 +17,7 @@ final class Steps {
   private final Column linesAndOps = new Column();
   private final Column processesAndSubjects = new Column();
   private final Column micros = new Column();
-  private final Column gaugeValues = new Column();
+  private final Column values = new Column();
 
   @SuppressWarnings("EnumOrdinal") // It never leaves the process.
   void add(int line, int process, Op op, int subject, long timeMicros, @Nullable String note) {
@@ -26,15 +29,15 @@ final class Steps {
     micros.add(timeMicros);
   }
 
-  /** Gives the latest step its value. */
-  void addGaugeValue(long value) {
-    while (gaugeValues.size() < size()) {
-      gaugeValues.add(value);
+  /** Gives the latest step its gauge's value, or the number of its holder. */
+  void addValue(long value) {
+    while (values.size() < size()) {
+      values.add(value);
     }
   }
 
-  long gaugeValue(int step) {
-    return gaugeValues.get(step);
+  long value(int step) {
+    return values.get(step);
   }
 
   int size() {

@@ -22,6 +22,7 @@ final class TraceBuilder {
   private final Steps steps = new Steps();
   private final Numbering<String> processes = new Numbering<>();
   private final Numbering<FlagName> flags = new Numbering<>();
+  private final Numbering<String> holders = new Numbering<>();
   private final Kinds kinds = new Kinds();
   private final Messages messages = new Messages();
   private final Map<Integer, Integer> lineOfEnd = new HashMap<>();
@@ -52,7 +53,7 @@ final class TraceBuilder {
     }
     int subject =
         switch (op) {
-          case RAISE, LOWER -> changed(line, false);
+          case RAISE, LOWER, BEGIN_HOLD, END_HOLD -> changed(line, false);
           case SET_GAUGE, CLEAR_GAUGE -> changed(line, true);
           case SEND -> send(required(line.message, "msg"), line.number);
           case RECV -> receive(required(line.message, "msg"));
@@ -60,7 +61,9 @@ final class TraceBuilder {
         };
     steps.add(line.number, process, op, subject, line.micros, line.note);
     if (op == Op.SET_GAUGE) {
-      steps.addGaugeValue(line.gaugeValue);
+      steps.addValue(line.gaugeValue);
+    } else if (op == Op.BEGIN_HOLD || op == Op.END_HOLD) {
+      steps.addValue(holders.numberOf(required(line.holder, "holder"), Function.identity()));
     }
     if (steps.size() % LINES_PER_PROGRESS == 0) {
       progress.accept(line.number);
@@ -74,7 +77,7 @@ final class TraceBuilder {
   private static Op op(Line line) {
     String op = required(line.op, "op");
     return switch (op) {
-      case "set" -> required(line.change, "value");
+      case "set" -> change(line);
       case "send" -> Op.SEND;
       case "recv" -> Op.RECV;
       case "end" -> Op.END;
@@ -82,6 +85,19 @@ final class TraceBuilder {
       default ->
           throw new BadInputException(
               "unknown op " + Names.excerpt(op) + ": it must be set, send, recv, end or restart");
+    };
+  }
+
+  private static Op change(Line line) {
+    Op change = required(line.change, "value");
+    if (line.holder == null) {
+      return change;
+    }
+    return switch (change) {
+      case RAISE -> Op.BEGIN_HOLD;
+      case LOWER -> Op.END_HOLD;
+      default ->
+          throw new BadInputException("a gauge has no holder: the value must be true or false");
     };
   }
 

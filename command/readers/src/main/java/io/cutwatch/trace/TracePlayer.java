@@ -3,6 +3,7 @@ package io.cutwatch.trace;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.Gauge;
+import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.KeyedGauge;
 import io.cutwatch.probe.StampKind;
@@ -103,8 +104,12 @@ public final class TracePlayer {
     }
     switch (op) {
       case RAISE, LOWER -> player.set(trace.flags().get(subject), op == Op.RAISE, steps.note(step));
-      case SET_GAUGE ->
-          player.set(trace.flags().get(subject), steps.gaugeValue(step), steps.note(step));
+      case SET_GAUGE -> player.set(trace.flags().get(subject), steps.value(step), steps.note(step));
+      case BEGIN_HOLD, END_HOLD ->
+          player.hold(
+              new Claim(trace.flags().get(subject), steps.value(step)),
+              op == Op.BEGIN_HOLD,
+              steps.note(step));
       case CLEAR_GAUGE -> player.clear(trace.flags().get(subject));
       case SEND -> {
         byte[] stamp = script.probe().stamp();
@@ -117,13 +122,18 @@ public final class TracePlayer {
         }
       }
       case END -> script.probe().close();
-      case RESTART -> script.restart();
+      case RESTART -> {
+        player.holds.clear();
+        script.restart();
+      }
       case BEGIN_GAP -> script.beginGap();
       case END_GAP -> script.endGap();
       case ALIVE -> {}
     }
     player.ended = op == Op.END;
   }
+
+  private record Claim(FlagName flag, long holder) {}
 
   /** One process of the trace. */
   private static final class Player {
@@ -133,6 +143,7 @@ public final class TracePlayer {
     private final Map<String, KeyedFlag> keyedFlags = new HashMap<>();
     private final Map<String, Gauge> gauges = new HashMap<>();
     private final Map<String, KeyedGauge> keyedGauges = new HashMap<>();
+    private final Map<Claim, Hold> holds = new HashMap<>();
     private boolean timed;
     private boolean ended;
 
@@ -178,6 +189,19 @@ public final class TracePlayer {
         flag(flag.name()).set(value, note);
       } else {
         keyedFlag(flag.name()).set(flag.key(), value, note);
+      }
+    }
+
+    void hold(Claim claim, boolean begins, @Nullable String note) {
+      String name = claim.flag.name();
+      String key = claim.flag.key();
+      if (begins) {
+        holds.computeIfAbsent(
+            claim,
+            absent ->
+                key == null ? flag(name).holdWithNote(note) : keyedFlag(name).hold(key, note));
+      } else if (holds.containsKey(claim)) {
+        holds.remove(claim).close(note);
       }
     }
 

@@ -2,9 +2,9 @@ package io.cutwatch.locks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
-import io.cutwatch.probe.ownership.OwnedFlag;
 import java.text.Normalizer;
 import java.util.Map;
 import java.util.UUID;
@@ -14,13 +14,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a flag true for each exclusive lock that this process holds in a database, and passes a
+ * Keeps a hold of a flag for each exclusive lock that a thread has in a database, and passes a
  * stamp from each holder to the next. Thread-safe: make one for each flag in a process.
  *
  * <pre>{@code
  * var locks = new StampedLocks(probe, "lock", new RedisStamps(jedis::eval));
  * locks.run(account, lock::lock, lock::unlock, () -> settle(account));
- * // two-holders: lock[$account]@$a AND lock[$account]@$b WHILE ALIVE
+ * // two-holders: AT LEAST 2 HOLDS lock[$account]@* WHILE ALIVE
  * }</pre>
  */
 public final class StampedLocks {
@@ -51,7 +51,7 @@ public final class StampedLocks {
       note = error.toString();
     }
 
-    /** Lowers the flag, stores the stamp, and then runs the release. A repeat does nothing. */
+    /** Ends the hold, stores the stamp, and then runs the release. A repeat does nothing. */
     @Override
     public void close() throws E {
       if (isClosed.compareAndSet(false, true)) {
@@ -64,19 +64,21 @@ public final class StampedLocks {
     }
   }
 
-  private record Holder(Thread thread, String key) {}
+  private record Holder(Thread thread, KeyedFlag flag, String key) {}
 
-  private record Nesting(Turn turn, int depth) {
+  private record Nesting(Turn turn, Hold hold, int depth) {
     @Nullable Nesting plus(int acquires) {
-      return depth + acquires == 0 ? null : new Nesting(turn, depth + acquires);
+      return depth + acquires == 0 ? null : new Nesting(turn, hold, depth + acquires);
     }
   }
+
+  /** Shared, or a thread that takes its lock again through another instance would hold it twice. */
+  private static final Map<Holder, Nesting> HELD = new ConcurrentHashMap<>();
 
   private final Probe probe;
   private final String flagName;
   private final KeyedFlag flag;
   private final StoreCalls store;
-  private final Map<Holder, Nesting> held = new ConcurrentHashMap<>();
 
   public StampedLocks(Probe probe, String flag, StampStore store) {
     this.probe = probe;
@@ -118,26 +120,26 @@ public final class StampedLocks {
     if (!probe.isEnabled()) {
       return new Held<>(note -> {}, release);
     }
-    var holder = new Holder(Thread.currentThread(), key);
-    Turn turn = enter(holder);
-    return new Held<>(note -> leave(holder, turn, note), release);
+    var holder = new Holder(Thread.currentThread(), flag, key);
+    Nesting nesting = enter(holder);
+    return new Held<>(note -> leave(holder, nesting, note), release);
   }
 
-  private Turn enter(Holder holder) {
-    Nesting outer = held.computeIfPresent(holder, (same, nesting) -> nesting.plus(1));
+  private Nesting enter(Holder holder) {
+    Nesting outer = HELD.computeIfPresent(holder, (same, nesting) -> nesting.plus(1));
     if (outer != null) {
-      return outer.turn();
+      return outer;
     }
     Turn turn = Turn.begin(probe, store, nameInStore(holder.key()));
-    held.put(holder, new Nesting(turn, 1));
-    new OwnedFlag(flag, holder.key()).addOwner(null);
-    return turn;
+    var first = new Nesting(turn, flag.hold(holder.key()), 1);
+    HELD.put(holder, first);
+    return first;
   }
 
-  private void leave(Holder holder, Turn turn, @Nullable String note) {
-    if (held.computeIfPresent(holder, (same, nesting) -> nesting.plus(-1)) == null) {
-      new OwnedFlag(flag, holder.key()).removeOwner(note);
-      turn.end();
+  private void leave(Holder holder, Nesting entered, @Nullable String note) {
+    if (HELD.computeIfPresent(holder, (same, nesting) -> nesting.plus(-1)) == null) {
+      entered.hold().close(note);
+      entered.turn().end();
     }
   }
 

@@ -7,7 +7,9 @@ import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
 import static io.cutwatch.probe.internal.TrueKeys.NONE;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.KeyedFlag;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,14 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
   /** The {@link Raiser} of the flag without a key. Racing calls store it just after their turn. */
   private long raiser;
 
+  /** From the first hold on, every call takes the lock, and asks these first. */
+  private @Nullable Holds holds;
+
+  /** Some key was set to true that the probe may not have kept. */
+  private boolean forgotAKey;
+
+  private boolean ownedUpToForgetting;
+
   DeclaredFlag(RecordingProbe probe, String name, int index) {
     this.probe = probe;
     this.name = name;
@@ -38,8 +48,21 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     return (get() & 1) != 0;
   }
 
-  /** Makes that false, with no record. */
+  /** Makes that false, and ends every hold, with no record. */
   void reset() {
+    if (holds != null) {
+      holds.clear();
+    }
+    forgetRaise();
+  }
+
+  void stateHoldsAgain() {
+    if (holds != null) {
+      holds.stateAgain();
+    }
+  }
+
+  private void forgetRaise() {
     setPlain(get() + (get() & 1));
   }
 
@@ -51,7 +74,11 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     if (owner.tryLock() || lockUnless(race(value, storableNote))) {
       try {
         long changes = getPlain();
-        if (((int) changes & 1) != (value ? 1 : 0) && owner.canChange()) {
+        if (holds != null && holds.set(Holds.NO_KEY, value, storableNote)) {
+          if (!value) {
+            forgetRaise();
+          }
+        } else if (((int) changes & 1) != (value ? 1 : 0) && owner.canChange()) {
           setPlain(changes + 1);
           raiser = Raiser.current();
           owner.change(value ? RAISE : LOWER, number, 0, null, storableNote);
@@ -93,14 +120,14 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     owner.aboutToBeUsed();
     if (owner.tryLock() || lockUnless(raceKey(key, text, value, note))) {
       try {
-        int outcome =
-            owner.closed ? dropKey(key, text, value) : owner.trueKeys.set(index, key, text, value);
+        int outcome = setInTable(key, text, value, note);
         if (outcome == TrueKeys.FULL) {
           owner.trueKeys = owner.trueKeys.addToFull(index, key, text);
         }
         if (outcome == TrueKeys.RAISED_TWICE) {
           owner.writeRaisedTwice(number);
         } else if (outcome != TrueKeys.SAME) {
+          forgotAKey |= value && !owner.trueKeys.isComplete();
           owner.change(value ? RAISE_KEY : LOWER_KEY, number, key, text, note);
         }
         owner.unlock();
@@ -110,6 +137,63 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
       }
       owner.doChores();
     }
+  }
+
+  /** As {@link TrueKeys#set}. A key that has holds records its own change. */
+  private int setInTable(long key, @Nullable String text, boolean value, @Nullable String note) {
+    if (holds != null && holds.set(text == null ? key : text, value, note)) {
+      if (!value) {
+        probe.trueKeys.set(index, key, text, false);
+      }
+      return TrueKeys.SAME;
+    }
+    return probe.closed ? dropKey(key, text, value) : probe.trueKeys.set(index, key, text, value);
+  }
+
+  @Override
+  public Hold holdWithNote(@Nullable String note) {
+    return beginHold(Holds.NO_KEY, note);
+  }
+
+  @Override
+  public Hold hold(String key, @Nullable String note) {
+    String text = Texts.storable(key);
+    long decimal = Texts.decimal(text);
+    return beginHold(decimal == Texts.NOT_DECIMAL ? text : decimal, note);
+  }
+
+  @Override
+  public Hold hold(long key, @Nullable String note) {
+    return key == Texts.NOT_DECIMAL ? hold(Long.toString(key), note) : beginHold(key, note);
+  }
+
+  private Hold beginHold(Object key, @Nullable String note) {
+    String storableNote = storableNote(note);
+    probe.aboutToBeUsed();
+    Hold hold;
+    probe.lock();
+    try {
+      holds = holds == null ? new Holds(probe, this) : holds;
+      hold = holds.begin(key, key.equals(Holds.NO_KEY) ? isTrue() : isSet(key), storableNote);
+      probe.unlock();
+    } catch (Throwable e) {
+      probe.abandoned = true;
+      throw e;
+    }
+    probe.doChores();
+    return hold;
+  }
+
+  /** A raise that was forgotten would hide the hold, and end with it. That needs a gap. */
+  private boolean isSet(Object key) {
+    TrueKeys keys = probe.trueKeys;
+    boolean isMember =
+        keys.cellAt(keys.find(index, Holds.numberOf(key), Holds.textOf(key))) != NONE;
+    if (!isMember && forgotAKey && !ownedUpToForgetting) {
+      ownedUpToForgetting = true;
+      probe.noteGap(HistoryFormat.GAP_UNRECORDED);
+    }
+    return isMember;
   }
 
   private int dropKey(long key, @Nullable String text, boolean value) {
@@ -137,7 +221,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     }
     Proposal next = sequencer.claim();
     try {
-      while (sequencer.prepare(next)) {
+      while (sequencer.prepare(next) && holds == null) {
         boolean changes = isTrue() != value;
         if (changes) {
           next.increment(this);
@@ -166,7 +250,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     }
     Proposal next = sequencer.claim();
     try {
-      while (sequencer.prepare(next)) {
+      while (sequencer.prepare(next) && holds == null) {
         if (attemptKey(sequencer, next, key, text, value, note)) {
           return true;
         }
@@ -195,6 +279,8 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
       } else if (keys.isComplete() || keys.canGrowFor(text)) {
         next.refused = true;
         return false;
+      } else {
+        forgotAKey = true;
       }
     } else if (cell != NONE && !value) {
       next.replace(keys.words, link, keys.relinked(link, keys.cellAt(cell)));

@@ -58,7 +58,11 @@ record DeclaredGauge(RecordingProbe probe, DeclaredFlag flag) implements Gauge, 
       GaugeValues values = probe.gaugeValues;
       if ((sets ? values.set(flag, key, text, value) : values.clear(flag, key, text))
           && probe.canChange()) {
-        probe.changeGauge(flag, key, text, sets, value, storableNote);
+        if (sets) {
+          probe.changeValue(flag, key, text, value, storableNote);
+        } else {
+          probe.change(flag, key, text, false, storableNote);
+        }
       }
       probe.unlock();
     } catch (Throwable e) {

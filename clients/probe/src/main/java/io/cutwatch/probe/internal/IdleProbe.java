@@ -3,6 +3,7 @@ package io.cutwatch.probe.internal;
 import io.cutwatch.probe.Channel;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.Gauge;
+import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.KeyedGauge;
 import io.cutwatch.probe.Probe;
@@ -116,6 +117,21 @@ public enum IdleProbe implements Probe, Channel, Flag, KeyedFlag, Gauge, KeyedGa
 
   @Override
   public void clear(long key) {}
+
+  @Override
+  public Hold holdWithNote(@Nullable String note) {
+    return noteOfEnd -> {};
+  }
+
+  @Override
+  public Hold hold(String key, @Nullable String note) {
+    return hold();
+  }
+
+  @Override
+  public Hold hold(long key, @Nullable String note) {
+    return hold();
+  }
 
   @Override
   public void close() {}

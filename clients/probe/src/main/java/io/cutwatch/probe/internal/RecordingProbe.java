@@ -401,33 +401,24 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     publishClock();
   }
 
-  /** Records that a gauge was set or cleared. The caller holds the lock. */
-  final void changeGauge(
-      DeclaredFlag flag,
-      long key,
-      @Nullable String text,
-      boolean sets,
-      long value,
-      @Nullable String note) {
-    boolean keyed = GaugeValues.hasKey(key, text);
-    if (sets) {
-      beforeEvent();
-      writeValue(
-          keyed ? HistoryFormat.RAISE_KEY : HistoryFormat.RAISE,
-          flag.number,
-          key,
-          text,
-          value,
-          note);
-      publishClock();
-    } else {
+  /** The same, where {@link GaugeValues#NO_KEY} with no text is no key. */
+  final void change(
+      DeclaredFlag flag, long key, @Nullable String text, boolean value, @Nullable String note) {
+    if (GaugeValues.hasKey(key, text)) {
       change(
-          keyed ? HistoryFormat.LOWER_KEY : HistoryFormat.LOWER,
-          flag.number,
-          keyed ? key : 0,
-          text,
-          note);
+          value ? HistoryFormat.RAISE_KEY : HistoryFormat.LOWER_KEY, flag.number, key, text, note);
+    } else {
+      change(value ? HistoryFormat.RAISE : HistoryFormat.LOWER, flag.number, 0, null, note);
     }
+  }
+
+  /** Likewise a VALUE, of a gauge or a hold. */
+  final void changeValue(
+      DeclaredFlag flag, long key, @Nullable String text, long value, @Nullable String note) {
+    int type = GaugeValues.hasKey(key, text) ? HistoryFormat.RAISE_KEY : HistoryFormat.RAISE;
+    beforeEvent();
+    writeValue(type, flag.number, key, text, value, note);
+    publishClock();
   }
 
   public final void markAlive() {
@@ -480,7 +471,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     }
   }
 
-  private void noteGap(int cause) {
+  final void noteGap(int cause) {
     if (!closed) {
       enterGap(cause);
       leaveGap();
@@ -523,8 +514,9 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
         (flag, number, text) ->
             change(HistoryFormat.RAISE_KEY, declared.get(flag).number, number, text, null));
     for (GaugeValues.Entry gauge : gaugeValues.all()) {
-      changeGauge(gauge.flag, gauge.key, gauge.text, true, gauge.value, null);
+      changeValue(gauge.flag, gauge.key, gauge.text, gauge.value, null);
     }
+    declared.forEach(DeclaredFlag::stateHoldsAgain);
     boolean complete = trueKeys.isComplete() && gaugeValues.isComplete();
     event(RESUME, complete ? 0 : HistoryFormat.RESUME_KEYS_MISSING);
   }
