@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.Placement;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** All of the ledger but the detections. It lives in the heap; its fields are a stored format. */
 @JsonIgnoreProperties("aloneUpToRun") // Version 6 has it.
@@ -42,7 +44,7 @@ final class Catalog {
 
   @JsonSetter("hosts")
   void restoreHostsBeforeVersion6(List<String> names) {
-    names.forEach(name -> registry.add(HostId.named(name), List.of()));
+    names.forEach(name -> registry.add(HostId.named(name), Projects.NONE, List.of()));
   }
 
   RunRecord run(String name) {
@@ -63,6 +65,7 @@ final class Catalog {
       throw new BadInputException("run \"" + name + "\" was deleted, and a name is used only once");
     }
     var run = new RunRecord(lastRunId + 1, name, command.nowMicros(), command.onlyTheseHosts());
+    run.project = command.project();
     run.retention = RetentionRecord.of(command);
     Long tolerance = command.clockToleranceMicros();
     if (tolerance != null) {
@@ -71,7 +74,7 @@ final class Catalog {
     }
     run.describe(command.roster(), command.hosts());
     run.addWatches(command.watches());
-    registry.all().forEach(host -> run.hostRegistered(host, List.of()));
+    registry.allOf(run.project).forEach(host -> run.hostRegistered(host, List.of()));
     lastRunId++;
     runs.put(name, run);
   }
@@ -79,8 +82,12 @@ final class Catalog {
   void finish(Command.FinishRun command) {
     RunRecord run = run(command.run());
     run.describe(command.roster(), command.hosts());
-    Set<String> named = Set.copyOf(command.hosts());
-    registry.all().stream()
+    Set<String> named =
+        command.hosts().stream()
+            .map(host -> Projects.hostName(run.project, host))
+            .collect(Collectors.toSet());
+    registry
+        .allOf(run.project)
         .filter(host -> named.contains(host.name()))
         .forEach(host -> run.hostRegistered(host, List.of()));
     run.finish(command.nowMicros());

@@ -8,6 +8,7 @@ import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
@@ -76,6 +77,7 @@ public sealed interface Command {
    * @param onlyTheseHosts registered hosts take no part, as when a trace is played
    * @param retainMillis null to trim no history
    * @param clockToleranceMicros null in logs before version 7, whose runs take clocks to agree
+   * @param project only its registered hosts take part. Logs before version 7 lack it
    */
   record StartRun(
       String run,
@@ -85,7 +87,8 @@ public sealed interface Command {
       long nowMicros,
       boolean onlyTheseHosts,
       @Nullable Long retainMillis,
-      @Nullable Long clockToleranceMicros)
+      @Nullable Long clockToleranceMicros,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String project)
       implements Command {
     public StartRun(
         String run,
@@ -95,7 +98,16 @@ public sealed interface Command {
         long nowMicros,
         boolean onlyTheseHosts,
         @Nullable Long retainMillis) {
-      this(run, roster, hosts, watches, nowMicros, onlyTheseHosts, retainMillis, null);
+      this(
+          run,
+          roster,
+          hosts,
+          watches,
+          nowMicros,
+          onlyTheseHosts,
+          retainMillis,
+          null,
+          Projects.NONE);
     }
 
     public StartRun(
@@ -179,14 +191,21 @@ public sealed interface Command {
   sealed interface OfHost extends Command {}
 
   /**
-   * Makes a shipper a host of every run that is not finished, and of those to come.
+   * Makes a shipper a host of every run of its project that is not finished, and of those to come.
    *
    * @param spool here and below, as in {@link HostId}. Logs before version 6 lack it
    * @param earlierSpools the ids that the same spool had before, whose places it takes
    */
   record RegisterHost(
-      String host, long spool, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> earlierSpools)
+      String host,
+      long spool,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> earlierSpools,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String project)
       implements OfHost {
+    public RegisterHost(String host, long spool, List<Long> earlierSpools) {
+      this(host, spool, earlierSpools, Projects.NONE);
+    }
+
     public RegisterHost(String host) {
       this(host, HostId.UNKNOWN_SPOOL, List.of());
     }

@@ -18,7 +18,8 @@ public final class DataPath {
   /** Not for {@link HostRequest.ConfirmView}, which changes nothing. */
   public static Command commandFor(HostRequest request) {
     if (request instanceof HostRequest.Register r) {
-      return new Command.RegisterHost(r.host().name(), r.host().spool(), r.earlierSpools());
+      return new Command.RegisterHost(
+          r.host().name(), r.host().spool(), r.earlierSpools(), r.project());
     } else if (request instanceof HostRequest.ReportClock r) {
       return new Command.ReportClock(
           r.run(), r.host(), r.references(), r.breach(), r.breachId(), r.jump());
@@ -81,7 +82,8 @@ public final class DataPath {
               run.startedMicros(),
               ledger.deliveringHosts(run.name()),
               run.facts().clocks().toleranceMicros(),
-              run.rollCall().number()));
+              run.rollCall().number(),
+              run.project()));
     }
     for (String run : ledger.deletedRuns()) {
       runs.add(new ClusterView.Run(run, RunState.DELETED, List.of()));

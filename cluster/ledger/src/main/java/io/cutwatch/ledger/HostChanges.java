@@ -14,8 +14,12 @@ final class HostChanges {
     if (command instanceof Command.RegisterHost register) {
       Refusals.checkName("host", register.host());
       var host = new HostId(register.host(), register.spool());
-      catalog.registry.add(host, register.earlierSpools());
-      return changeRuns(catalog, run -> run.hostRegistered(host, register.earlierSpools()));
+      catalog.registry.add(host, register.project(), register.earlierSpools());
+      return changeRuns(
+          catalog,
+          run ->
+              run.project.equals(register.project())
+                  && run.hostRegistered(host, register.earlierSpools()));
     } else if (command instanceof Command.RetireHost retire) {
       var host = new HostId(retire.host(), retire.spool());
       List<String> only = retire.runs();

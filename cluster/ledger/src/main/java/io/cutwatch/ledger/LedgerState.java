@@ -376,6 +376,17 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
+  public synchronized String projectOfHost(String host) {
+    return shown().registry.projectOf(host);
+  }
+
+  @Override
+  public synchronized @Nullable String projectOfRun(String run) {
+    RunRecord record = shown().runs.get(run);
+    return record == null ? null : record.project;
+  }
+
+  @Override
   public synchronized @Nullable List<String> coveredHosts(String run) {
     return shown().run(run).coveredHosts();
   }

@@ -49,6 +49,12 @@ public interface LedgerView {
   /** The shippers that are registered and not retired, by name. */
   List<HostId> hosts();
 
+  /** The project of a registered host, or empty. */
+  String projectOfHost(String host);
+
+  /** Null if there is no such run, and empty if it has no project. */
+  @Nullable String projectOfRun(String run);
+
   /** The hosts whose lists the run needs and lacks so far; none if there is no such run. */
   List<HostId> awaitedHosts(String run);
 

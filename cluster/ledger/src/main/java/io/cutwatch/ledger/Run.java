@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run as the ledger had it at one moment.
  *
+ * @param project empty for none
  * @param watches in the order in which they were added
  * @param detections the sequence number of the latest detection, or 0
  * @param retention null if no history is ever trimmed
  */
 public record Run(
     String name,
+    String project,
     long startedMicros,
     @Nullable Long finishedMicros,
     RunFacts facts,

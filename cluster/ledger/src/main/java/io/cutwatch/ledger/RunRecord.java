@@ -7,6 +7,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class RunRecord {
   final long id;
   final String name;
+  String project = Projects.NONE;
   long detections;
 
   /** The size is 0 in a catalog from before version 5, whatever the run has. */
@@ -112,7 +114,7 @@ final class RunRecord {
       }
     }
     for (String host : namedHosts) {
-      if (spools.name(host)) {
+      if (spools.name(Projects.hostName(project, host))) {
         hostsChanged();
       }
     }
@@ -519,6 +521,7 @@ final class RunRecord {
     List<RunWatch> current = watches.values().stream().map(WatchRecord::toWatch).toList();
     return new Run(
         name,
+        project,
         startedMicros,
         finishedMicros,
         facts(),

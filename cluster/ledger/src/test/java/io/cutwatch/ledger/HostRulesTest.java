@@ -133,4 +133,25 @@ class HostRulesTest {
     Command stored = Codec.decode(Codec.encode(command), Command.class);
     assertThat(state.apply(UUID.randomUUID(), stored)).isEmpty();
   }
+
+  @Test
+  void aSavedCatalogKeepsEachHostInItsProject() {
+    var first = new LedgerState(new MemoryTable());
+    first.apply(UUID.randomUUID(), new Command.RegisterHost("pay/h", 1, List.of(), "pay"));
+    first.apply(UUID.randomUUID(), new Command.RegisterHost("pay/other", 2, List.of()));
+    var restored = new LedgerState(new MemoryTable());
+    restored.restore(first.saveCatalog(), () -> {});
+
+    for (String project : List.of("pay", "")) {
+      restored.apply(
+          UUID.randomUUID(),
+          new Command.StartRun(
+              "in " + project, null, List.of(), List.of(), 1, false, null, 0L, project));
+    }
+
+    assertThat(restored.awaitedHosts("in pay")).containsExactly(new HostId("pay/h", 1));
+    assertThat(restored.awaitedHosts("in ")).containsExactly(new HostId("pay/other", 2));
+    assertThat(restored.apply(UUID.randomUUID(), new Command.RegisterHost("pay/h", 3, List.of(1L))))
+        .hasValue("host \"pay/h\" belongs to project pay");
+  }
 }

@@ -40,6 +40,7 @@ import io.cutwatch.server.http.LedgerRoutes;
 import io.cutwatch.server.http.LivePage;
 import io.cutwatch.server.http.Metrics;
 import io.cutwatch.server.http.PeerRoutes;
+import io.cutwatch.server.http.ProjectGuard;
 import io.cutwatch.server.http.RequestMemory;
 import io.cutwatch.server.http.ViewerAccess;
 import io.cutwatch.server.raft.LedgerStatus;
@@ -167,6 +168,7 @@ public final class Node implements AutoCloseable {
     Address self = config.self();
     var memory = new RequestMemory();
     var api = new ApiRoutes(debugger, memory, serving::get);
+    var projects = new ProjectGuard(debugger, ledger.view());
     var metrics = new Metrics(debugger, ledger.view());
     BooleanSupplier inTouch = () -> quorum(ledger.status()).inTouch();
     resources.add(
@@ -175,6 +177,7 @@ public final class Node implements AutoCloseable {
             config.listen(),
             config.credential(),
             List.of(
+                projects,
                 api,
                 new DetectionStream(debugger, memory, inTouch),
                 new PeerRoutes(local),
@@ -189,6 +192,7 @@ public final class Node implements AutoCloseable {
               config.listen().host(),
               viewers,
               List.of(
+                  projects,
                   new ApiRoutes(debugger, ofViewers, serving::get).withoutChanges(),
                   new DetectionStream(debugger, ofViewers, inTouch),
                   new LivePage(self, /* readOnly= */ true),

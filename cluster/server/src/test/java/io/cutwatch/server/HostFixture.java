@@ -10,6 +10,7 @@ import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
@@ -52,8 +53,13 @@ abstract class HostFixture {
   }
 
   Shipper ship(String host, String spool) throws InterruptedException {
+    return ship(host, Projects.NONE, spool);
+  }
+
+  Shipper ship(String host, String project, String spool) throws InterruptedException {
     List<Address> stores = cluster.addresses.stream().map(Address::store).toList();
-    var shipper = Shipper.start(new ShipperConfig(host, root.resolve(spool), stores, null, null));
+    var shipper =
+        Shipper.start(new ShipperConfig(host, project, root.resolve(spool), stores, null, null));
     shippers.add(shipper);
     if (!shipper.awaitReady(PATIENCE)) {
       throw new IllegalStateException("the shipper has not registered");

@@ -14,6 +14,7 @@ import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class Dispatcher {
   private static final int PROCESS_CHECKS_PER_MILLI = 4;
 
   final String host;
+  final String project;
   final Clock clock;
   final Requests requests;
   final Views views;
@@ -79,15 +81,21 @@ public final class Dispatcher {
 
   /** The arguments are as in {@link ShipperConfig}. */
   public Dispatcher(
-      String host, List<Address> stores, @Nullable String onlyRun, Environment world) {
+      String host,
+      String project,
+      List<Address> stores,
+      @Nullable String onlyRun,
+      Environment world) {
     this.host = host;
+    this.project = project;
     clock = world.clock();
     spools = world.spools();
     spoolTrouble = new Warnings(clock);
     requests = new Requests(clock, Requests.Lane.CHANGES);
     clockWatch = new ClockWatch(host, clock, spools::clock, world.dialer(), requests::add);
     views = new Views(new ViewListener(), requests, clock);
-    registration = new Registration(host, onlyRun == null, spools, requests, clock, this::greet);
+    registration =
+        new Registration(host, project, onlyRun == null, spools, requests, clock, this::greet);
     intake = new RunIntake(this, spools, onlyRun, world.endedKept());
     retirement = new Retirement(this, intake);
     lengthReports = new LengthReports(this, intake);
@@ -199,7 +207,10 @@ public final class Dispatcher {
             shipments.size(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.released())).sum(),
             shipments.stream().mapToLong(s -> Math.max(0, s.length - s.confirmed())).sum(),
-            intake.problem().isEmpty() ? spoolTrouble.recent() : intake.problem(),
+            Stream.of(intake.problem(), spoolTrouble.recent(), intake.strayProblem())
+                .filter(problem -> !problem.isEmpty())
+                .findFirst()
+                .orElse(""),
             clockWatch.offset());
     router.links().stream().filter(StoreLink::isWritable).forEach(link -> link.send(use));
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a host on the cluster's list, under the newest id of its spool, until it retires. */
 final class Registration {
   private final String name;
+  private final String project;
   private final boolean registers;
   private final Spools spools;
   private final Requests requests;
@@ -27,12 +28,14 @@ final class Registration {
    */
   Registration(
       String name,
+      String project,
       boolean registers,
       Spools spools,
       Requests requests,
       Clock clock,
       Runnable onNewId) {
     this.name = name;
+    this.project = project;
     this.registers = registers;
     this.spools = spools;
     this.requests = requests;
@@ -46,7 +49,7 @@ final class Registration {
   }
 
   Message.Ship greeting() {
-    return new Message.Ship(name, ids);
+    return new Message.Ship(name, project, ids);
   }
 
   boolean isKnown() {
@@ -67,7 +70,7 @@ final class Registration {
   private void register() {
     if (registers) {
       requests.add(
-          new HostRequest.Register(id(), earlierIds()),
+          new HostRequest.Register(id(), project, earlierIds()),
           () -> {
             registered = true;
             spools.idRegistered();

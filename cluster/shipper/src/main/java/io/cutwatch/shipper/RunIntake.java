@@ -1,6 +1,6 @@
 package io.cutwatch.shipper;
 
-import io.cutwatch.probe.spool.SpoolReader;
+import io.cutwatch.model.Projects;
 import io.cutwatch.shipper.Spools.Mark;
 import io.cutwatch.shipper.Spools.Owner;
 import io.cutwatch.wire.ClusterView;
@@ -50,6 +50,7 @@ final class RunIntake {
   /** Those of them that may hold history which no cluster has, each with the reason. */
   private final Map<String, String> heldBack = new LinkedHashMap<>();
 
+  private final StraySpools strays;
   private boolean sawEverything;
 
   RunIntake(Dispatcher dispatcher, Spools spools, @Nullable String onlyRun, int endedKept) {
@@ -57,6 +58,7 @@ final class RunIntake {
     this.spools = spools;
     this.onlyRun = onlyRun;
     this.endedKept = endedKept;
+    strays = new StraySpools(dispatcher.clock);
   }
 
   Collection<RunShipping> runs() {
@@ -70,6 +72,11 @@ final class RunIntake {
   /** Why some spools are not shipped, or nothing. */
   String problem() {
     return heldBack.values().stream().findFirst().orElse("");
+  }
+
+  /** Like {@link #problem}, for spools that no run waits for. */
+  String strayProblem() {
+    return strays.problem();
   }
 
   /** Whether, at the last look, every spool could be read and belonged to one of {@link #runs}. */
@@ -119,6 +126,7 @@ final class RunIntake {
         failed(e);
       }
     }
+    strays.keepOnly(passedOver);
     if (onlyRun == null && depth.includes(Depth.REVIEW)) {
       dropStrayMarks(view, depth == Depth.CONFIRMED);
     }
@@ -212,7 +220,7 @@ final class RunIntake {
             + " has spools of an earlier run of that name, on another cluster or before a"
             + " restore. Use a new name for the run");
     // This run's processes write there too, so deleting the directory must leave a gap.
-    if (!spools.remembers(id) && (run.has(Mark.TURNED_AWAY) || holdsUnshipped(run))) {
+    if (!spools.remembers(id) && (run.has(Mark.TURNED_AWAY) || StraySpools.holdsUnshipped(run))) {
       spools.remember(id);
     }
   }
@@ -227,7 +235,12 @@ final class RunIntake {
         dispatcher.views.confirm();
       }
     }
-    passOver(name, run, "the cluster has no such run. Start it, or delete " + run);
+    passOver(
+        name,
+        run,
+        (dispatcher.project.isEmpty() ? "the cluster" : Projects.describe(dispatcher.project))
+            + " has no such run. Start it, or delete "
+            + run);
   }
 
   private void delete(Spools.RunId id, boolean confirmed) throws IOException {
@@ -239,6 +252,7 @@ final class RunIntake {
     // Processes may go on opening probes here, and must get a moment in which to do so.
     passedOver.add(id.name());
     heldBack.remove(id.name());
+    strays.remove(id.name());
     if (confirmed) {
       boolean hadHistories = !run.histories(true).isEmpty();
       run.delete();
@@ -258,36 +272,27 @@ final class RunIntake {
     }
   }
 
-  /** Such spools trouble no run, so it reads them only when the host is about to leave. */
+  /** Such spools trouble no run, so they are held back only when the host is about to leave. */
   private void passOver(String name, Spools.Run run, String reason) throws IOException {
-    if (dispatcher.isStopping() && holdsUnshipped(run)) {
+    if (dispatcher.isStopping() && StraySpools.holdsUnshipped(run)) {
       holdBack(name, reason);
     } else {
       passedOver.add(name);
       heldBack.remove(name);
+      strays.note(name, run, notShipping(name, reason));
     }
   }
 
   private void holdBack(String name, String reason) {
     passedOver.add(name);
-    String problem = "Not shipping run " + name + ": " + reason;
+    String problem = notShipping(name, reason);
     if (!problem.equals(heldBack.put(name, problem))) {
       LOG.warn("{}", problem);
     }
   }
 
-  private static boolean holdsUnshipped(Spools.Run run) throws IOException {
-    for (long id : run.histories(true)) {
-      Spools.History history = run.open(id);
-      try {
-        if (!history.isEndedAndReleased() && history.state() != SpoolReader.State.EMPTY) {
-          return true;
-        }
-      } finally {
-        history.close();
-      }
-    }
-    return false;
+  private static String notShipping(String name, String reason) {
+    return "Not shipping run " + name + ": " + reason;
   }
 
   private static Spools.RunId idOf(ClusterView.Run run, ClusterView view) {

@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Credential;
@@ -33,6 +34,7 @@ public final class Shipper implements AutoCloseable {
 
   Shipper(
       String host,
+      String project,
       List<Address> stores,
       @Nullable Credential credential,
       @Nullable String onlyRun,
@@ -48,7 +50,7 @@ public final class Shipper implements AutoCloseable {
             new SecureRandom()::nextLong,
             WINDOW_BYTES,
             ENDED_KEPT);
-    dispatcher = new Dispatcher(host, stores, onlyRun, world);
+    dispatcher = new Dispatcher(Projects.hostName(project, host), project, stores, onlyRun, world);
     transport.execute(this::tick);
   }
 
@@ -58,10 +60,11 @@ public final class Shipper implements AutoCloseable {
     var root = new SpoolRoot(config.spoolRoot(), config.onlyRun() == null);
     return new Shipper(
         config.host(),
+        config.project(),
         config.stores(),
         config.credential(),
         config.onlyRun(),
-        new LocalSpools(root, config.host()),
+        new LocalSpools(root, Projects.hostName(config.project(), config.host())),
         root::unlock);
   }
 
@@ -75,8 +78,20 @@ public final class Shipper implements AutoCloseable {
       @Nullable Credential credential,
       String run,
       List<RecordedHistory> histories) {
+    return ofRecorded(host, Projects.NONE, stores, credential, run, histories);
+  }
+
+  /** The same for a run of a project. */
+  public static Shipper ofRecorded(
+      String host,
+      String project,
+      List<Address> stores,
+      @Nullable Credential credential,
+      String run,
+      List<RecordedHistory> histories) {
     checkAddresses(stores, credential);
-    return new Shipper(host, stores, credential, run, new RecordedSpools(run, histories), () -> {});
+    return new Shipper(
+        host, project, stores, credential, run, new RecordedSpools(run, histories), () -> {});
   }
 
   private static void checkAddresses(List<Address> stores, @Nullable Credential credential) {

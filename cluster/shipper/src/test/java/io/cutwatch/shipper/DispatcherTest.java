@@ -79,7 +79,7 @@ class DispatcherTest implements Clock {
             this, new RecordedSpools(RUN, histories), dialer, () -> 1, 16 << 20, 1);
     shipper =
         new Dispatcher(
-            "host", members.stream().map(ClusterView.Member::store).toList(), RUN, world);
+            "host", "", members.stream().map(ClusterView.Member::store).toList(), RUN, world);
     ticks(1);
     var run = new ClusterView.Run(RUN, ClusterView.RunState.RUNNING, List.of());
     for (String name : STORES) {

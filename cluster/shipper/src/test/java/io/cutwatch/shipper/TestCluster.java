@@ -131,7 +131,8 @@ final class TestCluster implements AutoCloseable {
                 ClusterView.Run.UNKNOWN_START,
                 hosts,
                 Clocks.DEFAULT_TOLERANCE_MICROS,
-                0));
+                0,
+                ""));
     publish();
   }
 

@@ -22,10 +22,14 @@ final class HostViews {
     deliveringByRun = whole.runs().stream().map(run -> byName(run.deliveringHosts())).toList();
   }
 
-  ClusterView forHost(String host) {
+  ClusterView forHost(String host, String project) {
     List<ClusterView.Run> runs = new ArrayList<>(awaitedByRun.size());
     for (int i = 0; i < awaitedByRun.size(); i++) {
       ClusterView.Run run = whole.runs().get(i);
+      // The ledger keeps only the name of a deleted run.
+      if (!run.project().equals(project) && run.state() != ClusterView.RunState.DELETED) {
+        continue;
+      }
       List<HostId> awaited = awaitedByRun.get(i).getOrDefault(host, List.of());
       List<HostId> delivering = deliveringByRun.get(i).getOrDefault(host, List.of());
       runs.add(
@@ -38,7 +42,8 @@ final class HostViews {
                   run.startedMicros(),
                   delivering,
                   run.clockToleranceMicros(),
-                  run.rollCall()));
+                  run.rollCall(),
+                  project));
     }
     List<HostId> hosts = registered.getOrDefault(host, List.of());
     return new ClusterView(

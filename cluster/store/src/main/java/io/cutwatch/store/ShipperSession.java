@@ -26,6 +26,7 @@ final class ShipperSession implements Link.Handler {
   private final Store store;
   private final Link link;
   private final String host;
+  private final String project;
 
   /** Spreads hosts over turns, in the same way on every store. */
   private final int share;
@@ -47,6 +48,7 @@ final class ShipperSession implements Link.Handler {
     this.store = store;
     this.link = link;
     host = greeting.host();
+    project = greeting.project();
     spoolIds = greeting.spoolIds();
     share = new SplittableRandom(host.hashCode()).nextInt(Integer.MAX_VALUE);
   }
@@ -129,7 +131,7 @@ final class ShipperSession implements Link.Handler {
   private void reply(Message.Request request, @Nullable Throwable failure) {
     openRequests--;
     if (failure == null && request.request() instanceof HostRequest.ConfirmView) {
-      send(store.shippers.viewFor(host));
+      send(store.shippers.viewFor(host, project));
     }
     link.send(new Message.Reply(request.id(), failure == null ? "" : describe(failure)));
   }
@@ -144,7 +146,7 @@ final class ShipperSession implements Link.Handler {
     if (!link.isWritable()) {
       return false;
     }
-    ClusterView view = views.forHost(host);
+    ClusterView view = views.forHost(host, project);
     if (!view.saysTheSameAs(shown)) {
       send(view);
     }
@@ -184,6 +186,7 @@ final class ShipperSession implements Link.Handler {
   StoreStatus.Host status() {
     return new StoreStatus.Host(
         host,
+        project,
         spoolIds,
         use.spools(),
         use.spoolBytes(),

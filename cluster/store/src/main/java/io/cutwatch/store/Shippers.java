@@ -47,8 +47,8 @@ final class Shippers {
     return session;
   }
 
-  ClusterView viewFor(String host) {
-    return Objects.requireNonNull(views).forHost(host);
+  ClusterView viewFor(String host, String project) {
+    return Objects.requireNonNull(views).forHost(host, project);
   }
 
   int count() {

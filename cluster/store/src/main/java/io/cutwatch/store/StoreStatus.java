@@ -53,6 +53,7 @@ public record StoreStatus(
   /** A shipper's latest account of its spools. */
   public record Host(
       String host,
+      String project,
       List<Long> spoolIds,
       int spools,
       long spoolBytes,

@@ -46,7 +46,8 @@ class StoreServerTest {
         };
     try (StoreServer store = start(DEAF, broken)) {
       shipUntilClosed(
-          store, new Message.Request(1, new HostRequest.Register(HostId.named("host"), List.of())));
+          store,
+          new Message.Request(1, new HostRequest.Register(HostId.named("host"), "", List.of())));
       assertStopped(store);
     }
   }

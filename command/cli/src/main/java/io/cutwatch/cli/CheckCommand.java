@@ -13,6 +13,7 @@ import io.cutwatch.cli.options.CredentialOption;
 import io.cutwatch.cli.options.LogOptions;
 import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.cli.options.PatienceOption;
+import io.cutwatch.cli.options.ProjectOption;
 import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.cli.options.SinceOption;
 import io.cutwatch.cli.options.StampsOption;
@@ -85,6 +86,7 @@ final class CheckCommand implements Callable<Integer> {
   @Mixin SinceOption since;
   @Mixin ReportOptions report;
   @Mixin CredentialOption credential;
+  @Mixin ProjectOption projectOption;
   @Mixin PatienceOption patience;
 
   @Override
@@ -154,8 +156,9 @@ final class CheckCommand implements Callable<Integer> {
   private int checkOn(List<Address> cluster, String run, Played played)
       throws IOException, InterruptedException {
     Credential secret = credential.load();
+    String project = projectOption.name();
     String host = UniqueName.startingWith("trace");
-    try (Debugger debugger = new ClusterClient(cluster, secret, patience.duration)) {
+    try (Debugger debugger = new ClusterClient(cluster, secret, patience.duration, project)) {
       debugger.startRun(run, RunStart.onlyOn(host, played.roster(), played.watches()));
       Terminal.tell("the cluster keeps this check as run " + run);
       List<Address> stores = cluster.stream().map(Address::store).toList();
@@ -163,7 +166,7 @@ final class CheckCommand implements Callable<Integer> {
           played.histories().stream()
               .map(history -> new RecordedHistory(history.id(), history.process(), history.bytes()))
               .toList();
-      Shipper shipper = Shipper.ofRecorded(host, stores, secret, run, histories);
+      Shipper shipper = Shipper.ofRecorded(host, project, stores, secret, run, histories);
       try (shipper) {
         awaitConfirmed(debugger, run, histories.stream().mapToLong(h -> h.bytes().length).sum());
         return finish(debugger, run);

@@ -31,7 +31,8 @@ final class DeleteCommand implements Callable<Integer> {
   @Option(
       names = "--older-than",
       paramLabel = "DURATION",
-      description = "Delete every run that finished longer ago than this, and print their names.")
+      description =
+          "Delete the project's runs that finished longer ago than this, and print their names.")
   @Nullable Duration age;
 
   @Option(names = "--dry-run", description = "With --older-than, only print the names.")
@@ -61,6 +62,7 @@ final class DeleteCommand implements Callable<Integer> {
     long beforeMicros = Clock.SYSTEM.wallMicros() - TimeUnit.MICROSECONDS.convert(limit);
     List<RunInfo> old =
         debugger.runs().stream()
+            .filter(info -> cluster.owns(info.project()))
             .filter(info -> info.finishedMicros() != null && info.finishedMicros() < beforeMicros)
             .toList();
     for (RunInfo info : old) {

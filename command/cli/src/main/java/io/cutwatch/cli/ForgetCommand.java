@@ -7,6 +7,7 @@ import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,9 @@ final class ForgetCommand implements Callable<Integer> {
   @Parameters(paramLabel = "HOST", description = "As `status` names it.")
   List<String> hosts = new ArrayList<>();
 
-  @Option(names = "--away", description = "Every host whose shipper is not connected.")
+  @Option(
+      names = "--away",
+      description = "Every host of the project whose shipper is not connected.")
   boolean away;
 
   @Mixin ClusterOptions cluster;
@@ -41,7 +44,13 @@ final class ForgetCommand implements Callable<Integer> {
     }
     try (Debugger debugger = cluster.connect()) {
       List<RunInfo> runs = debugger.runs();
-      List<String> gone = away ? hostsAway(debugger) : hosts.stream().distinct().toList();
+      List<String> gone =
+          away
+              ? hostsAway(debugger, cluster)
+              : hosts.stream()
+                  .map(host -> Projects.hostName(cluster.project(), host))
+                  .distinct()
+                  .toList();
       for (String host : gone) {
         debugger.forgetHost(host);
         Terminal.printLine(host);
@@ -59,9 +68,9 @@ final class ForgetCommand implements Callable<Integer> {
     return ExitStatus.OK;
   }
 
-  static List<String> hostsAway(Debugger debugger) {
+  static List<String> hostsAway(Debugger debugger, ClusterOptions cluster) {
     return debugger.status().hosts().stream()
-        .filter(host -> !host.connected())
+        .filter(host -> !host.connected() && cluster.owns(host.project()))
         .map(Status.Host::name)
         .toList();
   }

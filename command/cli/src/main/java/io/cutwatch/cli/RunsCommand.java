@@ -8,6 +8,7 @@ import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.report.Table;
 import io.cutwatch.report.Units;
 import java.io.IOException;
@@ -58,10 +59,19 @@ final class RunsCommand implements Callable<Integer> {
   private static Table table(List<RunInfo> runs) {
     Table table =
         new Table(
-            "run", "state", "started", "finished", "history", "roster", "watches", "detections");
+            "run",
+            "project",
+            "state",
+            "started",
+            "finished",
+            "history",
+            "roster",
+            "watches",
+            "detections");
     for (RunInfo run : runs) {
       table.add(
           run.name(),
+          Projects.noneIfNull(run.project()),
           run.finished() ? "finished" : "running",
           Units.date(run.startedMicros()),
           run.finishedMicros() == null ? "" : Units.date(run.finishedMicros()),

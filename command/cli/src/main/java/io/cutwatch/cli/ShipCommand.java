@@ -3,6 +3,7 @@ package io.cutwatch.cli;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.Projects;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.probe.spool.Host;
 import io.cutwatch.probe.spool.Spool;
@@ -59,10 +60,12 @@ final class ShipCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path root = spool == null ? Spool.defaultRoot() : spool;
-    String name = host == null ? Host.name() : host;
+    String name = Projects.hostName(cluster.project(), host == null ? Host.name() : host);
     List<Address> stores = cluster.addresses().stream().map(Address::store).toList();
     try (Shipper shipper =
-        Shipper.start(new ShipperConfig(name, root, stores, cluster.credential.load(), null))) {
+        Shipper.start(
+            new ShipperConfig(
+                name, cluster.project(), root, stores, cluster.credential.load(), null))) {
       Lifetime.onSignal(() -> stop(shipper, name));
       Daemons.start("announcer", () -> announce(shipper, root, name));
       shipper.awaitTermination();

@@ -10,6 +10,8 @@ import io.cutwatch.cli.options.HostsOption;
 import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
@@ -66,6 +68,11 @@ final class StartCommand implements Callable<Integer> {
               + " By default nothing is trimmed.")
   @Nullable Duration retention;
 
+  @Option(
+      names = "--only-these-hosts",
+      description = "Wait for no host but those of --hosts. Run no process on another.")
+  boolean onlyTheseHosts;
+
   @Mixin RosterOptions rosterOptions;
   @Mixin HostsOption hosts;
   @Mixin ClockToleranceOption clockTolerance;
@@ -74,6 +81,9 @@ final class StartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (onlyTheseHosts && hosts.names.isEmpty()) {
+      throw new BadInputException("--only-these-hosts needs --hosts");
+    }
     List<Watch> watches = watchesFile == null ? List.of() : WatchesFile.read(watchesFile);
     String run =
         name != null && !unique ? name : UniqueName.startingWith(name == null ? "run" : name);
@@ -85,7 +95,8 @@ final class StartCommand implements Callable<Integer> {
     try (Debugger debugger = cluster.connect()) {
       debugger.startRun(
           run,
-          new RunStart(roster, hosts.names, watches.stream().map(Watch::spec).toList())
+          new RunStart(
+                  roster, hosts.names, watches.stream().map(Watch::spec).toList(), onlyTheseHosts)
               .retaining(retention)
               .tolerating(clockTolerance.duration)
               .withSpread(spread));
@@ -99,9 +110,10 @@ final class StartCommand implements Callable<Integer> {
   }
 
   /** It is better to learn of them now than at the end of a long run. */
-  private static void mentionHostsAway(Debugger debugger) {
+  private void mentionHostsAway(Debugger debugger) {
     try {
-      List<String> away = ForgetCommand.hostsAway(debugger);
+      List<String> away =
+          ForgetCommand.hostsAway(debugger, cluster).stream().filter(this::takesPart).toList();
       if (!away.isEmpty()) {
         Terminal.tell(
             "the run will wait for the shipper of "
@@ -113,5 +125,11 @@ final class StartCommand implements Callable<Integer> {
     } catch (DebuggerException e) {
       Terminal.tell("cannot tell whether every shipper is connected: " + e.getMessage());
     }
+  }
+
+  private boolean takesPart(String host) {
+    return !onlyTheseHosts
+        || hosts.names.stream()
+            .anyMatch(named -> Projects.hostName(cluster.project(), named).equals(host));
   }
 }

@@ -36,6 +36,7 @@ public final class RestoredCluster {
                       List.of(
                           new RunInfo(
                               "r",
+                              null,
                               true,
                               null,
                               1,

@@ -1,6 +1,7 @@
 package io.cutwatch.launch;
 
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.model.Projects;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,9 @@ public final class Launcher {
     }
     List<String> command = new ArrayList<>(List.of(script));
     command.addAll(List.of(arguments));
-    return new ProcessBuilder(command);
+    var process = new ProcessBuilder(command);
+    // The runs of `demo` and `soak` have no project, so their shippers must have none.
+    process.environment().remove(Projects.VARIABLE);
+    return process;
   }
 }

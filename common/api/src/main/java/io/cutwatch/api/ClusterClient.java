@@ -3,6 +3,7 @@ package io.cutwatch.api;
 import static io.cutwatch.api.HttpNode.target;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
@@ -42,13 +43,20 @@ public final class ClusterClient implements Debugger {
    */
   public ClusterClient(
       List<Address> addresses, @Nullable Credential credential, Duration patience) {
+    this(addresses, credential, patience, Projects.NONE);
+  }
+
+  /** The same within a project: it starts runs there, and reaches no run or host of another. */
+  public ClusterClient(
+      List<Address> addresses, @Nullable Credential credential, Duration patience, String project) {
+    Projects.check(project);
     if (addresses.isEmpty()) {
       throw new BadInputException("give the address of at least one node");
     }
     addresses.forEach(address -> Credential.requireBeyondLoopback(address, credential));
     SSLSocketFactory sockets =
         credential == null ? null : credential.sslContext().getSocketFactory();
-    nodes = addresses.stream().map(address -> new HttpNode(address, sockets)).toList();
+    nodes = addresses.stream().map(address -> new HttpNode(address, sockets, project)).toList();
     failover = new Failover(nodes, patience, threads);
   }
 

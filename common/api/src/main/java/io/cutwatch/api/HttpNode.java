@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Projects;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,8 +37,14 @@ public final class HttpNode {
 
   private final Address address;
   private final @Nullable SSLSocketFactory tls;
+  private final String project;
 
   public HttpNode(Address address, @Nullable SSLSocketFactory tls) {
+    this(address, tls, Projects.NONE);
+  }
+
+  HttpNode(Address address, @Nullable SSLSocketFactory tls, String project) {
+    this.project = project;
     this.address = address;
     this.tls = tls;
   }
@@ -137,7 +144,9 @@ public final class HttpNode {
 
   private HttpURLConnection open(String method, String target, Duration silence)
       throws IOException {
-    URI uri = URI.create((tls == null ? "http://" : "https://") + address + target);
+    String scope =
+        project.isEmpty() ? "" : (target.contains("?") ? "&" : "?") + "project=" + project;
+    URI uri = URI.create((tls == null ? "http://" : "https://") + address + target + scope);
     HttpURLConnection http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     http.setRequestProperty(CALLED_NAME, address.toString());
     if (http instanceof HttpsURLConnection https) {

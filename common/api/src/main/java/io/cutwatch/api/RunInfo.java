@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RunInfo(
     String name,
+    @Nullable String project,
     boolean finished,
     @Nullable List<String> roster,
     int watches,
@@ -38,6 +39,7 @@ public record RunInfo(
   private RunInfo with(@Nullable List<String> processes, @Nullable Long bytes) {
     return new RunInfo(
         name,
+        project,
         finished,
         processes,
         watches,

@@ -76,6 +76,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placeme
    */
   public record Host(
       String name,
+      @Nullable String project,
       boolean connected,
       long spoolBytes,
       @Nullable String problem,

@@ -1,6 +1,7 @@
 package io.cutwatch.wire;
 
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Projects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,8 @@ public record ClusterView(
       long startedMicros,
       List<HostId> deliveringHosts,
       long clockToleranceMicros,
-      long rollCall) {
+      long rollCall,
+      String project) {
     /** The ledger keeps only the name of a deleted run. */
     public static final long UNKNOWN_START = 0;
 
@@ -78,7 +80,15 @@ public record ClusterView(
     }
 
     public Run(String name, RunState state, List<HostId> awaitedHosts, long startedMicros) {
-      this(name, state, awaitedHosts, startedMicros, List.of(), Clocks.DEFAULT_TOLERANCE_MICROS, 0);
+      this(
+          name,
+          state,
+          awaitedHosts,
+          startedMicros,
+          List.of(),
+          Clocks.DEFAULT_TOLERANCE_MICROS,
+          0,
+          Projects.NONE);
     }
 
     /** Whether a later view can have this in its place, with no restore in between. */

@@ -15,11 +15,11 @@ public sealed interface HostRequest {
   }
 
   /**
-   * From now on, every run waits at its finish for this host's list.
+   * From now on, every run of the project waits at its finish for this host's list.
    *
    * @param earlierSpools the ids that the same spool had before, whose places it takes
    */
-  record Register(HostId host, List<Long> earlierSpools) implements HostRequest {}
+  record Register(HostId host, String project, List<Long> earlierSpools) implements HostRequest {}
 
   /**
    * The host has shipped and listed all that it has of these runs, which need not wait for it any

@@ -1,5 +1,6 @@
 package io.cutwatch.wire;
 
+import io.cutwatch.model.Projects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,9 @@ public sealed interface Message {
    *
    * @param spoolIds as in {@link HostId}, newest first
    */
-  record Ship(String host, List<Long> spoolIds) implements Message {
+  record Ship(String host, String project, List<Long> spoolIds) implements Message {
     public Ship(String host) {
-      this(host, List.of(HostId.UNKNOWN_SPOOL));
+      this(host, Projects.NONE, List.of(HostId.UNKNOWN_SPOOL));
     }
   }
 
@@ -77,8 +78,9 @@ public sealed interface Message {
   record Welcome(String cluster, String member) implements Message {}
 
   /**
-   * The cluster as it concerns one shipper: it has no host of another name. It is the last of its
-   * {@link ViewParts}, and has only the last of the runs that have changed.
+   * The cluster as it concerns one shipper: it has no host of another name, and no run of another
+   * project. It is the last of its {@link ViewParts}, and has only the last of the runs that have
+   * changed.
    */
   record View(ClusterView view) implements Message {}
 

@@ -46,7 +46,7 @@ public final class MessageReader {
 
   private Message message() {
     return switch (type()) {
-      case SHIP -> new Message.Ship(versioned().text(), in.list(in::signed));
+      case SHIP -> new Message.Ship(versioned().text(), in.text(), in.list(in::signed));
       case FOLLOW ->
           new Message.Follow(
               versioned().text(),
@@ -76,7 +76,8 @@ public final class MessageReader {
       case FETCH_BYTES -> new Message.FetchBytes(in.number(), in.text(), in.list(this::range));
       case BYTES -> new Message.Bytes(in.number(), Stretch.page(in));
       case REGISTER ->
-          new Message.Request(in.number(), new HostRequest.Register(host(), in.list(in::signed)));
+          new Message.Request(
+              in.number(), new HostRequest.Register(host(), in.text(), in.list(in::signed)));
       case RETIRE ->
           new Message.Request(
               in.number(), new HostRequest.Retire(host(), in.list(in::text), in.flag()));
@@ -163,7 +164,8 @@ public final class MessageReader {
         in.signed(),
         in.list(this::host),
         in.length(),
-        in.length());
+        in.length(),
+        in.text());
   }
 
   private HostId host() {

@@ -41,7 +41,11 @@ public final class MessageWriter {
     } else if (message instanceof Message.Bytes m) {
       type(MessageType.BYTES).number(m.id()).bytes(m.page().bytes(), 0, m.page().length());
     } else if (message instanceof Message.Ship m) {
-      type(MessageType.SHIP).number(VERSION).text(m.host()).list(m.spoolIds(), out::signed);
+      type(MessageType.SHIP)
+          .number(VERSION)
+          .text(m.host())
+          .text(m.project())
+          .list(m.spoolIds(), out::signed);
     } else if (message instanceof Message.Follow m) {
       type(MessageType.FOLLOW).number(VERSION).text(m.member()).signed(m.placement());
       out.list(m.mirroredRuns(), out::text).list(m.droppedRuns(), out::text);
@@ -103,7 +107,7 @@ public final class MessageWriter {
     out.text(run.name()).number(run.state().ordinal());
     out.list(run.awaitedHosts(), this::host).signed(run.startedMicros());
     out.list(run.deliveringHosts(), this::host).number(run.clockToleranceMicros());
-    out.number(run.rollCall());
+    out.number(run.rollCall()).text(run.project());
   }
 
   private Encoder host(HostId host) {
@@ -113,7 +117,7 @@ public final class MessageWriter {
   private void request(long id, HostRequest request) {
     if (request instanceof HostRequest.Register r) {
       type(MessageType.REGISTER).number(id);
-      host(r.host()).list(r.earlierSpools(), out::signed);
+      host(r.host()).text(r.project()).list(r.earlierSpools(), out::signed);
     } else if (request instanceof HostRequest.Retire r) {
       type(MessageType.RETIRE).number(id);
       host(r.host()).list(r.runs(), out::text).flag(r.stays());

@@ -25,7 +25,7 @@ class MessageCodecTest {
   private static final StreamId STREAM = new StreamId("a", 63, -5);
   private static final List<Message> ONE_OF_EACH =
       List.of(
-          new Message.Ship("hôte", List.of(Long.MAX_VALUE, 0L)),
+          new Message.Ship("hôte", "pay", List.of(Long.MAX_VALUE, 0L)),
           new Message.Follow("n1", -7, List.of("a", "../b"), List.of("c"), List.of(0, 63)),
           new Message.Hints(List.of("a"), 20),
           new Message.Lag(-7_000),
@@ -41,7 +41,7 @@ class MessageCodecTest {
                       new ClusterView.Member("n1", new Address("[::1]", 7001), true, true, "east")),
                   List.of(
                       new ClusterView.Run(
-                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST), 5, 3)),
+                          "a", RunState.FINISHED, List.of(HOST), 17, List.of(HOST), 5, 3, "pay")),
                   List.of(HOST))),
           new Message.Pages(List.of(new Stretch(STREAM, 3, 5, List.of(PAGE, PAGE))), NOW, 4),
           new Message.Positions(List.of(new Message.Position(STREAM, 10, 200))),
@@ -61,7 +61,7 @@ class MessageCodecTest {
           new Message.AllTold(-7),
           new Message.FetchBytes(1, "a", List.of(new Message.Range(1, 5, 100))),
           new Message.Bytes(1, PAGE),
-          new Message.Request(1, new HostRequest.Register(HOST, List.of(3L, 0L))),
+          new Message.Request(1, new HostRequest.Register(HOST, "pay", List.of(3L, 0L))),
           new Message.Request(2, new HostRequest.Retire(HOST, List.of(), false)),
           new Message.Request(2, new HostRequest.Retire(HOST, List.of("a", "b"), true)),
           new Message.Request(6, new HostRequest.DoubtList("a", HOST, "why", Map.of(4L, 9L))),

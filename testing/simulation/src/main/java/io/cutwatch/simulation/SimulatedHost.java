@@ -1,5 +1,6 @@
 package io.cutwatch.simulation;
 
+import io.cutwatch.model.Projects;
 import io.cutwatch.shipper.Dispatcher;
 import io.cutwatch.shipper.OneRunSpools;
 import io.cutwatch.wire.Address;
@@ -53,7 +54,7 @@ final class SimulatedHost extends OneRunSpools {
             1_024 << world.random.nextInt(8),
             world.random.nextInt(3));
     String onlyRun = run.equals(World.RUN) ? null : run;
-    shipper = new Dispatcher(name, seeds, onlyRun, environment);
+    shipper = new Dispatcher(name, Projects.NONE, seeds, onlyRun, environment);
     tick(shipper);
   }
 

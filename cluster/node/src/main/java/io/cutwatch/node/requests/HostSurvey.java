@@ -1,6 +1,8 @@
 package io.cutwatch.node.requests;
 
 import io.cutwatch.api.Status;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.model.Projects;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.store.StoreStatus;
@@ -37,19 +39,21 @@ final class HostSurvey {
     return links(name).stream().flatMap(link -> link.spoolIds().stream()).distinct().toList();
   }
 
-  List<Status.Host> status(List<HostId> registered) {
+  List<Status.Host> status(LedgerView ledger) {
     Map<String, Boolean> connected = new TreeMap<>();
     linksByName.keySet().forEach(name -> connected.put(name, true));
-    for (HostId host : registered) {
+    for (HostId host : ledger.hosts()) {
       connected.merge(
           host.name(), connectedSpools(host.name()).contains(host.spool()), Boolean::logicalAnd);
     }
     return connected.entrySet().stream()
-        .map(host -> status(host.getKey(), host.getValue()))
+        .map(host -> status(host.getKey(), host.getValue(), ledger))
         .toList();
   }
 
-  private Status.Host status(String name, boolean connected) {
+  private Status.Host status(String name, boolean connected, LedgerView ledger) {
+    String project =
+        links(name).isEmpty() ? ledger.projectOfHost(name) : links(name).get(0).project();
     Map<List<Long>, Long> bytesBySpool = new HashMap<>();
     links(name).forEach(link -> bytesBySpool.put(link.spoolIds(), link.unconfirmedBytes()));
     String problem =
@@ -66,7 +70,7 @@ final class HostSurvey {
             .map(offset -> new Status.Clock(offset.node(), offset.micros(), offset.errorMicros()))
             .findFirst()
             .orElse(null);
-    return new Status.Host(name, connected, bytes, problem, clock);
+    return new Status.Host(name, Projects.nullIfNone(project), connected, bytes, problem, clock);
   }
 
   private List<StoreStatus.Host> links(String name) {

@@ -29,6 +29,7 @@ import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.peers.Peers;
@@ -78,12 +79,15 @@ public class LocalDebugger implements Debugger {
   private final Leaves leaves;
   private final WatchRequests watchRequests;
   private final Supplier<UUID> requestIds;
+  private final String project;
 
   public LocalDebugger(Parts parts, Supplier<UUID> requestIds) {
-    this(parts, requestIds, null);
+    this(parts, requestIds, Projects.NONE, null);
   }
 
-  private LocalDebugger(Parts parts, Supplier<UUID> requestIds, @Nullable WatchRequests shared) {
+  private LocalDebugger(
+      Parts parts, Supplier<UUID> requestIds, String project, @Nullable WatchRequests shared) {
+    this.project = project;
     this.parts = parts;
     this.requestIds = requestIds;
     ledger = parts.ledger();
@@ -96,7 +100,18 @@ public class LocalDebugger implements Debugger {
 
   /** For one change that its client may send again, to this node or another. */
   public LocalDebugger forRequest(UUID id) {
-    return new LocalDebugger(parts, () -> id, watchRequests);
+    return new LocalDebugger(parts, () -> id, project, watchRequests);
+  }
+
+  /**
+   * One that starts runs in a project, and lists only its runs and hosts. With none, it lists all.
+   */
+  public LocalDebugger inProject(String name) {
+    return new LocalDebugger(parts, requestIds, name, watchRequests);
+  }
+
+  private boolean lists(String other) {
+    return Projects.covers(project, other);
   }
 
   @Override
@@ -114,7 +129,8 @@ public class LocalDebugger implements Debugger {
             Clock.SYSTEM.wallMicros(),
             start.onlyTheseHosts(),
             start.retainMillis(),
-            clockTolerance(start.clockToleranceMicros())));
+            clockTolerance(start.clockToleranceMicros()),
+            project));
     if (start.spread() > 1) {
       Threads.await(ledger.submit(new Command.RaiseSpread(run, start.spread())), WRITE_PATIENCE);
     }
@@ -134,7 +150,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<RunInfo> runs() {
-    return RunList.of(caughtUp());
+    return RunList.of(caughtUp(), this::lists);
   }
 
   @Override
@@ -171,7 +187,8 @@ public class LocalDebugger implements Debugger {
 
   private Command lossOf(String run, Abandon what) {
     if (what.kind() == Abandon.Kind.HOST) {
-      return new Command.AbandonHost(run, what.name(), connectedSpools(what.name()));
+      String host = Projects.hostName(ledger.view().run(run).project(), what.name());
+      return new Command.AbandonHost(run, host, connectedSpools(host));
     }
     var known =
         new Losses(
@@ -313,7 +330,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public Status status() {
-    return StatusSurvey.take(ledger.view(), peers);
+    return StatusSurvey.take(ledger.view(), peers, this::lists);
   }
 
   @Override
@@ -387,7 +404,8 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void forgetHost(String host) {
-    commitOnce(() -> new Command.ForgetHost(host, connectedSpools(host)));
+    String name = Projects.hostName(project, host);
+    commitOnce(() -> new Command.ForgetHost(name, connectedSpools(name)));
   }
 
   @Override

@@ -4,17 +4,20 @@ import io.cutwatch.api.RunInfo;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HostId;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the runs from the ledger alone, so that months of them cost no question to a store. */
 final class RunList {
   private RunList() {}
 
-  static List<RunInfo> of(LedgerView ledger) {
+  static List<RunInfo> of(LedgerView ledger, Predicate<String> showsProject) {
     return ledger.runs().stream()
+        .filter(run -> showsProject.test(run.project()))
         .map(run -> info(run, HostId.names(ledger.awaitedHosts(run.name()))))
         .toList();
   }
@@ -22,6 +25,7 @@ final class RunList {
   private static RunInfo info(Run run, List<String> awaitedHosts) {
     return new RunInfo(
         run.name(),
+        Projects.nullIfNone(run.project()),
         run.facts().finished(),
         run.facts().roster(),
         run.watches().size(),

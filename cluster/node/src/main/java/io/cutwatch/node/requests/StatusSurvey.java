@@ -7,6 +7,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Holdup;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchProgress;
@@ -39,13 +40,15 @@ final class StatusSurvey {
 
   private final LedgerView ledger;
   private final Peers peers;
+  private final Predicate<String> showsProject;
   private final Map<Address, NodeHealth> health;
   private final Map<Address, Peer.Inventory> inventories;
 
   /** How many nodes have each hole, and no offer to fill it. */
   private final Map<StoreStatus.Lack, Long> holes;
 
-  private StatusSurvey(LedgerView ledger, Peers peers) {
+  private StatusSurvey(LedgerView ledger, Peers peers, Predicate<String> showsProject) {
+    this.showsProject = showsProject;
     this.ledger = ledger;
     this.peers = peers;
     health = peers.ask(peers.addresses(), Peer::health);
@@ -56,12 +59,16 @@ final class StatusSurvey {
             .collect(Collectors.groupingBy(hole -> hole, Collectors.counting()));
   }
 
-  static Status take(LedgerView ledger, Peers peers) {
-    var survey = new StatusSurvey(ledger, peers);
+  static Status take(LedgerView ledger, Peers peers, Predicate<String> showsProject) {
+    var survey = new StatusSurvey(ledger, peers, showsProject);
     return new Status(
         peers.addresses().stream().map(survey::node).toList(),
-        new HostSurvey(survey.inventories.values()).status(ledger.hosts()),
+        new HostSurvey(survey.inventories.values())
+            .status(ledger).stream()
+                .filter(host -> showsProject.test(Projects.noneIfNull(host.project())))
+                .toList(),
         ledger.runs().stream()
+            .filter(run -> showsProject.test(run.project()))
             .filter(run -> !run.facts().finished() || JobPlacement.needsChecking(run))
             .map(survey::run)
             .toList(),
@@ -96,7 +103,13 @@ final class StatusSurvey {
     if (node.store().problem() != null) {
       problems.add(node.store().problem());
     }
-    for (NodeHealth.Checking checker : node.checkers()) {
+    List<NodeHealth.Checking> checkers =
+        node.checkers().stream()
+            .filter(
+                each ->
+                    showsProject.test(Projects.noneIfNull(ledger.projectOfRun(each.job().run()))))
+            .toList();
+    for (NodeHealth.Checking checker : checkers) {
       if (checker.problem() != null) {
         problems.add(checker.job().describe() + ": " + checker.problem());
       }
@@ -119,7 +132,7 @@ final class StatusSurvey {
         inventory == null ? null : inventory.diskFullSeconds(),
         node.heapUsedBytes(),
         inventory == null ? node.store().missingCopies() : inventory.missingCopies(),
-        node.checkers().stream().map(this::job).sorted(JOB_ORDER).toList(),
+        checkers.stream().map(this::job).sorted(JOB_ORDER).toList(),
         problems);
   }
 

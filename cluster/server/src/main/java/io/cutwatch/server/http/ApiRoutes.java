@@ -84,7 +84,7 @@ public final class ApiRoutes implements Routes {
   }
 
   private void addQueries(RoutesConfig routes) {
-    routes.get("/api/status", request -> answer(request, debugger.status()));
+    routes.get("/api/status", request -> answer(request, inProject(request).status()));
     routes.get("/api/ready", query(r -> Map.of("version", debugger.caughtUp().version())));
     routes.get("/api/runs", query(this::runs));
     routes.get("/api/watches", query(r -> debugger.watches(run(r))));
@@ -143,6 +143,10 @@ public final class ApiRoutes implements Routes {
         "/api/shortage", change((d, r) -> d.acceptLoss(address(r), body(r, Shortage.class))));
   }
 
+  private LocalDebugger inProject(Context request) {
+    return debugger.inProject(ProjectGuard.project(request));
+  }
+
   private static Address address(Context request) {
     return Address.parse(text(request, "address"));
   }
@@ -172,7 +176,7 @@ public final class ApiRoutes implements Routes {
   }
 
   private List<RunInfo> runs(Context request) {
-    List<RunInfo> runs = debugger.runs();
+    List<RunInfo> runs = inProject(request).runs();
     return "false".equals(Routes.optionalText(request, "rosters"))
         ? runs.stream().map(RunInfo::withoutRoster).toList()
         : runs;
@@ -242,8 +246,8 @@ public final class ApiRoutes implements Routes {
           String key = request.header(HttpNode.IDEMPOTENCY_KEY);
           change.make(
               key == null
-                  ? debugger
-                  : debugger.forRequest(UUID.nameUUIDFromBytes(key.getBytes(UTF_8))),
+                  ? inProject(request)
+                  : inProject(request).forRequest(UUID.nameUUIDFromBytes(key.getBytes(UTF_8))),
               request);
           request.status(HttpStatus.NO_CONTENT);
         });

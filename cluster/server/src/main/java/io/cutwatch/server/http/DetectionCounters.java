@@ -3,6 +3,7 @@ package io.cutwatch.server.http;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.model.Projects;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -15,14 +16,19 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 final class DetectionCounters {
   private DetectionCounters() {}
 
-  static MetricSnapshots of(LedgerView ledger) {
+  static MetricSnapshots of(LedgerView ledger, String project) {
     CounterSnapshot.Builder counters =
         CounterSnapshot.builder().name("cutwatch_detections").help("Detections of a watch");
     for (Run run : ledger.runs()) {
+      if (!Projects.covers(project, run.project())) {
+        continue;
+      }
       for (RunWatch watch : run.watches()) {
         counters.dataPoint(
             CounterDataPointSnapshot.builder()
-                .labels(Labels.of("run", run.name(), "watch", watch.name()))
+                .labels(
+                    Metrics.withProject(
+                        Labels.of("run", run.name(), "watch", watch.name()), run.project()))
                 .value((double) watch.detections())
                 .build());
       }

@@ -5,6 +5,7 @@ import io.cutwatch.api.Timing;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Holdup;
+import io.cutwatch.model.Projects;
 import io.cutwatch.node.requests.LocalDebugger;
 import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
@@ -35,9 +36,10 @@ public final class Metrics implements Routes {
     routes.get(
         "/metrics",
         request -> {
+          String project = ProjectGuard.project(request);
           var text = new ByteArrayOutputStream();
-          PrometheusTextFormatWriter.create().write(text, of(debugger.status()));
-          PrometheusTextFormatWriter.create().write(text, DetectionCounters.of(ledger));
+          PrometheusTextFormatWriter.create().write(text, of(debugger.inProject(project).status()));
+          PrometheusTextFormatWriter.create().write(text, DetectionCounters.of(ledger, project));
           request.contentType(PrometheusTextFormatWriter.CONTENT_TYPE).result(text.toByteArray());
         });
   }
@@ -78,7 +80,8 @@ public final class Metrics implements Routes {
       }
     }
     for (Status.Host host : status.hosts()) {
-      Labels labels = Labels.of("host", host.name());
+      Labels labels =
+          withProject(Labels.of("host", host.name()), Projects.noneIfNull(host.project()));
       gauges.add(
           "host_connected", "1 if its shipper is connected", labels, host.connected() ? 1 : 0);
       gauges.add(
@@ -107,6 +110,10 @@ public final class Metrics implements Routes {
             .toList();
     status.runs().forEach(run -> addStages(run.name(), up, gauges));
     return gauges.snapshots();
+  }
+
+  static Labels withProject(Labels labels, String project) {
+    return project.isEmpty() ? labels : labels.add("project", project);
   }
 
   private void addStages(String run, List<Address> nodes, Gauges gauges) {

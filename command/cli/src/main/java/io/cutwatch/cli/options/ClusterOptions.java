@@ -4,6 +4,7 @@ import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.launch.LocalCluster;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ public final class ClusterOptions {
   @Nullable String nodes;
 
   @Mixin public CredentialOption credential = new CredentialOption();
+  @Mixin ProjectOption project = new ProjectOption();
   @Mixin public PatienceOption patience = new PatienceOption();
 
   /** Where {@code cluster up} keeps its cluster unless told otherwise. */
@@ -43,7 +45,16 @@ public final class ClusterOptions {
         .addresses();
   }
 
+  public String project() {
+    return project.name();
+  }
+
+  /** Whether something of this project is the command's own. With no project, others' are not. */
+  public boolean owns(@Nullable String other) {
+    return project().equals(Projects.noneIfNull(other));
+  }
+
   public Debugger connect() throws IOException {
-    return new ClusterClient(addresses(), credential.load(), patience.duration);
+    return new ClusterClient(addresses(), credential.load(), patience.duration, project());
   }
 }

@@ -10,6 +10,6 @@ public final class HostsOption {
       names = "--hosts",
       split = ",",
       paramLabel = "HOST",
-      description = "Hosts that take part, besides those whose shippers the cluster knows.")
+      description = "Hosts that take part, besides those whose shippers have joined the project.")
   public List<String> names = new ArrayList<>();
 }

@@ -10,8 +10,12 @@ export function query(values) {
 
 export class SilentError extends Error {}
 
+// With `?project=NAME` in its address, the page keeps to that project.
+const project = new URLSearchParams(location.search).get("project");
+
 // Not relative, since fetch refuses the password that the page's own address may hold.
-export const address = (path, values = {}) => `${location.origin}${location.pathname}api/${path}?${query(values)}`;
+export const address = (path, values = {}) =>
+  `${location.origin}${location.pathname}api/${path}?${query({ ...values, project })}`;
 
 async function send(path, values, options) {
   const signal = AbortSignal.timeout(PATIENCE_MS);

@@ -47,7 +47,9 @@ function ofHosts({ hosts }, run) {
   const awaited = new Set(run.awaited_hosts);
   const connected = hosts.filter((host) => host.connected && awaited.has(host.name));
   // A shipper does not say which run its problem concerns, so it may be this one.
-  const failing = hosts.filter((host) => host.problem && (awaited.has(host.name) || !run.finished));
+  const failing = hosts.filter(
+    (host) => host.problem && host.project === run.project && (awaited.has(host.name) || !run.finished),
+  );
   const present = new Set([...connected, ...failing].map((host) => host.name));
   const away = run.awaited_hosts.filter((name) => !present.has(name));
   const slow = connected.filter((host) => host.spool_bytes > BACKLOG_BYTES);

@@ -30,6 +30,7 @@ export function showRuns(runs, here) {
       html(
         "div",
         { class: "muted" },
+        run.project !== undefined && `${run.project} · `,
         `${date(run.started_micros)} · ${count(run.detections - run.removed_detections, "detection")}`,
       ),
     );
