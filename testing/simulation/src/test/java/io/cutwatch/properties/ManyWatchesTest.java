@@ -42,6 +42,17 @@ class ManyWatchesTest {
   }
 
   @Test
+  void soDoTheyWhereHoldersTakeTurnsByMessagesClocksAndDeaths() {
+    Seeds.check(
+        30,
+        seed -> WithKin.of(TimedHoldsTest.withVariables(seed, 400), seed),
+        (run, seed) -> {
+          WholeHistoryTest.agreesWithOracle(run, kindOf(seed), seed);
+          new RetentionTest().agreesWithOracle(run, kindOf(seed), seed);
+        });
+  }
+
+  @Test
   void eachHasTheMatchesAndTheVerdictThatItHasAloneWhenStampsAreMissing() {
     check(
         120,
