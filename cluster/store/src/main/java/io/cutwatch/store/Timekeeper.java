@@ -22,11 +22,9 @@ public final class Timekeeper {
   /** A host whose latest reading is older has gone, and those that saw it go have been compared. */
   private static final long PRESENT_MICROS = 3_000_000;
 
-  private record Host(String name, long machine) {}
-
   private final Clock clock;
   private final long id;
-  private final Map<String, Map<Host, ClockReading>> readingsByRun = new HashMap<>();
+  private final Map<String, HostReadings> readingsByRun = new HashMap<>();
 
   public Timekeeper(String member, Clock clock) {
     this.clock = clock;
@@ -68,32 +66,16 @@ public final class Timekeeper {
       List<ClockDifference> differences = new ArrayList<>();
       ClockReading reading = question.reading();
       if (reading != null) {
-        var host = new Host(question.host(), question.machine());
+        var host = new HostReadings.Host(question.host(), question.machine());
         question.runs().forEach(run -> differences.add(compare(run, host, reading)));
         compared = new HashSet<>(question.runs());
       }
       link.send(new Message.ClockAnswer(id, clock.micros(), clock.wallMicros(), differences));
     }
 
-    private ClockDifference compare(String run, Host host, ClockReading reading) {
-      Map<Host, ClockReading> readings = readingsByRun.computeIfAbsent(run, r -> new HashMap<>());
-      readings.remove(host);
+    private ClockDifference compare(String run, HostReadings.Host host, ClockReading reading) {
       long since = compared.contains(run) ? reading.atMicros() - PRESENT_MICROS : Long.MIN_VALUE;
-      String furthest = "";
-      long least = 0;
-      long most = 0;
-      for (Map.Entry<Host, ClockReading> other : readings.entrySet()) {
-        ClockReading theirs = other.getValue();
-        if (theirs.atMicros() >= since && reading.isComparableTo(theirs)) {
-          most = Math.max(most, reading.mostDifference(theirs));
-          if (reading.leastDifference(theirs) > least) {
-            least = reading.leastDifference(theirs);
-            furthest = other.getKey().name();
-          }
-        }
-      }
-      readings.put(host, reading);
-      return new ClockDifference(run, furthest, least, most);
+      return readingsByRun.computeIfAbsent(run, HostReadings::new).compare(host, reading, since);
     }
 
     @Override
