@@ -17,6 +17,7 @@ import org.agrona.collections.LongArrayList;
 final class Rounds {
   private final RunIndex run;
   private final IntPredicate awaited;
+  private final ClosedCut closed;
 
   /** The {@link PackedPoint points} that were heard of as the round began, and are still unread. */
   private final LongArrayList wanted = new LongArrayList();
@@ -32,6 +33,7 @@ final class Rounds {
   Rounds(RunIndex run, IntPredicate awaited) {
     this.run = run;
     this.awaited = awaited;
+    closed = new ClosedCut(run, awaited);
   }
 
   /** Goes on from here, but waits only for these. */
@@ -68,6 +70,11 @@ final class Rounds {
     if (wanted.isEmpty()) {
       begin(backlog, nowNanos);
     }
+  }
+
+  /** Makes ready, ahead of its round, what no unread history reaches. */
+  void hasten(long nowNanos) {
+    version += !isAllReady() && closed.advanceIfDue(nowNanos) ? 1 : 0;
   }
 
   private boolean isWanted(long point) {
@@ -110,7 +117,8 @@ final class Rounds {
 
   boolean isReady(int timeline, long time) {
     return time <= orderedThrough
-        || (timeline < readyThrough.length && time <= readyThrough[timeline]);
+        || (timeline < readyThrough.length && time <= readyThrough[timeline])
+        || closed.contains(timeline, time);
   }
 
   boolean isAllReady() {

@@ -91,6 +91,9 @@ public final class Watermark {
         punctual.update(backlog, moreAtHand, nowNanos);
       }
     }
+    if (!moreAtHand) {
+      punctual.hasten(nowNanos);
+    }
     overdue = !swamped && punctual.ageNanos(nowNanos) >= OVERDUE_NANOS;
     long pauseNanos =
         lateMovedNanos - lateSinceNanos >= LONG_OUTAGE_NANOS ? LONG_OUTAGE_NANOS : patienceNanos;
