@@ -46,6 +46,9 @@ final class ConsistentCut implements Cut {
   private List<Needs.Hold> holds = List.of();
   private long hiddenThrough;
 
+  /** Until then no history has suspects, and a receive need not look at its sender's. */
+  private boolean hasMetALoss;
+
   /**
    * Reads the histories in step, up to the cut.
    *
@@ -247,6 +250,10 @@ final class ConsistentCut implements Cut {
 
     private void hear(Edge sender, HistoryDecoder record) {
       long sentAt = record.sentAt();
+      hasMetALoss |= sentAt > sender.time;
+      if (!hasMetALoss) {
+        return;
+      }
       if (record.direct()) {
         suspects.heardDirect(sender.suspects, sentAt, record.heardAt(), replay.offset());
       } else {
@@ -267,6 +274,7 @@ final class ConsistentCut implements Cut {
       if (!holeHides) {
         return;
       }
+      hasMetALoss = true;
       // Dropped receives of direct stamps may lead to the doubts of others.
       long suspectFrom = Math.max(holeStart + 1, skip.direct() ? 0 : skip.argument());
       suspectHoles.put(skip.time(), suspectFrom);

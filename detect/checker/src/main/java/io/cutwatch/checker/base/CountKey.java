@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import org.agrona.AsciiEncoding;
 
 /**
  * The key of one count: its table's number, then its binding in UTF-8. A long binding is replaced
@@ -36,17 +37,23 @@ final class CountKey {
 
   /** The same for a binding of one key, as {@link PartShape#spell} has it, that is this number. */
   static int write(long table, long key, byte[] into, int at) {
-    int digits = 1;
-    for (long rest = key / 10; rest > 0; rest /= 10) {
-      digits++;
-    }
-    int next = Packing.number(table, into, at);
-    into[next] = (byte) ('0' + digits);
+    return spell(key, into, Packing.number(table, into, at));
+  }
+
+  static byte[] binding(long key) {
+    byte[] spelled = new byte[1 + AsciiEncoding.digitCount(key)];
+    spell(key, spelled, 0);
+    return spelled;
+  }
+
+  private static int spell(long key, byte[] into, int at) {
+    int digits = AsciiEncoding.digitCount(key);
+    into[at] = (byte) ('0' + digits);
     long rest = key;
     for (int i = digits; i > 0; i--, rest /= 10) {
-      into[next + i] = (byte) ('0' + rest % 10);
+      into[at + i] = (byte) ('0' + rest % 10);
     }
-    return next + 1 + digits;
+    return at + 1 + digits;
   }
 
   private static byte[] digest(byte[] text) {

@@ -1,37 +1,29 @@
 package io.cutwatch.checker.base;
 
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the {@link Counts} of a new base: what has changed as new layers, and now and then several
- * layers merged into one. Its heap has a bound, whatever the number of keys.
+ * Writes the {@link Counts} of a new base: what has changed, as new layers beside those of its
+ * parent. Its heap has a bound, whatever the number of keys.
  *
  * <p>Once the young layers span a {@link Forgetting#restMicros rest}, all layers become old. If the
  * old ones are large by then, each binding that no young one has is forgotten.
  */
 final class CountsWriter {
-  /** A layer is merged once the smaller ones have this many times its size, all together. */
-  private static final int MERGE_RATIO = 2;
-
   private final Counts parent;
   private final BaseBytes bytes;
   private final Output out;
   private final boolean ages;
   private final List<CountLayer> spilled = new ArrayList<>();
   private final LongHashSet live = new LongHashSet();
-  private final LongHashSet forgettable = new LongHashSet();
 
   /** Null unless this base forgets. */
-  private final @Nullable RecentBindings recent;
+  private final @Nullable Forgetter forgetter;
 
   private CountBuffer buffer = new CountBuffer();
   private long tables;
@@ -44,9 +36,8 @@ final class CountsWriter {
     tables = parent.tables();
     ages = parentWall - parent.ages().youngSinceWall() >= forgetting.restMicros();
     boolean forgets = ages && CountLayer.bytesOf(parent.old()) > forgetting.spareBytes();
-    recent = forgets ? new RecentBindings(CountLayer.bytesOf(parent.layers()), parentWall) : null;
+    forgetter = forgets ? new Forgetter(parent, parentWall, this::markNeverForgotten) : null;
     live.add(Counts.NEVER_FORGOTTEN);
-    forgettable.add(Counts.NEVER_FORGOTTEN);
     if (!ages) {
       live.add(Counts.STILL_HELD);
     }
@@ -68,8 +59,8 @@ final class CountsWriter {
 
   private void declare(long table, boolean mayForget) {
     live.add(table);
-    if (mayForget) {
-      forgettable.add(table);
+    if (mayForget && forgetter != null) {
+      forgetter.mayForget(table);
     }
   }
 
@@ -77,19 +68,17 @@ final class CountsWriter {
     byte[] stored = CountKey.binding(binding);
     buffer.add(history, table, stored, more);
     spillIfFull();
-    if (recent != null) {
-      recent.add(stored);
-      markIfNoneIsForgottenYet(stored);
+    if (forgetter != null) {
+      forgetter.inUse(stored);
     }
   }
 
   /** Adds one, for the binding of one variable to a key that is this number. */
   void addOne(long history, long table, long key) {
-    if (recent == null) {
-      buffer.addOne(history, table, key);
-      spillIfFull();
-    } else {
-      add(history, table, PartShape.spell(List.of(Long.toString(key))), 1);
+    buffer.addOne(history, table, key);
+    spillIfFull();
+    if (forgetter != null) {
+      forgetter.inUse(CountKey.binding(key));
     }
   }
 
@@ -100,11 +89,9 @@ final class CountsWriter {
     }
   }
 
-  private void markIfNoneIsForgottenYet(byte[] binding) {
-    if (!parent.ages().hasForgotten()) {
-      buffer.add(Counts.NO_HISTORY, Counts.NEVER_FORGOTTEN, binding, 1);
-      spillIfFull();
-    }
+  private void markNeverForgotten(byte[] binding) {
+    buffer.add(Counts.NO_HISTORY, Counts.NEVER_FORGOTTEN, binding, 1);
+    spillIfFull();
   }
 
   private void spillIfFull() {
@@ -121,89 +108,37 @@ final class CountsWriter {
    * @param wall the latest wall time in the new cut
    */
   Counts finish(boolean dropped, long wall) {
+
     Counts.Ages before = parent.ages();
-    if (recent != null) {
-      noteTheYoung(recent);
+    var merger = new LayerMerger(bytes, out);
+    List<CountLayer> layers = new ArrayList<>();
+    if (forgetter != null) {
+      forgetter.readYoungLayers(bytes);
+      Predicate<CountLayer.Cursor> remembered = forgetter::keeps;
+      layers.addAll(merger.mergeAll(parent.old(), new CountBuffer(), remembered.and(this::isLive)));
+    } else if (!ages) {
+      layers.addAll(tidy(merger, parent.old(), new CountBuffer(), dropped));
     }
-    boolean mergesAll = dropped || recent != null;
-    List<CountLayer> layers =
-        ages ? new ArrayList<>() : tidy(parent.old(), new CountBuffer(), dropped);
     int old = layers.size();
     layers.addAll(spilled);
-    layers.addAll(tidy(ages ? parent.layers() : parent.young(), buffer, mergesAll));
+    layers.addAll(
+        tidy(
+            merger, ages && forgetter == null ? parent.layers() : parent.young(), buffer, dropped));
     var after =
         ages
-            ? new Counts.Ages(layers.size(), wall, before.hasForgotten() || recent != null)
+            ? new Counts.Ages(layers.size(), wall, before.hasForgotten() || forgetter != null)
             : new Counts.Ages(old, before.youngSinceWall(), before.hasForgotten());
     return new Counts(tables, layers, after, Map.of());
   }
 
-  private void noteTheYoung(RecentBindings kept) {
-    forEachBinding(parent.young(), kept::add);
-    if (!parent.ages().hasForgotten()) {
-      forEachBinding(parent.young(), this::markIfNoneIsForgottenYet);
-    }
+  private List<CountLayer> tidy(
+      LayerMerger merger, List<CountLayer> written, CountBuffer changes, boolean dropped) {
+    return dropped
+        ? merger.mergeAll(written, changes, this::isLive)
+        : merger.mergeSmaller(written, changes, this::isLive);
   }
 
-  private void forEachBinding(List<CountLayer> layers, Consumer<byte[]> action) {
-    for (CountLayer layer : layers) {
-      for (CountLayer.Cursor entry = layer.scan(bytes); entry.next(); ) {
-        action.accept(entry.binding());
-      }
-    }
-  }
-
-  /** These layers and the changes, with the smaller ones merged. */
-  private List<CountLayer> tidy(List<CountLayer> written, CountBuffer changes, boolean mergesAll) {
-    var unwritten = new ByteArrayOutputStream();
-    CountLayer last = changes.writeLayer(0, unwritten::writeBytes);
-    List<CountLayer> layers = new ArrayList<>();
-    List<CountLayer> merged = new ArrayList<>(written);
-    merged.sort(Comparator.comparingLong(CountLayer::blocks).reversed());
-    long smaller = last.blocks() + merged.stream().mapToLong(CountLayer::blocks).sum();
-    while (!mergesAll && !merged.isEmpty()) {
-      smaller -= merged.get(0).blocks();
-      if (MERGE_RATIO * merged.get(0).blocks() <= smaller) {
-        break;
-      }
-      layers.add(merged.remove(0));
-    }
-    merged.add(last);
-    layers.add(merge(merged, unwritten.toByteArray()));
-    layers.removeIf(layer -> layer.blocks() == 0);
-    return layers;
-  }
-
-  private boolean stays(CountLayer.Cursor entry) {
-    return live.contains(entry.table)
-        && (recent == null
-            || !forgettable.contains(entry.table)
-            || recent.mayHave(entry.binding()));
-  }
-
-  private CountLayer merge(List<CountLayer> sources, byte[] unwritten) {
-    BaseBytes all =
-        (base, at, length) ->
-            base == CountLayer.OWN_BASE
-                ? Arrays.copyOfRange(unwritten, (int) at, (int) at + length)
-                : bytes.read(base, at, length);
-    var heads = new PriorityQueue<CountLayer.Cursor>(Comparator.comparingLong(head -> head.hash));
-    sources.stream().map(layer -> layer.scan(all)).filter(head -> head.next()).forEach(heads::add);
-    long at = out.offset();
-    var writer = new CountLayer.Writer(out::write);
-    for (CountLayer.Cursor head = heads.poll(); head != null; head = heads.poll()) {
-      if (stays(head)) {
-        writer.add(head.chunk, head.from, head.to, head.count);
-      }
-      if (head.next()) {
-        heads.add(head);
-      }
-    }
-    return new CountLayer(
-        CountLayer.OWN_BASE,
-        at,
-        writer.finish(),
-        sources.stream().mapToLong(CountLayer::firstHistory).min().orElseThrow(),
-        sources.stream().mapToLong(CountLayer::lastHistory).max().orElseThrow());
+  private boolean isLive(CountLayer.Cursor entry) {
+    return live.contains(entry.table);
   }
 }

@@ -3,10 +3,21 @@ package io.cutwatch.checker.base;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes numbers and texts as a history has them. */
 final class Packing extends ByteArrayOutputStream {
+  /** Without the lock, which cost more than the rest. */
+  @Override
+  @SuppressWarnings("UnsynchronizedOverridesSynchronized") // Only one thread has it.
+  public void write(int b) {
+    if (count == buf.length) {
+      buf = Arrays.copyOf(buf, 2 * count);
+    }
+    buf[count++] = (byte) b;
+  }
+
   Packing number(long value) {
     long rest = value;
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
