@@ -197,6 +197,11 @@ public final class Checker {
     return run.all().size();
   }
 
+  /** How many of those it has not seen end. */
+  public int liveHistories() {
+    return run.liveCount();
+  }
+
   /** These bytes are confirmed. It reads from the source only those before them that it lacks. */
   public void offer(Pieces pieces) {
     run.offer(pieces);

@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Divides a fixed amount of memory among the open checkers of a node. Each has a floor, and a part
- * of the rest by its number of processes. A checker that is not admitted waits. Thread-safe.
+ * of the rest by how many processes it has had at once. A checker that is not admitted waits.
+ * Thread-safe.
  */
 public final class MemoryAccount {
   /** With less, a checker would do little but read its scratch file. */
@@ -115,6 +116,7 @@ public final class MemoryAccount {
   final class Grant {
     private final Runnable changed;
     private int processes;
+    private int mostAlive;
     private long terms;
 
     /** With so many terms free, a watch that had to wait would fit. */
@@ -135,10 +137,11 @@ public final class MemoryAccount {
     }
 
     /** Asks to be admitted, or says that the run has grown. */
-    void ask(int processCount) {
+    void ask(int processCount, int mostAliveAtOnce) {
       synchronized (MemoryAccount.this) {
-        boolean grew = processCount != processes;
+        boolean grew = processCount != processes || mostAliveAtOnce != mostAlive;
         processes = processCount;
+        mostAlive = mostAliveAtOnce;
         if (isTooLarge()) {
           waiting.remove(this);
         } else if ((!admitted.contains(this) && waiting.add(this)) || grew) {
@@ -252,7 +255,7 @@ public final class MemoryAccount {
     }
 
     private long weight() {
-      return Math.max(LEAST_WEIGHT, processes);
+      return Math.max(LEAST_WEIGHT, mostAlive);
     }
 
     /** Resizing has a cost, so a grant falls by more than it must, and rises only by much. */

@@ -81,6 +81,10 @@ final class RunChecker implements Agent {
   private @Nullable CheckSession session;
   private long memoryBytes;
   private int processes;
+
+  /** 0 until a checker has been level. */
+  private int mostAlive;
+
   private boolean outgrown;
   private boolean transferBroke;
 
@@ -267,6 +271,7 @@ final class RunChecker implements Agent {
     }
     if (open.isLevel()) {
       levelNanos = nowNanos;
+      countTheLiving(open);
       problem = admission.problem();
       failures.set(0);
 
@@ -293,8 +298,16 @@ final class RunChecker implements Agent {
 
   private long askForMemory() {
     processes = Math.max(processes, rosterSize);
-    memory.ask(processes);
+    memory.ask(processes, mostAlive == 0 ? processes : mostAlive);
     return memory.bytes();
+  }
+
+  /** Only when level: in a backlog, those whose ends are yet to be read would count too. */
+  private void countTheLiving(CheckSession open) {
+    if (open.checker().liveHistories() > mostAlive) {
+      mostAlive = open.checker().liveHistories();
+      askForMemory();
+    }
   }
 
   private void fitMemory(CheckSession open) {

@@ -28,6 +28,16 @@ class MemoryAccountTest {
   }
 
   @Test
+  void processesThatComeAndGoGetNoLargerCaches() {
+    Grant grant = new MemoryAccount(64 * TOTAL_BYTES).newGrant(() -> {});
+    grant.ask(600, 600);
+    long atFirst = grant.bytes();
+    grant.ask(20_000, 600);
+
+    assertThat(grant.bytes()).isEqualTo(atFirst);
+  }
+
+  @Test
   void ninetyRunsAreAllAdmitted() {
     for (int run = 0; run < 90; run++) {
       assertThat(ask(10).bytes()).isPositive();
@@ -87,7 +97,7 @@ class MemoryAccountTest {
 
   private Grant ask(int processes) {
     Grant grant = account.newGrant(() -> changes++);
-    grant.ask(processes);
+    grant.ask(processes, processes);
     return grant;
   }
 }

@@ -195,7 +195,7 @@ public final class RunIndex {
     return Math.max(1, liveCount() / HISTORIES_PER_STRIDE);
   }
 
-  int liveCount() {
+  public int liveCount() {
     return timelines.size() - endedCount;
   }
 
