@@ -11,6 +11,7 @@ import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Pattern;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -61,7 +62,12 @@ public final class CommonPast {
 
   private final Queue<Timeline> unaskedSources;
   private final Queue<Timeline> unlimitedParties = new ArrayDeque<>();
+
+  /** Processes that are known to follow the point, each from this time on. */
+  private final Map<Timeline, Long> followers = new HashMap<>();
+
   private @Nullable Timeline pivot;
+  private boolean triedSecondPivot;
   private @Nullable Timeline slowest;
   private long point;
   private long startWall;
@@ -90,6 +96,10 @@ public final class CommonPast {
             .filter(p -> !participants.isSolo() && (!bounds.isGone(p) || seen(p) < p.known()))
             .filter(this::mayStartInTime)
             .collect(Collectors.toCollection(LinkedHashSet::new));
+    if (!watch.limits().findsOutages() && parties.stream().anyMatch(bounds::isGone)) {
+      sources.stream().filter(this::isNewborn).forEach(bounds::leaveOut);
+      sources.removeIf(bounds::leavesOut);
+    }
     unaskedSources = new ArrayDeque<>();
     if (!sources.isEmpty()) {
       pivot = bounds.pivots().among(sources, run.frontier());
@@ -98,8 +108,24 @@ public final class CommonPast {
       startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
       unlimitedParties.addAll(parties);
       wider = bounds.pivots().searches().stream().filter(this::canGoBy).findFirst().orElse(null);
-      unaskedSources.addAll(wider == null ? sources : List.of());
+      if (wider == null) {
+        askAllSources();
+      }
     }
+  }
+
+  /** Where processes come and go, there may always be one that has yet to hear anything. */
+  private boolean isNewborn(Timeline party) {
+    return run.facts().roster() == null
+        && !watch.origin().reckonsWith(party)
+        && watch.origin().floor(party) == 0
+        && pattern.atoms().stream().noneMatch(atom -> atom.process() == party)
+        && party.lastReceive(0, seen(party)).isEmpty()
+        && beforeNextChange(party, 0) >= seen(party);
+  }
+
+  private void askAllSources() {
+    sources.stream().sorted(Comparator.comparingLong(this::seen)).forEach(unaskedSources::add);
   }
 
   private boolean canGoBy(CommonPast earlier) {
@@ -138,7 +164,11 @@ public final class CommonPast {
   private void askNextSource(Timeline chosen) {
     Timeline source = unaskedSources.remove();
     long heard =
-        bounds.pivots().heard(chosen, watch.origin().floor(chosen), source, seen(source), past);
+        followsPoint(source, chosen)
+            ? point
+            : bounds
+                .pivots()
+                .heard(chosen, watch.origin().floor(chosen), source, seen(source), past);
     if (heard < point) {
       point = heard;
       slowest = source;
@@ -148,12 +178,45 @@ public final class CommonPast {
       past.clear();
       past.add(chosen, point);
     }
+    if (point == 0 && !triedSecondPivot) {
+      trySecondPivot(source);
+    }
+  }
+
+  /** Few sources lower the point. Those that have ended share a few senders, and their searches. */
+  private boolean followsPoint(Timeline source, Timeline chosen) {
+    Point sender = source.hasEnded() ? lastSender(source) : null;
+    if (sender != null
+        && (followers.getOrDefault(sender.process(), Long.MAX_VALUE) <= sender.time()
+            || watch.handoffs().follows(sender.process(), sender.time(), chosen, point))) {
+      followers.merge(sender.process(), sender.time(), Math::min);
+      return true;
+    }
+    return watch.handoffs().follows(source, seen(source), chosen, point);
+  }
+
+  /** The first may have been born after this source had ended. */
+  private void trySecondPivot(Timeline source) {
+    triedSecondPivot = true;
+    Point sender = lastSender(source);
+    if (sender != null && sender.time() > watch.origin().floor(sender.process())) {
+      pivot = sender.process();
+      point = sender.time();
+      followers.clear();
+      askAllSources();
+    }
+  }
+
+  private @Nullable Point lastSender(Timeline source) {
+    return Point.lastHeardBy(run, source, watch.origin().floor(source), seen(source));
   }
 
   private void limit(Timeline party) {
     long floor = watch.origin().floor(party);
     if (wider == null) {
-      long known = Pivots.lateTimeIn(past, party, floor, point);
+      // A search for one that was born after the point would go through all that is kept.
+      boolean unborn = floor == 0 && party.positionAt(Math.min(point, seen(party))) == 0;
+      long known = unborn ? point : Pivots.lateTimeIn(past, party, floor, point);
       reached.put(party, past.reached(party));
       long most = Math.min(seen(party), run.frontier().lastHeard(party.number()));
       if (most > floor && 2 * known <= floor + most) {

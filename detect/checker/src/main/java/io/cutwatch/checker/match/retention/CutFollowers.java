@@ -5,12 +5,10 @@ import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Handoffs;
-import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class CutFollowers {
   private static final int MAX_WITNESSES = 8;
-
-  private record Point(Timeline process, long time) {}
 
   private final RunIndex run;
   private final Handoffs handoffs;
@@ -45,15 +41,16 @@ final class CutFollowers {
     if (!hasReadCut()) {
       return Answer.LATE;
     }
-    if (witnesses.stream().anyMatch(w -> handoffs.follows(process, time, w.process, w.time))) {
+    if (witnesses.stream().anyMatch(w -> handoffs.follows(process, time, w.process(), w.time()))) {
       return Answer.YES;
     }
     Answer answer = search(process, time, process);
     if (answer == Answer.YES && witnesses.size() < MAX_WITNESSES) {
       // Others are likelier to follow the sender that told it, which is often a hub.
-      Point sender = lastSender(process, time);
+      Point sender = Point.lastHeardBy(run, process, base.cutoff(process.history()).time(), time);
       Stream.of(sender, new Point(process, time))
-          .filter(point -> point != null && search(point.process, point.time, null) == Answer.YES)
+          .filter(
+              point -> point != null && search(point.process(), point.time(), null) == Answer.YES)
           .findFirst()
           .ifPresent(witnesses::add);
     }
@@ -73,16 +70,6 @@ final class CutFollowers {
       }
     }
     return true;
-  }
-
-  private @Nullable Point lastSender(Timeline process, long time) {
-    OptionalLong last = process.lastReceive(base.cutoff(process.history()).time(), time);
-    if (last.isEmpty()) {
-      return null;
-    }
-    Timeline sender = run.numbered(PackedPoint.timeline(last.getAsLong()));
-    long sentAt = PackedPoint.time(last.getAsLong());
-    return sentAt <= sender.known() ? new Point(sender, sentAt) : null;
   }
 
   /** {@code own} is the process whose own events need not be followed. */

@@ -143,6 +143,9 @@ final class Strangers {
     boolean moot = isMoot();
     Map<Long, Long> vouched = new HashMap<>();
     for (Timeline process : run.opened().stream().filter(participants::includes).toList()) {
+      if (bounds.leavesOut(process)) {
+        continue;
+      }
       if (moot
           || !isStranger(process)
           || reported.get(process.number())

@@ -13,6 +13,7 @@ import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Clocks.Distance;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class TrimBounds {
   private final String watch;
   private final long goneAfterMicros;
   private final long[] through;
+  private final BitSet leftOut = new BitSet();
   private Needs.@Nullable Hold oldest;
 
   /** A process that has been known to be dead for {@code goneAfterMicros} is not expected back. */
@@ -94,6 +96,15 @@ public final class TrimBounds {
     return process.isSpent()
         || (process.hasEnded()
             && (process.endedForMicros() >= goneAfterMicros || origin.wasGone(process)));
+  }
+
+  /** Nothing is kept for its sake, and so it stays a stranger, as if it had yet to appear. */
+  void leaveOut(Timeline process) {
+    leftOut.set(process.number());
+  }
+
+  boolean leavesOut(Timeline process) {
+    return leftOut.get(process.number());
   }
 
   /** The watch needs the records after this time, since they may match an interval on another. */
