@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -142,6 +143,14 @@ class TrimmingTest {
         () ->
             app.retention().holds().stream().filter(hold -> hold.reason().endsWith(" on c")).count()
                 == 2);
+
+    Status.HoldCost cost = app.retention().cost();
+    assertThat(cost.bytesPerSecond()).isPositive();
+    app.runUntil(
+        "the cost rises",
+        () ->
+            Stream.ofNullable(app.retention().cost())
+                .anyMatch(now -> now.keptBytes() > cost.keptBytes()));
 
     app.probes.get(2).flag("leader").set(true);
     app.probes.get(2).flag("leader").set(false);

@@ -134,9 +134,22 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placeme
    *
    * @param trimmedMicros the latest wall time in the trimmed history; null if there is none
    * @param holds what keeps history that would otherwise be on its way out, oldest first
+   * @param cost null unless there is a hold
    */
   public record Retention(
-      long retainMillis, long trimmedBytes, @Nullable Long trimmedMicros, List<Hold> holds) {}
+      long retainMillis,
+      long trimmedBytes,
+      @Nullable Long trimmedMicros,
+      List<Hold> holds,
+      @Nullable HoldCost cost) {}
+
+  /**
+   * What it costs that a run is not trimmed. The bytes are of one copy.
+   *
+   * @param bytesPerSecond the run's mean so far
+   * @param diskFullSeconds the least of any node; null if no disk is seen to fill
+   */
+  public record HoldCost(long keptBytes, long bytesPerSecond, @Nullable Long diskFullSeconds) {}
 
   /** Something that needs all history since this wall time, in plain words. */
   public record Hold(String reason, long sinceMicros) {}

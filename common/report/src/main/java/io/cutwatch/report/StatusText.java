@@ -233,7 +233,19 @@ public final class StatusText {
               + SafeText.of(hold.reason())
               + "\n");
     }
-    return text.toString();
+    Status.HoldCost cost = retention.cost();
+    return text.append(cost == null ? "" : costOfHolds(cost)).toString();
+  }
+
+  private static String costOfHolds(Status.HoldCost cost) {
+    return "  Each copy keeps "
+        + Units.bytes(cost.keptBytes())
+        + ", and may grow by "
+        + Units.bytes(3_600 * cost.bytesPerSecond())
+        + " an hour"
+        + (cost.diskFullSeconds() == null
+            ? "\n"
+            : ". A disk is full in " + fullIn(cost.diskFullSeconds()) + "\n");
   }
 
   private static String processes(List<Status.Process> processes) {

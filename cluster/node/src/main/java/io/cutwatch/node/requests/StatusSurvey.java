@@ -207,7 +207,11 @@ final class StatusSurvey {
             .toList(),
         histories.stream().map(StatusSurvey::process).toList(),
         run.facts().offRoster(histories.stream().map(Peer.Held::process)),
-        new Trimmings(ledger, run).status(() -> holds(run)),
+        new Trimmings(ledger, run)
+            .status(
+                () -> holds(run),
+                histories.stream().mapToLong(Peer.Held::length).sum(),
+                secondsUntilADiskIsFull()),
         run.facts().clocks(),
         behind(split));
   }
@@ -254,6 +258,14 @@ final class StatusSurvey {
         .filter(kept -> kept.job().equals(job))
         .map(NodeHealth.Kept::ageMillis)
         .findFirst();
+  }
+
+  private @Nullable Long secondsUntilADiskIsFull() {
+    return inventories.values().stream()
+        .map(Peer.Inventory::diskFullSeconds)
+        .filter(Objects::nonNull)
+        .min(Long::compare)
+        .orElse(null);
   }
 
   private List<Needs.Hold> holds(Run run) {

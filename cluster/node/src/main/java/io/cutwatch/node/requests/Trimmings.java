@@ -17,6 +17,7 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.wire.Clock;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.List;
@@ -96,21 +97,30 @@ final class Trimmings {
   }
 
   /** Null if the run has no retention. */
-  Status.@Nullable Retention status(Supplier<List<Needs.Hold>> holds) {
+  Status.@Nullable Retention status(
+      Supplier<List<Needs.Hold>> survey, long confirmedBytes, @Nullable Long diskFullSeconds) {
     Retention retention = run.retention();
     if (retention == null) {
       return null;
     }
-    return new Status.Retention(
-        retention.retainMillis(),
-        base.offsets().values().stream().mapToLong(Long::longValue).sum(),
-        trimmedMicros(),
-        holds.get().stream()
+    long trimmedBytes = base.cutoffs().stream().mapToLong(Cutoff::offset).sum();
+    List<Status.Hold> holds =
+        survey.get().stream()
             .sorted(Comparator.comparingLong(Needs.Hold::sinceMicros))
             .map(hold -> new Status.Hold(hold.reason(), hold.sinceMicros()))
             .distinct()
             .limit(MAX_HOLDS)
-            .toList());
+            .toList();
+    long seconds = Math.max(1, (Clock.SYSTEM.wallMicros() - run.startedMicros()) / 1_000_000);
+    var cost =
+        new Status.HoldCost(
+            Math.max(0, confirmedBytes - trimmedBytes), confirmedBytes / seconds, diskFullSeconds);
+    return new Status.Retention(
+        retention.retainMillis(),
+        trimmedBytes,
+        trimmedMicros(),
+        holds,
+        holds.isEmpty() ? null : cost);
   }
 
   private @Nullable Long trimmedMicros() {
