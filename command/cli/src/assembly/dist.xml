@@ -16,6 +16,7 @@
         <include>LICENSE</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>deploy/**</include>
         <include>clients/go/**</include>
         <include>clients/python/**</include>
       </includes>

@@ -57,7 +57,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 
 /** One node of a cluster: a store, a ledger, checkers and the HTTP API. */
 public final class Node implements AutoCloseable {
@@ -170,7 +169,6 @@ public final class Node implements AutoCloseable {
     var api = new ApiRoutes(debugger, memory, serving::get);
     var projects = new ProjectGuard(debugger, ledger.view());
     var metrics = new Metrics(debugger, ledger.view());
-    BooleanSupplier inTouch = () -> quorum(ledger.status()).inTouch();
     resources.add(
         HttpServer.forMembers(
             self,
@@ -179,7 +177,7 @@ public final class Node implements AutoCloseable {
             List.of(
                 projects,
                 api,
-                new DetectionStream(debugger, memory, inTouch),
+                new DetectionStream(debugger, memory, this::isInTouch),
                 new PeerRoutes(local),
                 new LedgerRoutes(ledger.forcing()),
                 new LivePage(self, /* readOnly= */ false),
@@ -194,7 +192,7 @@ public final class Node implements AutoCloseable {
               List.of(
                   projects,
                   new ApiRoutes(debugger, ofViewers, serving::get).withoutChanges(),
-                  new DetectionStream(debugger, ofViewers, inTouch),
+                  new DetectionStream(debugger, ofViewers, this::isInTouch),
                   new LivePage(self, /* readOnly= */ true),
                   metrics)));
     }
@@ -235,6 +233,11 @@ public final class Node implements AutoCloseable {
 
   private List<Needs.Hold> holds(String run) {
     return retainer.holds(run);
+  }
+
+  /** Whether it has caught up, and knows the ledger's leader. */
+  public boolean isInTouch() {
+    return quorum(ledger.status()).inTouch();
   }
 
   private NodeHealth.Quorum quorum(LedgerStatus status) {

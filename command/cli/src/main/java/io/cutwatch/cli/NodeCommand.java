@@ -7,6 +7,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.server.Node;
 import io.cutwatch.server.NodeConfig;
 import io.cutwatch.server.ViewerFiles;
+import io.cutwatch.server.http.HttpServer;
 import io.cutwatch.server.http.ViewerAccess;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;
@@ -72,6 +73,12 @@ final class NodeCommand implements Callable<Integer> {
       description = "The port for viewers. Default: that of --listen, plus 3.")
   @Nullable Integer viewersPort;
 
+  @Option(
+      names = "--health-port",
+      paramLabel = "PORT",
+      description = "Also answer /health and /ready here, in plain HTTP and with no credential.")
+  @Nullable Integer healthPort;
+
   @ArgGroup Mode mode = new Mode();
   @Mixin CredentialOption credential;
 
@@ -109,7 +116,10 @@ final class NodeCommand implements Callable<Integer> {
             credential.load(),
             viewerAccess(address),
             zone);
-    try (Node node = Node.start(config)) {
+    Address health =
+        healthPort == null ? null : new Address(address.host(), checked(healthPort, "health"));
+    try (Node node = Node.start(config);
+        HttpServer unused = health == null ? null : HttpServer.forHealth(health, node::isInTouch)) {
       Lifetime.onSignal(
           () -> {
             Lifetime.sayWhyItStops("a signal asked for it");
@@ -129,9 +139,13 @@ final class NodeCommand implements Callable<Integer> {
       return null;
     }
     int port = viewersPort == null ? address.ledger().port() + 1 : viewersPort;
+    return ViewerFiles.load(viewers, checked(port, "viewers"));
+  }
+
+  private static int checked(int port, String purpose) {
     if (port < 1 || port > MAX_PORT) {
-      throw new BadInputException("the port for viewers is from 1 to " + MAX_PORT);
+      throw new BadInputException("the port for " + purpose + " is from 1 to " + MAX_PORT);
     }
-    return ViewerFiles.load(viewers, port);
+    return port;
   }
 }

@@ -1,13 +1,12 @@
 package io.cutwatch.server.http;
 
-import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
-import io.cutwatch.model.Projects;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.List;
 
 /**
  * Counts detections until their run is deleted. The gauges go when a run's checking ends, so a
@@ -16,13 +15,10 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 final class DetectionCounters {
   private DetectionCounters() {}
 
-  static MetricSnapshots of(LedgerView ledger, String project) {
+  static MetricSnapshots of(List<Run> runs) {
     CounterSnapshot.Builder counters =
         CounterSnapshot.builder().name("cutwatch_detections").help("Detections of a watch");
-    for (Run run : ledger.runs()) {
-      if (!Projects.covers(project, run.project())) {
-        continue;
-      }
+    for (Run run : runs) {
       for (RunWatch watch : run.watches()) {
         counters.dataPoint(
             CounterDataPointSnapshot.builder()

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -57,6 +58,11 @@ public final class HttpServer implements AutoCloseable {
     tls.setSslContext(access.tls());
     List<Routes> guards = List.of(new SameSiteGuard(List.of(), /* tls= */ true), access);
     return new HttpServer(new Address(host, access.port()), tls, guards, routes);
+  }
+
+  /** Plain HTTP that anybody may ask whether the node runs, and whether it is ready. */
+  public static HttpServer forHealth(Address listen, BooleanSupplier isReady) {
+    return new HttpServer(listen, null, List.of(), List.of(new HealthRoutes(isReady)));
   }
 
   private HttpServer(

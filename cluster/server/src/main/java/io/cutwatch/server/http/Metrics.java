@@ -3,6 +3,7 @@ package io.cutwatch.server.http;
 import io.cutwatch.api.Status;
 import io.cutwatch.api.Timing;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Holdup;
 import io.cutwatch.model.Projects;
@@ -39,7 +40,12 @@ public final class Metrics implements Routes {
           String project = ProjectGuard.project(request);
           var text = new ByteArrayOutputStream();
           PrometheusTextFormatWriter.create().write(text, of(debugger.inProject(project).status()));
-          PrometheusTextFormatWriter.create().write(text, DetectionCounters.of(ledger, project));
+          List<Run> runs =
+              ledger.runs().stream()
+                  .filter(run -> Projects.covers(project, run.project()))
+                  .toList();
+          PrometheusTextFormatWriter.create().write(text, DetectionCounters.of(runs));
+          PrometheusTextFormatWriter.create().write(text, VerdictMetrics.of(runs));
           request.contentType(PrometheusTextFormatWriter.CONTENT_TYPE).result(text.toByteArray());
         });
   }

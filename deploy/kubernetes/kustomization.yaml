@@ -1,0 +1,11 @@
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: cutwatch
+resources:
+  - settings.yaml
+  - nodes.yaml
+  - shippers.yaml
+images:
+  - name: cutwatch
+    newName: registry.example.com/cutwatch # where you pushed the image
+    newTag: 0.4.0
