@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,6 +68,35 @@ class LivePageTest {
     if (cluster != null) {
       cluster.close();
     }
+  }
+
+  @Test
+  void anIncidentLeadsToItsDetections() throws IOException {
+    var clash =
+        new WatchSpec(
+            "clash", "lock[$k]@$x AND lock[$k]@$y", null, null, List.of(Map.of("x", "c")));
+    cluster.client.startRun("incidents", RunStart.watching(List.of(clash)));
+    try (Probe a = cluster.probe("incidents", "a");
+        Probe b = cluster.probe("incidents", "b");
+        Probe c = cluster.probe("incidents", "c")) {
+      for (int key = 0; key < 40; key++) {
+        a.keyedFlag("lock").set(key, true);
+        (key % 10 == 0 ? b : c).keyedFlag("lock").set(key, true);
+      }
+    }
+
+    browser.open(node, "run=incidents");
+    browser.await("#incidents tbody tr:first-child", "4 keys, between a and b");
+    browser.await("#incidents", "36 keys, between a and c");
+    browser.await("#watches", "36 known");
+    browser.click("#incidents tbody a");
+
+    browser.await("#paging", "4 fit in 1–40");
+    assertThat(browser.text("#found bdi")).doesNotContain("c");
+    browser.await("#explanation", "Detection");
+    browser.screenshot("incidents");
+    browser.clickLink("Detections of all");
+    browser.await("#paging", "31–40 of 40");
   }
 
   @Test

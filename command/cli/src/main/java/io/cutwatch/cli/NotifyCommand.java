@@ -61,6 +61,12 @@ final class NotifyCommand implements Callable<Integer> {
       description = "How long one delivery may take. Default: 1m.")
   Duration timeout = Duration.ofMinutes(1);
 
+  @Option(
+      names = "--incidents",
+      description =
+          "Deliver incidents in place of detections: each as it begins, and every 30 s in which it grew.")
+  boolean incidents;
+
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -74,7 +80,7 @@ final class NotifyCommand implements Callable<Integer> {
     Hook hook = webhook == null ? new CommandHook(command, timeout) : new Webhook(webhook, timeout);
     Cursors cursors = Cursors.open(state);
     try (Debugger debugger = cluster.connect()) {
-      var notifier = new Notifier(debugger, run, hook, cursors);
+      var notifier = new Notifier(debugger, run, hook, cursors).byIncident(incidents);
       Lifetime.onSignal(notifier::stop);
       notifier.run();
     }

@@ -1,6 +1,8 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Incident;
+import io.cutwatch.api.Incidents;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.cli.console.Finality;
@@ -56,6 +58,13 @@ final class ReportCommand implements Callable<Integer> {
   @Nullable String watch;
 
   @Option(
+      names = "--incident",
+      paramLabel = "N",
+      description =
+          "Show only the detections of this incident, or of the one that has detection N.")
+  @Nullable Long incident;
+
+  @Option(
       names = "--wait",
       paramLabel = "DURATION",
       description =
@@ -70,6 +79,9 @@ final class ReportCommand implements Callable<Integer> {
     report.validate();
     if (watch != null && (report.json || follow)) {
       throw new BadInputException("--watch does not go with --json or --follow, which show all");
+    }
+    if (incident != null && (watch != null || report.json || follow)) {
+      throw new BadInputException("--incident does not go with --watch, --json or --follow");
     }
     if (follow && report.baseline != null) {
       throw new BadInputException(
@@ -89,7 +101,10 @@ final class ReportCommand implements Callable<Integer> {
       } else if (debugger.report(run, 0).finished()) {
         VerdictWait.await(debugger, run, USUAL_WAIT, sawFirst);
       }
-      return new ReportWriter(report, debugger, run, watch).print();
+      Incident only = incident == null ? null : Incidents.having(debugger, run, incident);
+      return new ReportWriter(report, debugger, run, only == null ? watch : only.watch())
+          .within(only)
+          .print();
     }
   }
 
@@ -114,7 +129,7 @@ final class ReportCommand implements Callable<Integer> {
     if (!report.json) {
       System.out.print(TextReport.verdicts(last));
     }
-    new ReportWriter(report, debugger, run, null).writeFiles(last);
+    new ReportWriter(report, debugger, run, null).writeFiles();
     return ExitStatus.of(last.result());
   }
 

@@ -1,8 +1,13 @@
 package io.cutwatch.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DetectionPages;
 import io.cutwatch.api.FullReport;
+import io.cutwatch.api.Incident;
+import io.cutwatch.api.IncidentIndex;
+import io.cutwatch.api.Incidents;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.WatchReport;
@@ -26,6 +31,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run's report, to standard output and to files, as its options ask. */
@@ -34,11 +40,15 @@ final class ReportWriter {
   private static final int SHOWN_IN_FILES = 50;
   private static final int OVERLAPS_MEBIBYTES = 1024;
 
+  /** As many as any form but JSON shows. */
+  private static final int SHOWN_INCIDENTS = 200;
+
   private final ReportOptions options;
   private final Debugger debugger;
   private final String run;
   private final FinalOverlaps overlaps;
   private final @Nullable String onlyWatch;
+  private @Nullable Incident onlyIncident;
   private final List<RunError> errors = new ArrayList<>();
   private final Map<String, WatchReview.Findings> findingsByWatch = new HashMap<>();
 
@@ -59,9 +69,15 @@ final class ReportWriter {
     return this;
   }
 
+  /** Shows only the detections of an incident, which is of the only watch. */
+  ReportWriter within(@Nullable Incident incident) {
+    onlyIncident = incident;
+    return this;
+  }
+
   /** Prints the report, writes its files, and returns the exit status. */
   int print() throws IOException {
-    Report report = bareReport();
+    Report report = withIncidents(bareReport());
     Comparison comparison = comparison(report);
     if (options.json) {
       Map<String, Object> fields = new LinkedHashMap<>();
@@ -71,7 +87,18 @@ final class ReportWriter {
       if (!errors.isEmpty()) {
         fields.put("errors", errors);
       }
-      FullReport.write(debugger, report, this::amend, fields, System.out);
+      var incidents =
+          new IncidentIndex(
+              report.watches().stream()
+                  .flatMap(watch -> requireNonNull(watch.incidents()).stream())
+                  .toList());
+      FullReport.write(
+          debugger,
+          report,
+          (watch, page) ->
+              amend(watch, page).stream().map(found -> found.in(incidents.find(found))).toList(),
+          fields,
+          System.out);
     } else {
       if (options.explain) {
         printExplained(debugger, page(report, 1));
@@ -92,8 +119,32 @@ final class ReportWriter {
     return onlyWatch == null ? whole : whole.with(List.of(find(whole, onlyWatch)));
   }
 
-  /** The report need hold no detections. */
-  void writeFiles(Report bare) throws IOException {
+  private Report withIncidents(Report report) {
+    Incidents all =
+        report.lastSequence() == 0
+            ? new Incidents(0, 0, Map.of(), List.of())
+            : Incidents.of(debugger, run, 0, options.json ? Integer.MAX_VALUE : SHOWN_INCIDENTS);
+    Map<String, List<Incident>> byWatch =
+        all.incidents().stream().collect(Collectors.groupingBy(Incident::watch));
+    return report.with(
+        report.watches().stream()
+            .map(
+                watch ->
+                    onlyIncident != null
+                        ? watch.withIncidents(1, List.of(onlyIncident))
+                        : watch.withIncidents(
+                            all.counts().getOrDefault(watch.name(), 0),
+                            byWatch.getOrDefault(watch.name(), List.of())))
+            .toList());
+  }
+
+  void writeFiles() throws IOException {
+    if (options.shiviz != null || options.junit != null || options.html != null) {
+      writeFiles(withIncidents(bareReport()));
+    }
+  }
+
+  private void writeFiles(Report bare) throws IOException {
     if (options.shiviz != null) {
       List<Reported> first = debugger.detections(run, onlyWatch, options.after, 1);
       if (first.isEmpty()) {
@@ -129,7 +180,7 @@ final class ReportWriter {
     if (count == 0) {
       return List.of();
     }
-    return options.baseline == null && watch.knownCount() == 0
+    return options.baseline == null && watch.knownCount() == 0 && onlyIncident == null
         ? debugger.detections(run, watch.name(), options.after, count)
         : findings(watch).mostPressing().stream().limit(count).toList();
   }
@@ -148,7 +199,12 @@ final class ReportWriter {
         watch.name(),
         name ->
             new WatchReview(watch, options.baseline)
-                .readAll(new DetectionPages(debugger, run, watch), options.after, limit));
+                .readAll(
+                    new DetectionPages(debugger, run, watch),
+                    found ->
+                        found.sequence() > options.after
+                            && (onlyIncident == null || onlyIncident.contains(found)),
+                    limit));
   }
 
   private @Nullable Comparison comparison(Report report) {

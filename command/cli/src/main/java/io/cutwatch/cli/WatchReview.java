@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Marks one watch's detections as known or new, and finds those that a reader should see first. */
@@ -54,8 +55,11 @@ final class WatchReview {
         : Arrays.binarySearch(earlierIds, HexFormat.fromHexDigitsToLong(id));
   }
 
-  /** Counts all, and chooses up to {@code limit} of those after a sequence number. */
-  Findings readAll(DetectionPages pages, long after, int limit) {
+  /**
+   * Compares all with the baseline, if there is one, and chooses up to {@code limit} of those that
+   * are wanted.
+   */
+  Findings readAll(DetectionPages pages, Predicate<Reported> wanted, int limit) {
     TreeSet<Reported> chosen = new TreeSet<>(MOST_PRESSING_FIRST);
     BitSet seenAgain = new BitSet();
     long repeated = 0;
@@ -67,9 +71,14 @@ final class WatchReview {
           seenAgain.set(place);
           repeated++;
         }
-        if (found.sequence() > after && chosen.add(marked) && chosen.size() > limit) {
+        if (wanted.test(found) && chosen.add(marked) && chosen.size() > limit) {
           chosen.pollLast();
         }
+      }
+      if (earlierIds == null
+          && chosen.size() == limit
+          && chosen.stream().allMatch(each -> each.known() == null || watch.failingCount() == 0)) {
+        break; // None can come before these, and there is nothing to count.
       }
     }
     long gone = earlierIds == null ? 0 : earlierIds.length - seenAgain.cardinality();

@@ -41,7 +41,7 @@ class ReportWriterTest {
 
       var options = new ReportOptions();
       options.junit = root.resolve("report.xml");
-      new ReportWriter(options, node, "r", null).writeFiles(node.report("r", 0));
+      new ReportWriter(options, node, "r", null).writeFiles();
       assertThat(Files.readAllLines(options.junit))
           .filteredOn(line -> line.contains("They also overlapped on the wall clock"))
           .hasSize(KEYS);

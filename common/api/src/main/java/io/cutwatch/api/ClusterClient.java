@@ -120,6 +120,13 @@ public final class ClusterClient implements Debugger {
   }
 
   @Override
+  public Incidents incidents(String run, long afterSequence, int perWatch) {
+    return get(
+        Incidents.class,
+        target("/api/incidents", "run", run, "after", afterSequence, "limit", perWatch));
+  }
+
+  @Override
   public boolean awaitVerdicts(String run, Duration timeout) {
     return Slices.await(
         timeout,

@@ -74,6 +74,12 @@ public interface Debugger extends AutoCloseable {
   List<Reported> detections(String run, @Nullable String watch, long afterSequence, int limit);
 
   /**
+   * Up to so many incidents of each watch, of those that have a detection after a sequence number.
+   * One call does a bounded amount of work; {@link Incidents#of} repeats it.
+   */
+  Incidents incidents(String run, long afterSequence, int perWatch);
+
+  /**
    * Waits until the run has finished, every host has listed its histories (or been abandoned), and
    * every watch has been checked against all of them.
    *

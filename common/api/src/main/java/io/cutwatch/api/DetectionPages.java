@@ -1,6 +1,8 @@
 package io.cutwatch.api;
 
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.os.Daemons;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -8,6 +10,8 @@ import java.util.concurrent.CompletionException;
 /** Reads all the detections that a report counts for a watch, in flat memory. */
 public final class DetectionPages {
   private static final int PAGE = 2_000;
+  private static final long INTERVAL_BYTES = 600;
+  private static final long CLOCK_ENTRY_BYTES = 12;
 
   private final Debugger debugger;
   private final String run;
@@ -41,6 +45,24 @@ public final class DetectionPages {
               wanted == 0 ? Runnable::run : task -> Daemons.start("report", task));
     }
     return page;
+  }
+
+  /** As many pages as take about a sixteenth of the heap, or 64 MiB if that is less. */
+  List<Reported> nextBatch() {
+    long room = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
+    List<Reported> batch = new ArrayList<>();
+    while (room > 0 && left > 0) {
+      for (Reported found : next()) {
+        batch.add(found);
+        for (CutEntry entry : found.detection().cut()) {
+          room -=
+              INTERVAL_BYTES
+                  + CLOCK_ENTRY_BYTES * entry.clock().size()
+                  + (entry.note() == null ? 0 : entry.note().length());
+        }
+      }
+    }
+    return batch;
   }
 
   private List<Reported> page(long after, long wanted) {

@@ -26,7 +26,7 @@ public final class FullReport {
   }
 
   /**
-   * Writes this report, with each page of a watch's detections as {@code amend} returns it, and
+   * Writes this report, with each batch of a watch's detections as {@code amend} returns it, and
    * with further fields after the watches.
    */
   public static void write(
@@ -42,8 +42,9 @@ public final class FullReport {
       openWithFieldsExcept("watches", report.withGapsUpTo(0), json);
       for (WatchReport watch : report.watches()) {
         openWithFieldsExcept("detections", watch, json);
+        // In batches, since to amend may take a pass over the histories.
         var pages = new DetectionPages(debugger, report.run(), watch);
-        for (List<Reported> page = pages.next(); !page.isEmpty(); page = pages.next()) {
+        for (List<Reported> page = pages.nextBatch(); !page.isEmpty(); page = pages.nextBatch()) {
           for (Reported detection : watch.besideBreaches(amend.apply(watch, page))) {
             WRITER.writeValue(json, detection);
           }

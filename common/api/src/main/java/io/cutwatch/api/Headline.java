@@ -31,10 +31,14 @@ public record Headline(
         detection.bindings(),
         cut.stream().limit(MAX_PROCESSES).map(CutEntry::process).toList(),
         cut.size(),
-        cut.stream()
-            .map(CutEntry::startMicros)
-            .filter(Objects::nonNull)
-            .max(Long::compare)
-            .orElse(null));
+        latestStart(detection));
+  }
+
+  public static @Nullable Long latestStart(Detection detection) {
+    return detection.cut().stream()
+        .map(CutEntry::startMicros)
+        .filter(Objects::nonNull)
+        .max(Long::compare)
+        .orElse(null);
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence its place among the run's detections, from 1; the same on every node
  * @param breaches in a report, those of the clocks that touch the time for which it held
+ * @param incident in a command's JSON report, the number of its incident
  * @param id in a command's report, what the same instance is called in every run
  * @param known there too, true if its watch lists it as known
  * @param isNew there too, whether the baseline lacks it; null with no baseline
@@ -31,16 +32,22 @@ public record Reported(
     long sequence,
     @JsonUnwrapped Detection detection,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Breach> breaches,
+    @Nullable Long incident,
     @Nullable String id,
     @Nullable Boolean known,
     @JsonProperty("new") @Nullable Boolean isNew) {
   public Reported(long sequence, Detection detection) {
-    this(sequence, detection, List.of(), null, null, null);
+    this(sequence, detection, List.of(), null, null, null, null);
+  }
+
+  public Reported in(@Nullable Incident its) {
+    return new Reported(
+        sequence, detection, breaches, its == null ? null : its.first(), id, known, isNew);
   }
 
   public Reported marked(String stableId, boolean isKnown, @Nullable Boolean baselineLacksIt) {
     return new Reported(
-        sequence, detection, breaches, stableId, isKnown ? true : null, baselineLacksIt);
+        sequence, detection, breaches, incident, stableId, isKnown ? true : null, baselineLacksIt);
   }
 
   /** With those of these breaches that lie between its latest start and its earliest end. */
@@ -53,6 +60,7 @@ public record Reported(
         sequence,
         detection,
         clocks.breachesIn(Math.min(start, end), Math.max(start, end)),
+        incident,
         id,
         known,
         isNew);
@@ -75,6 +83,7 @@ public record Reported(
       @Nullable Boolean exitsCounted,
       List<Gap> afterGaps,
       @Nullable List<Breach> breaches,
+      @Nullable Long incident,
       @Nullable String id,
       @Nullable Boolean known,
       @JsonProperty("new") @Nullable Boolean isNew) {}
@@ -95,6 +104,7 @@ public record Reported(
               flat.exitsCounted(),
               flat.afterGaps()),
           Objects.requireNonNullElse(flat.breaches(), List.of()),
+          flat.incident(),
           flat.id(),
           flat.known(),
           flat.isNew());

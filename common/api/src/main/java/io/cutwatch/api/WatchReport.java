@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param breaches of the run's clocks
  * @param detectionCount how many detections there are, shown or not
  * @param knownCount how many of them {@code known} covers
+ * @param incidents in a command's report, the most pressing of its {@code incidentCount}
  * @param detections the first of them; {@link Debugger#detections} pages through the rest
  */
 public record WatchReport(
@@ -38,6 +39,8 @@ public record WatchReport(
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Breach> breaches,
     long detectionCount,
     long knownCount,
+    @Nullable Integer incidentCount,
+    @Nullable List<Incident> incidents,
     List<Reported> detections) {
   /** For a watch that must never hold. */
   public WatchReport(
@@ -65,6 +68,8 @@ public record WatchReport(
         breaches,
         count,
         0,
+        null,
+        null,
         detections);
   }
 
@@ -74,26 +79,24 @@ public record WatchReport(
   }
 
   WatchReport withGapsUpTo(int limit) {
-    List<Gap> first = gaps.subList(0, Math.min(limit, gaps.size()));
-    return new WatchReport(
-        name,
-        condition,
-        sinceMicros,
-        expect,
-        known,
-        verdict,
-        result,
-        first,
-        terms,
-        takeovers,
-        breaches,
-        detectionCount,
-        knownCount,
-        detections);
+    return with(
+        gaps.subList(0, Math.min(limit, gaps.size())), incidentCount, incidents, detections);
   }
 
   /** The same with these detections in place of its own. */
   public WatchReport showing(List<Reported> shown) {
+    return with(gaps, incidentCount, incidents, besideBreaches(shown));
+  }
+
+  public WatchReport withIncidents(int count, List<Incident> shown) {
+    return with(gaps, count, shown, detections);
+  }
+
+  private WatchReport with(
+      List<Gap> gaps,
+      @Nullable Integer incidentCount,
+      @Nullable List<Incident> incidents,
+      List<Reported> detections) {
     return new WatchReport(
         name,
         condition,
@@ -108,7 +111,9 @@ public record WatchReport(
         breaches,
         detectionCount,
         knownCount,
-        besideBreaches(shown));
+        incidentCount,
+        incidents,
+        detections);
   }
 
   /** A breach may be found after a detection that it touches, so each report names it anew. */

@@ -1,6 +1,5 @@
 package io.cutwatch.model;
 
-import io.cutwatch.watch.Names;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for projects, which keep the hosts and runs of teams apart. */
@@ -16,7 +15,7 @@ public final class Projects {
   public static String check(String name) {
     if (!name.matches("[a-z0-9._-]{0,63}")) {
       throw new BadInputException(
-          "a project's name has up to 63 of a-z, 0-9, and . _ -, unlike " + Names.excerpt(name));
+          "a project's name has up to 63 of a-z, 0-9, and . _ -, unlike \"" + name + '"');
     }
     return name;
   }

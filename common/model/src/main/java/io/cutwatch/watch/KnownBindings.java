@@ -6,8 +6,10 @@ import io.cutwatch.model.WatchSpec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,10 @@ public final class KnownBindings {
 
   private final Set<TermTemplate> terms;
   private final List<String> variables;
+
+  /** Those that {@code <} or its like tells apart, and that can therefore not be exchanged. */
+  private final Set<String> ordered;
+
   private final List<Entry> entries;
 
   /** Variables that have a glob come first in the order. */
@@ -33,6 +39,12 @@ public final class KnownBindings {
     List<TermTemplate> templates = TermTemplate.allOf(condition);
     terms = Set.copyOf(templates);
     variables = templates.stream().flatMap(term -> term.variables().stream()).distinct().toList();
+    ordered =
+        condition.orders().stream()
+            .flatMap(order -> Stream.of(order.left(), order.right()))
+            .filter(Objects::nonNull)
+            .map(Variable::name)
+            .collect(Collectors.toSet());
     if (known != null && known.size() > MAX_ENTRIES) {
       throw new BadInputException(
           "`known` has more than " + MAX_ENTRIES + " entries; * stands for any text");
@@ -105,7 +117,11 @@ public final class KnownBindings {
       int own = variables.indexOf(variable);
       for (int step = 0; step < variables.size() && tries++ < MAX_TRIES; step++) {
         int other = (own + step) % variables.size();
-        if (glob.matches(values.get(other)) && !chosen.containsValue(variables.get(other))) {
+        boolean mayMove =
+            other == own || !(ordered.contains(variable) || ordered.contains(variables.get(other)));
+        if (mayMove
+            && glob.matches(values.get(other))
+            && !chosen.containsValue(variables.get(other))) {
           chosen.put(variable, variables.get(other));
           if (keepsTheTerms() && canBeCompleted()) {
             return true;

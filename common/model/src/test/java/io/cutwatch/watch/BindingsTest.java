@@ -28,6 +28,8 @@ class BindingsTest {
           lock[$k]@$a AND lock[$k]@$b => [{k: 17, a: north}] => false
           lock[$k]@$a AND lock[$k]@$b => [{}] => true
           lock[$k]@$a AND lock[$k]@$b => [] => false
+          lock[$k]@$a AND lock[$j]@$b AND $k < $j => [{a: west}] => false
+          lock[$k,$j]@$a AND lock[$k,$j]@$b => [{a: west, j: 18}] => true
           read[$k]@$a AND write[$k]@$b => [{a: west}] => false
           read[$k]@$a AND write[$k]@$b => [{a: east}] => true
           lock[$k]@$a AND lock[$j]@$b => [{a: west, k: 18}] => true

@@ -1,5 +1,6 @@
 package io.cutwatch.report;
 
+import io.cutwatch.api.Incident;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Result;
@@ -121,6 +122,7 @@ final class Layout {
     if (!result(watch).isEmpty()) {
       page.heading(result(watch));
     }
+    incidents(watch);
     detections(watch);
     gaps(watch.gaps());
     takeovers(watch.takeovers());
@@ -145,6 +147,24 @@ final class Layout {
             + (since == null ? "" : "  (since " + Units.time(since) + ")"));
   }
 
+  private void incidents(WatchReport watch) {
+    List<Incident> incidents = watch.incidents();
+    Integer count = watch.incidentCount();
+    if (incidents == null || count == null || watch.detectionCount() < 2) {
+      return;
+    }
+    page.heading(Units.count(count, "incident"));
+    Table table = new Table("incident", "from", "what");
+    for (Incident each : incidents.subList(0, Math.min(maxRows, incidents.size()))) {
+      table.add(
+          Long.toString(each.first()),
+          each.fromMicros() == null ? "" : Units.time(each.fromMicros()),
+          each.summary());
+    }
+    page.table(table);
+    more(page, count - maxRows);
+  }
+
   private void detections(WatchReport watch) {
     List<Reported> shown = watch.detections();
     for (Reported detection : shown) {
@@ -164,6 +184,9 @@ final class Layout {
         next = "Those that are not known, or new, come first. ";
       }
       page.sentence(next + "--limit shows more at once, and --json has them all.");
+      if (watch.incidentCount() != null && watch.incidentCount() > 1) {
+        page.sentence("`cutwatch report RUN --incident N` shows those of one incident.");
+      }
     }
   }
 

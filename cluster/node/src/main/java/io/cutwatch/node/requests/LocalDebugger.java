@@ -4,6 +4,7 @@ import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Headline;
+import io.cutwatch.api.Incidents;
 import io.cutwatch.api.OrderedDelivery;
 import io.cutwatch.api.Prelude;
 import io.cutwatch.api.Recheck;
@@ -32,6 +33,7 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.incidents.IncidentCache;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.Threads;
@@ -78,6 +80,7 @@ public class LocalDebugger implements Debugger {
   private final Reports reports;
   private final Leaves leaves;
   private final WatchRequests watchRequests;
+  private final IncidentCache incidents;
   private final Supplier<UUID> requestIds;
   private final String project;
 
@@ -86,7 +89,7 @@ public class LocalDebugger implements Debugger {
   }
 
   private LocalDebugger(
-      Parts parts, Supplier<UUID> requestIds, String project, @Nullable WatchRequests shared) {
+      Parts parts, Supplier<UUID> requestIds, String project, @Nullable LocalDebugger shared) {
     this.project = project;
     this.parts = parts;
     this.requestIds = requestIds;
@@ -95,19 +98,22 @@ public class LocalDebugger implements Debugger {
     leaves = new Leaves(ledger.view(), peers);
     reports = new Reports(ledger.view(), peers);
     watchRequests =
-        shared != null ? shared : new WatchRequests(ledger.view(), this::caughtUp, this::commit);
+        shared != null
+            ? shared.watchRequests
+            : new WatchRequests(ledger.view(), this::caughtUp, this::commit);
+    incidents = shared != null ? shared.incidents : new IncidentCache();
   }
 
   /** For one change that its client may send again, to this node or another. */
   public LocalDebugger forRequest(UUID id) {
-    return new LocalDebugger(parts, () -> id, project, watchRequests);
+    return new LocalDebugger(parts, () -> id, project, this);
   }
 
   /**
    * One that starts runs in a project, and lists only its runs and hosts. With none, it lists all.
    */
   public LocalDebugger inProject(String name) {
-    return new LocalDebugger(parts, requestIds, name, watchRequests);
+    return new LocalDebugger(parts, requestIds, name, this);
   }
 
   private boolean lists(String other) {
@@ -237,6 +243,11 @@ public class LocalDebugger implements Debugger {
     Inputs.checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
     caughtUp();
     return reports.page(run, watch == null ? null : Inputs.watchName(watch), afterSequence, limit);
+  }
+
+  @Override
+  public Incidents incidents(String run, long afterSequence, int perWatch) {
+    return incidents.incidents(caughtUp(), run, afterSequence, perWatch);
   }
 
   @Override

@@ -107,6 +107,8 @@ final class Reports {
         run.facts().clocks().breachesAndJumpsIn(Long.MIN_VALUE, Long.MAX_VALUE),
         watch.detections(),
         watch.knownDetections(),
+        null,
+        null,
         List.of());
   }
 

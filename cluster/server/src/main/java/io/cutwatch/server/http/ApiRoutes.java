@@ -11,6 +11,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.api.Incidents;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
@@ -19,6 +20,7 @@ import io.cutwatch.api.Shortage;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.incidents.IncidentCache;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.requests.Inputs;
 import io.cutwatch.node.requests.LocalDebugger;
@@ -110,6 +112,11 @@ public final class ApiRoutes implements Routes {
     routes.get(
         "/api/search",
         granted(r -> pageBytes(r, DetectionSearch.MAX_BATCH), r -> answer(r, search(r))));
+    routes.get(
+        "/api/incidents",
+        granted(
+            r -> pageBytes(r, IncidentCache.PAGE),
+            r -> answer(r, debugger.incidents(run(r), number(r, "after", 0), limit(r)))));
     routes.get("/api/settled", onceServing(this::awaitSettled));
     routes.get("/api/shortage", query(r -> debugger.shortage(address(r))));
     routes.get("/api/timings", query(r -> debugger.timings(run(r))));
@@ -183,9 +190,13 @@ public final class ApiRoutes implements Routes {
   }
 
   private DetectionSearch.Step search(Context request) {
+    Long incident = Routes.optionalNumber(request, "incident");
     var filter =
         new DetectionSearch.Filter(
-            name(request, "watch"), name(request, "key"), name(request, "process"));
+            name(request, "watch"),
+            name(request, "key"),
+            name(request, "process"),
+            incident == null ? null : Incidents.having(debugger, run(request), incident));
     long after = number(request, "after", 0);
     long through = number(request, "through", Long.MAX_VALUE);
     int limit = limit(request);

@@ -1,6 +1,7 @@
 package io.cutwatch.server.http;
 
 import io.cutwatch.api.Headline;
+import io.cutwatch.api.Incident;
 import io.cutwatch.api.Reported;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.RecordedDetection;
@@ -34,7 +35,11 @@ final class DetectionSearch {
   static final int MAX_BATCH = 256;
 
   /** Each part may be null, for any. In {@code process}, a star is any text. */
-  record Filter(@Nullable String watch, @Nullable String key, @Nullable String process) {}
+  record Filter(
+      @Nullable String watch,
+      @Nullable String key,
+      @Nullable String process,
+      @Nullable Incident incident) {}
 
   /**
    * One that fits.
@@ -70,6 +75,10 @@ final class DetectionSearch {
     String watch = filter.watch();
     long place =
         Math.min(through, watch == null ? run.detections() : run.watch(watch).detections());
+    Incident incident = filter.incident();
+    if (incident != null) {
+      place = Math.min(place, incident.last()); // No place is above its sequence number.
+    }
     List<Match> matches = new ArrayList<>();
     int count = MAX_BATCH;
     for (long read = 0; place > after && matches.size() < limit && read < MAX_INTERVALS; ) {
@@ -77,10 +86,16 @@ final class DetectionSearch {
       count = Math.min(MAX_BATCH, 2 * batch.size());
       for (int i = batch.size() - 1; i >= 0 && matches.size() < limit; i--, place--) {
         RecordedDetection found = batch.get(i);
+        if (incident != null && found.sequence() < incident.first()) {
+          return new Step(matches, after);
+        }
         Detection detection = found.detection();
         read += detection.cut().size();
-        if (hasKey(found.watchId(), detection) && hasProcess(detection)) {
-          matches.add(match(place, found.watchId(), new Reported(found.sequence(), detection)));
+        var reported = new Reported(found.sequence(), detection);
+        if ((incident == null || incident.contains(reported))
+            && hasKey(found.watchId(), detection)
+            && hasProcess(detection)) {
+          matches.add(match(place, found.watchId(), reported));
         }
       }
     }

@@ -32,6 +32,7 @@ public final class LivePage implements Routes {
           "search.js",
           "watches.js",
           "detections.js",
+          "incidents.js",
           "explanation.js",
           "diagram.js",
           "overview.js");

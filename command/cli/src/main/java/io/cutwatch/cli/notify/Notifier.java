@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutwatch.api.Bookmark;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Incident;
 import io.cutwatch.api.Json;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunInfo;
@@ -24,7 +25,9 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Delivers each detection at least once, and those of one run in order. */
+/**
+ * Delivers each detection at least once, and those of one run in order; or else their incidents.
+ */
 public final class Notifier {
   private static final long POLL_MILLIS = 500;
 
@@ -42,6 +45,7 @@ public final class Notifier {
     /** The run as it was when it last had nothing to deliver. */
     @Nullable RunInfo levelWith;
 
+    IncidentNews news = new IncidentNews();
     final RetryPause pause = new RetryPause();
     long failedNanos = System.nanoTime();
 
@@ -57,6 +61,7 @@ public final class Notifier {
   private final Hook hook;
   private final Cursors cursors;
   private final CountDownLatch stopped = new CountDownLatch(1);
+  private boolean byIncident;
   private long rereadAtNanos = System.nanoTime();
 
   public Notifier(Debugger debugger, @Nullable String onlyRun, Hook hook, Cursors cursors) {
@@ -64,6 +69,12 @@ public final class Notifier {
     this.onlyRun = onlyRun;
     this.hook = hook;
     this.cursors = cursors;
+  }
+
+  /** Makes it deliver incidents in place of detections. */
+  public Notifier byIncident(boolean wanted) {
+    byIncident = wanted;
+    return this;
   }
 
   /** Any thread may call this. A delivery that is under way is completed. */
@@ -76,7 +87,7 @@ public final class Notifier {
     if (onlyRun != null) {
       debugger.watches(onlyRun); // Refuses an unknown run.
     } else if (cursors.isNew()) {
-      debugger.runs().forEach(this::skipToEnd);
+      debugger.runs().forEach(run -> skipTo(run.name(), run.detections()));
     }
     cursors.save();
     Terminal.tell("waiting for detections");
@@ -90,7 +101,7 @@ public final class Notifier {
         }
         boolean isFinal = finality != null && finality.await(Duration.ZERO);
         boolean hadAny =
-            onlyRun == null ? deliverForEachRun() : deliver(next(onlyRun), onlyRun, pause);
+            onlyRun == null ? deliverForEachRun() : deliverSome(onlyRun, isFinal, pause);
         if (onlyRun != null && isFinal && !hadAny && reread(onlyRun)) {
           return;
         }
@@ -103,10 +114,10 @@ public final class Notifier {
     }
   }
 
-  private void skipToEnd(RunInfo run) {
-    if (run.detections() > 0) {
-      unlessDeleted(() -> debugger.detections(run.name(), null, run.detections() - 1, 1))
-          .forEach(last -> cursors.moveTo(run.name(), Bookmark.skippingTo(last)));
+  private void skipTo(String run, long sequence) {
+    if (sequence > 0) {
+      unlessDeleted(() -> debugger.detections(run, null, sequence - 1, 1))
+          .forEach(last -> cursors.moveTo(run, Bookmark.skippingTo(last)));
     }
   }
 
@@ -121,10 +132,15 @@ public final class Notifier {
       Turn turn = turns.computeIfAbsent(run.name(), name -> new Turn());
       if (turn.isDue(run)) {
         try {
-          boolean hadSome = deliver(unlessDeleted(() -> next(run.name())), run.name(), turn.pause);
+          boolean hadSome = deliverSome(run.name(), false, turn.pause);
           hadAny |= hadSome;
-          turn.levelWith = hadSome ? null : run;
+          turn.levelWith =
+              hadSome || cursors.of(run.name()).sequence() < run.detections() ? null : run;
           turn.pause.succeeded();
+        } catch (BadInputException e) {
+          if (debugger.runs().stream().anyMatch(each -> each.name().equals(run.name()))) {
+            throw e; // Its deletion is not the cause.
+          }
         } catch (IOException e) {
           turn.pause.failed(e);
           turn.failedNanos = System.nanoTime();
@@ -191,7 +207,48 @@ public final class Notifier {
         "run %s is not the one that was delivered from, as in a new or restored cluster; starting it over"
             .formatted(run));
     cursors.rewind(run);
-    turns.computeIfAbsent(run, name -> new Turn()).levelWith = null;
+    Turn turn = turns.computeIfAbsent(run, name -> new Turn());
+    turn.levelWith = null;
+    turn.news = new IncidentNews();
+  }
+
+  /** Returns whether there was anything to deliver. */
+  private boolean deliverSome(String run, boolean isFinal, RetryPause pause)
+      throws IOException, InterruptedException {
+    return byIncident ? deliverIncidents(run, isFinal, pause) : deliver(next(run), run, pause);
+  }
+
+  private boolean deliverIncidents(String run, boolean isFinal, RetryPause pause)
+      throws IOException, InterruptedException {
+    if (cursors.of(run).lastWasTakenBack(pagesOf(run))) {
+      startOver(run);
+    }
+    IncidentNews news = turns.computeIfAbsent(run, name -> new Turn()).news;
+    List<Incident> due = news.due(debugger, run, cursors.of(run).sequence(), isFinal);
+    for (int i = 0; i < due.size(); i++) {
+      if (i == DETECTIONS_PER_TURN || stopped.getCount() == 0) {
+        return true;
+      }
+      send(run, due.get(i), "incident " + due.get(i).first());
+      news.told(due.get(i));
+      pause.succeeded();
+    }
+    long through = news.endRound();
+    if (through > 0) {
+      skipTo(run, through);
+      cursors.save();
+    }
+    return through > 0 || !due.isEmpty();
+  }
+
+  private void send(String run, Object news, String name) throws IOException, InterruptedException {
+    ObjectNode body = Json.MAPPER.createObjectNode().put("run", run);
+    body.setAll(Json.MAPPER.<ObjectNode>valueToTree(news));
+    try {
+      hook.deliver((Json.MAPPER.writeValueAsString(body) + "\n").getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new IOException(name + " of run " + run + ": " + e.getMessage(), e);
+    }
   }
 
   private boolean deliver(List<Reported> page, String run, RetryPause pause)
@@ -200,14 +257,7 @@ public final class Notifier {
       if (stopped.getCount() == 0) {
         break;
       }
-      ObjectNode body = Json.MAPPER.createObjectNode().put("run", run);
-      body.setAll(Json.MAPPER.<ObjectNode>valueToTree(detection));
-      try {
-        hook.deliver((Json.MAPPER.writeValueAsString(body) + "\n").getBytes(UTF_8));
-      } catch (IOException e) {
-        String which = "detection " + detection.sequence() + " of run " + run;
-        throw new IOException(which + ": " + e.getMessage(), e);
-      }
+      send(run, detection, "detection " + detection.sequence());
       cursors.moveTo(run, cursors.of(run).then(detection));
       cursors.save();
       pause.succeeded();

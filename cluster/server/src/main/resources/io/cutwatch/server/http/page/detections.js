@@ -19,7 +19,7 @@ export async function showDetections(report, edition, here) {
     return;
   }
   const total = watch ? watch.detection_count : report.last_sequence;
-  const filter = { run: report.run, watch: watch?.name, key: here.key, process: here.with };
+  const filter = { run: report.run, watch: watch?.name, key: here.key, process: here.with, incident: here.incident };
   const subject = JSON.stringify([filter, edition, here.through]);
   if (running?.subject === subject) {
     return;
@@ -67,7 +67,7 @@ function showWatchChoice(report, here) {
 }
 
 function show({ matches, top, rest }, total, here) {
-  const isFiltered = here.key !== undefined || here.with !== undefined;
+  const isFiltered = [here.key, here.with, here.incident].some((each) => each !== undefined);
   const isSearching = matches.length < PAGE && rest > 0;
   const range = `${number(rest + 1)}–${number(top)} of ${number(total)}`;
   const turn = (text, isPossible, through) =>

@@ -7,6 +7,7 @@ import { update } from "./dom.js";
 import { forgetExplanation, showExplanation, withdrawExplanation } from "./explanation.js";
 import { showHeader } from "./header.js";
 import { concernsOf, isBlind } from "./health.js";
+import { showIncidents, withdrawIncidents } from "./incidents.js";
 import { linkTo, linkWith, place } from "./place.js";
 import { GAPS_FETCHED, removedDetections, showRuns, showWatches } from "./watches.js";
 
@@ -56,7 +57,7 @@ function showKnown() {
   const isStale = isSilent || failures.has(refreshRun);
   if (isStale && drawnPlace !== undefined && drawnPlace !== location.hash) {
     drawnPlace = undefined;
-    for (const withdraw of [withdrawExplanation, withdrawDetections]) {
+    for (const withdraw of [withdrawExplanation, withdrawDetections, withdrawIncidents]) {
       withdraw("This node cannot show it now.");
     }
   }
@@ -81,6 +82,7 @@ async function refreshRun() {
   known.runs = runs;
   if (!runs.some((run) => run.name === here.run)) {
     failures.delete(showDetections);
+    failures.delete(showIncidents);
   }
   showRuns(runs, here);
   if (here.run === undefined) {
@@ -97,6 +99,7 @@ async function refreshRun() {
     drawnPlace = hash;
     showExplanation(report, edition, here);
     attempt(showDetections, report, edition, here);
+    attempt(showIncidents, report, edition, here);
   }
 }
 

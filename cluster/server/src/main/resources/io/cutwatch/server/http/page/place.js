@@ -15,6 +15,10 @@ export function place() {
     // The list has only the detections with this key, and with this process.
     key: values.get("key") || undefined,
     with: values.get("with") || undefined,
+    // It has only those of this incident.
+    incident: number("incident"),
+    // "many" for the long list of incidents.
+    incidents: values.get("incidents") ?? undefined,
     // The list ends with this many-th detection. With none, it follows the newest.
     through: number("through"),
   };
