@@ -31,7 +31,7 @@ final class ShardTask implements Runnable {
   /** Reading waits for a share that is so many records behind, for each stride of the run. */
   private static final long MAX_RECORDS_BEHIND = 250_000;
 
-  /** A share that is added after so many records is late. */
+  /** A share that is added after so many records, for each stride, is late. */
   private static final long RECORDS_BEFORE_LATE = 100_000;
 
   /** Reading does not wait for a share that spends more on each: about half a microsecond. */
@@ -44,7 +44,7 @@ final class ShardTask implements Runnable {
   private static final long NAP_NANOS = 250_000_000;
 
   private final class Turn {
-    boolean asleep;
+    volatile boolean asleep;
     final WatchChecker share;
     boolean naps;
     long levelAtRecords;
@@ -52,13 +52,16 @@ final class ShardTask implements Runnable {
     long matchesSinceLevel;
 
     /** The share began far behind, and has yet to catch up. */
-    boolean late = run.recordsRead() > RECORDS_BEFORE_LATE;
+    boolean late = run.recordsRead() > RECORDS_BEFORE_LATE * run.stride();
 
     Turn(Scratch scratch, Function<Shard, WatchChecker> maker) {
       share = maker.apply(new Shard(run, scratch, effort, handoffs, this::wake, null));
     }
 
     void wake() {
+      if (!asleep) {
+        return;
+      }
       synchronized (woken) {
         if (asleep) {
           asleep = false;

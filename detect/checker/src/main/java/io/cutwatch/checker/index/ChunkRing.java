@@ -10,7 +10,7 @@ import java.util.Deque;
  * <p>A <em>place</em> names some words for good. Its high bits are their address, which is never
  * given out twice, and its low bits are their <em>shape</em>, which only the writer understands.
  *
- * <p>The ring starts small, and grows towards its limit when readers miss what it has let go.
+ * <p>The ring starts small, and grows towards its limit when readers often miss what it has let go.
  */
 final class ChunkRing {
   /** The place of something that was never kept. */
@@ -20,6 +20,10 @@ final class ChunkRing {
   private static final int CHUNK_WORDS = 1 << CHUNK_BITS;
   private static final int CHUNK_BYTES = Long.BYTES * CHUNK_WORDS;
   private static final int SHAPE_BITS = 12;
+
+  /** A miss costs a few times what writing a chunk does, so fewer than this are put up with. */
+  private static final double MISSES_PER_CHUNK = 1.0 / 64;
+
   private static final long[] NO_WORDS = {};
 
   private final Deque<long[]> spares = new ArrayDeque<>();
@@ -34,7 +38,8 @@ final class ChunkRing {
   private long roomForPass;
   private long demand;
 
-  private boolean missed;
+  /** Beyond those that are put up with. */
+  private double misses;
 
   boolean has(long place) {
     return place >>> (SHAPE_BITS + CHUNK_BITS) >= oldest;
@@ -76,11 +81,16 @@ final class ChunkRing {
     return sum;
   }
 
-  /** A reader needed a place that is gone. Readers may race here, since all write the same. */
+  /**
+   * A reader needed a place that is gone. Readers may race here, since the count is rough anyway.
+   */
   void noteMiss() {
-    if (!missed) {
-      missed = true;
-    }
+    misses++;
+  }
+
+  /** Has it keep as much as the next {@link #endPass} allows. */
+  void growFully() {
+    demand = Long.MAX_VALUE;
   }
 
   /** Lets the oldest chunks go, to make room for the next pass. Call it while no task runs. */
@@ -90,8 +100,12 @@ final class ChunkRing {
     roomForPass = Math.max(written, roomForPass * 63 / 64);
     long held = end - oldest;
     demand = Math.max(demand, Math.max(leastBytes / CHUNK_BYTES, 4 * written));
-    demand = Math.min(mostBytes / CHUNK_BYTES, missed ? Math.max(demand, held + held / 4) : demand);
-    missed = false;
+    misses = Math.max(0, misses - MISSES_PER_CHUNK * (double) written);
+    if (misses > MISSES_PER_CHUNK * (double) held) {
+      demand = Math.max(demand, held + held / 4);
+      misses = 0;
+    }
+    demand = Math.min(mostBytes / CHUNK_BYTES, demand);
     long kept = Math.min(demand, Math.max(written + 1, demand - roomForPass));
     for (long[][] all = chunks; end - oldest > kept; oldest++) {
       spares.add(all[(int) oldest & (all.length - 1)]);

@@ -12,6 +12,7 @@ import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -33,22 +34,22 @@ final class DecodeTask implements Runnable {
    */
   record Work(
       PiecesByTimeline pieces,
-      List<Timeline> slightlyBehind,
-      List<Timeline> backlog,
+      BitSet slightlyBehind,
+      BitSet backlog,
       long untilTime,
       long backlogBytes,
       int readAheadBytes,
       long readAheadRoom,
       int decodeTasks) {
-    static final Work NONE = new Work(new PiecesByTimeline(), List.of(), List.of(), 1, 0, 0, 0, 1);
+    static final Work NONE =
+        new Work(new PiecesByTimeline(), new BitSet(), new BitSet(), 1, 0, 0, 0, 1);
   }
 
   private final RunIndex run;
   private final int number;
   private final HistoryDecoder record = new HistoryDecoder();
-  private final ReadAhead shortRead = new ReadAhead(Intake.SHORT_READ_BYTES);
+  private final ReadAhead shortRead = new ReadAhead(Backlog.SHORT_READ_BYTES);
   private Work work = Work.NONE;
-  private long readAheadRoom;
 
   private final SlabWriter writer;
 
@@ -75,6 +76,7 @@ final class DecodeTask implements Runnable {
   final List<Timeline> missed = new ArrayList<>();
 
   long backlogBytesRead;
+  long readAheadBytesMade;
   long receivesRead;
   long eventsRead;
 
@@ -92,7 +94,7 @@ final class DecodeTask implements Runnable {
 
   void assign(Work next) {
     work = next;
-    readAheadRoom = next.readAheadRoom();
+    readAheadBytesMade = 0;
     receivesRead = 0;
     eventsRead = 0;
     missed.clear();
@@ -101,9 +103,10 @@ final class DecodeTask implements Runnable {
   @Override
   public void run() {
     readPages();
-    for (Timeline timeline : work.slightlyBehind()) {
-      if (isOwn(timeline.number()) && timeline.readProgress().unreadBytes() > 0) {
-        enter(timeline.number());
+    BitSet behind = work.slightlyBehind();
+    for (int next = nextOwn(behind, 0); next != END; next = nextOwn(behind, next + 1)) {
+      enter(next);
+      if (counts.unreadBytes() > 0) {
         readShort();
         leave();
       }
@@ -117,8 +120,12 @@ final class DecodeTask implements Runnable {
     return Band.ownerOf(timeline, work.decodeTasks()) == number;
   }
 
-  private boolean isDue(Timeline timeline) {
-    return timeline.known() < work.untilTime() && timeline.readProgress().unreadBytes() > 0;
+  private int nextOwn(BitSet timelines, int from) {
+    int next = timelines.nextSetBit(from);
+    while (next != END && !isOwn(next)) {
+      next = timelines.nextSetBit(next - Band.slotOf(next) + Band.TIMELINES);
+    }
+    return next;
   }
 
   private void readPages() {
@@ -159,7 +166,7 @@ final class DecodeTask implements Runnable {
           start + (int) (counts.readBytes() - place),
           start + length,
           Long.MAX_VALUE);
-    } else if (counts.unreadBytes() <= Intake.SHORT_READ_BYTES) {
+    } else if (counts.unreadBytes() <= Backlog.SHORT_READ_BYTES) {
       readShort();
     } else {
       missed.add(timeline());
@@ -175,10 +182,16 @@ final class DecodeTask implements Runnable {
   private void readBacklog() {
     backlogBytesRead = 0;
     List<Timeline> spent = new ArrayList<>();
-    for (Timeline timeline : work.backlog()) {
-      if (isOwn(timeline.number())) {
-        readFetched(timeline, timeline.readProgress().readAhead, spent);
+    BitSet behind = work.backlog();
+    int loaded = nextOwn(behind, 0);
+    for (int next = loaded; next != END; next = nextOwn(behind, next + 1)) {
+      // In a loop of their own, the cache misses of a band overlap.
+      for (;
+          loaded != END && (loaded ^ next) < Band.TIMELINES;
+          loaded = nextOwn(behind, loaded + 1)) {
+        touched += writer.touch(loaded) + touchReadAhead(loaded);
       }
+      readFetched(next, run.tables().readAheads[next], spent);
     }
     int prefetched = 0;
     for (int next = 0; next < spent.size() && backlogBytesRead < work.backlogBytes(); next++) {
@@ -188,32 +201,41 @@ final class DecodeTask implements Runnable {
       Timeline timeline = spent.get(next);
       ReadAhead ahead = readAhead(timeline);
       ahead.fetch(run.source(), timeline);
-      readFetched(timeline, ahead, spent);
+      readFetched(timeline.number(), ahead, spent);
     }
   }
 
+  private int touchReadAhead(int timeline) {
+    ReadAhead ahead = run.tables().readAheads[timeline];
+    counts.moveTo(timeline);
+    return ahead == null ? 0 : ahead.touch(counts);
+  }
+
   /** Reads what is due of a history's fetched bytes, and lists it as spent if they run out. */
-  private void readFetched(Timeline timeline, @Nullable ReadAhead ahead, List<Timeline> spent) {
-    while (isDue(timeline) && backlogBytesRead < work.backlogBytes()) {
-      if (ahead == null || ahead.isSpent(timeline)) {
-        spent.add(timeline);
+  private void readFetched(int timeline, @Nullable ReadAhead ahead, List<Timeline> spent) {
+    enter(timeline);
+    while (state.known() < work.untilTime()
+        && counts.unreadBytes() > 0
+        && backlogBytesRead < work.backlogBytes()) {
+      if (ahead == null || ahead.isSpent(counts)) {
+        spent.add(timeline());
         return;
       }
-      enter(timeline.number());
       backlogBytesRead +=
-          read(ahead.bytes, ahead.firstUnread(timeline), ahead.length(), work.untilTime());
+          read(ahead.bytes, ahead.firstUnread(counts), ahead.length(), work.untilTime());
       leave();
     }
   }
 
   /** With no room for one of its own, a history fetches again what it does not read at once. */
   private ReadAhead readAhead(Timeline timeline) {
-    ReadProgress readProgress = timeline.readProgress();
-    if (readProgress.readAhead == null && readAheadRoom >= work.readAheadBytes()) {
-      readAheadRoom -= work.readAheadBytes();
-      readProgress.readAhead = new ReadAhead(work.readAheadBytes());
+    ReadAhead ahead = run.tables().readAheads[timeline.number()];
+    if (ahead == null && readAheadBytesMade + work.readAheadBytes() <= work.readAheadRoom()) {
+      readAheadBytesMade += work.readAheadBytes();
+      ahead = new ReadAhead(work.readAheadBytes());
+      run.tables().readAheads[timeline.number()] = ahead;
     }
-    return readProgress.readAhead == null ? shortRead : readProgress.readAhead;
+    return ahead == null ? shortRead : ahead;
   }
 
   /**

@@ -4,6 +4,8 @@ import io.cutwatch.checker.HistorySource;
 
 /** Some bytes of one history, fetched from the store before they are needed. */
 final class ReadAhead {
+  private static final int LINE_BYTES = 64;
+
   final byte[] bytes;
   private long start;
   private int length;
@@ -13,12 +15,21 @@ final class ReadAhead {
   }
 
   /** Whether it has no bytes that have not been tried. */
-  boolean isSpent(Timeline timeline) {
-    return timeline.readProgress().triedBytes() >= start + length;
+  boolean isSpent(ByteCounts counts) {
+    return counts.triedBytes() >= start + length;
   }
 
-  int firstUnread(Timeline timeline) {
-    return (int) (timeline.readProgress().readBytes() - start);
+  int firstUnread(ByteCounts counts) {
+    return (int) (counts.readBytes() - start);
+  }
+
+  /** Loads the next bytes into the processor's cache. The result means nothing. */
+  int touch(ByteCounts counts) {
+    int last = bytes.length - 1;
+    int first = (int) Math.min(last, counts.readBytes() - start);
+    return bytes[first]
+        + bytes[Math.min(last, first + LINE_BYTES)]
+        + bytes[Math.min(last, first + 2 * LINE_BYTES)];
   }
 
   /** Tells the source what {@link #fetch} will read. */

@@ -12,9 +12,6 @@ public final class ReadProgress extends ByteCounts {
   private @Nullable String loss;
   private String corruption = "";
 
-  /** Bytes from the store that have yet to be read. Only a history in a backlog has any. */
-  @Nullable ReadAhead readAhead;
-
   ReadProgress(ReadTables tables, int timeline, long preludeBytes, long baseOffset) {
     super(tables);
     moveTo(timeline);

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What reading needs to know of each timeline, side by side in the order of their numbers. A pass
@@ -10,6 +11,10 @@ import java.util.Arrays;
 final class ReadTables {
   long[] byteCounts = {};
   long[] recordStates = {};
+
+  /** Bytes from the store that have yet to be read. Only a history in a backlog has any. */
+  @Nullable ReadAhead[] readAheads = {};
+
   private Band[] bands = {};
 
   /** Call while no task runs. */
@@ -19,6 +24,7 @@ final class ReadTables {
       bands = Arrays.copyOf(bands, band + band / 4 + 1);
       byteCounts = Arrays.copyOf(byteCounts, bands.length * Band.TIMELINES * ByteCounts.WORDS);
       recordStates = Arrays.copyOf(recordStates, bands.length * Band.TIMELINES * RecordState.WORDS);
+      readAheads = Arrays.copyOf(readAheads, bands.length * Band.TIMELINES);
     }
     if (Band.slotOf(timeline) == 0) {
       bands[band] = new Band();

@@ -47,7 +47,7 @@ final class Rereading {
     span =
         (long)
             Math.max(
-                1, Math.min((double) Intake.MAX_SPAN, (double) run.passBytes() / bytesPerTime));
+                1, Math.min((double) Backlog.MAX_SPAN, (double) run.passBytes() / bytesPerTime));
     through = Math.max(0, firstQuestion - SPANS_BEFORE_START * span);
     slabs = new Slabs(run, through);
   }
@@ -85,7 +85,7 @@ final class Rereading {
       indexedRecords = run.recordsRead();
     }
     if (advance) {
-      span = Intake.nextSpan(span, bytes, run.passBytes());
+      span = Backlog.nextSpan(span, bytes, run.passBytes());
       review();
     }
   }
@@ -103,7 +103,7 @@ final class Rereading {
     chosen.forEach(task -> task.assign(work));
     runner.runAll(chosen);
     // All of its memory was set aside, so it may as well be used.
-    slabs.ring.noteMiss();
+    slabs.ring.growFully();
     slabs.finish(
         writers, chosen.stream().mapToLong(task -> task.recordsRead).sum(), () -> {}, runner);
     long bytes = chosen.stream().mapToLong(task -> task.bytesRead).sum();

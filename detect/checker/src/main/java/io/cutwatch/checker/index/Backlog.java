@@ -1,0 +1,196 @@
+package io.cutwatch.checker.index;
+
+import java.util.BitSet;
+import java.util.function.ToLongFunction;
+
+/**
+ * The histories whose bytes must come from the store. They are all read up to the same Lamport
+ * time, so that a backlog is read in much the same order as a live run.
+ *
+ * <p>While they are few, as when a host returns, the others stay on time. Once they are most of the
+ * run, the checker is <em>swamped</em>: every history then waits for its turn, even one that it
+ * could keep up with. Records that are read far ahead of their causes would hide the hearers and
+ * landmarks that searches need.
+ */
+final class Backlog {
+  /** A history that is no further behind than this is read to its end at once. */
+  static final int SHORT_READ_BYTES = 4096;
+
+  static final long MAX_SPAN = 1L << 46;
+
+  private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
+
+  /** What each history of the run adds to the room for bytes that are read ahead. */
+  private static final int READ_AHEAD_BYTES_PER_HISTORY = 512;
+
+  /** A history whose next record is so many spans away is not about to be read. */
+  private static final int FAR_SPANS = 8;
+
+  /** A flood from fewer than one history in so many must not hold up the others. */
+  private static final int HISTORIES_PER_SWAMPING = 16;
+
+  private final RunIndex run;
+  private final ReadTables tables;
+  private final ByteCounts counts;
+
+  // By timeline. No history is in two of them.
+  private final BitSet newlyBehind = new BitSet();
+  final BitSet slightlyBehind = new BitSet();
+  final BitSet farBehind = new BitSet();
+
+  private boolean swamped;
+  private long readAheadBytes;
+
+  /** How much Lamport time one pass reads. */
+  private long span = 64;
+
+  private long oldest;
+
+  Backlog(RunIndex run) {
+    this.run = run;
+    tables = run.tables();
+    counts = new ByteCounts(tables);
+  }
+
+  void add(int timeline) {
+    if (!farBehind.get(timeline)) {
+      newlyBehind.set(timeline);
+    }
+  }
+
+  boolean isEmpty() {
+    return newlyBehind.isEmpty() && farBehind.isEmpty();
+  }
+
+  boolean isSwamped() {
+    return swamped;
+  }
+
+  long unreadBytes() {
+    return sum(newlyBehind, ByteCounts::unreadBytes) + sum(farBehind, ByteCounts::unreadBytes);
+  }
+
+  /**
+   * Chooses the {@link #slightlyBehind}, with about so many bytes at most, and returns how many.
+   */
+  long beginPass(long roomBytes) {
+    // One that has just woken has an old time, which would hold back every pass of a live run.
+    boolean goesOn = swamped;
+    oldest = goesOn ? oldestFarBehind() : 0;
+    long bytes = 0;
+    boolean grew = false;
+    for (int next = newlyBehind.nextSetBit(0); next >= 0; next = newlyBehind.nextSetBit(next + 1)) {
+      counts.moveTo(next);
+      if (!swamped && counts.unreadBytes() <= SHORT_READ_BYTES && bytes < roomBytes) {
+        slightlyBehind.set(next);
+        bytes += counts.unreadBytes();
+      } else {
+        farBehind.set(next);
+        grew = true;
+      }
+    }
+    newlyBehind.clear();
+    if (!swamped && grew && hasOverThirdsOfRun(2)) {
+      swamped = true;
+      farBehind.or(slightlyBehind);
+      slightlyBehind.clear();
+    }
+    oldest = goesOn ? oldest : oldestFarBehind();
+    return swamped ? 0 : bytes;
+  }
+
+  /** The time up to which this pass reads the {@link #farBehind}. */
+  long untilTime() {
+    return oldest + span;
+  }
+
+  private long oldestFarBehind() {
+    return farBehind.isEmpty()
+        ? 0
+        : farBehind.stream().mapToLong(run.frontier()::known).min().orElseThrow();
+  }
+
+  /** By their lengths, since the busy histories of a run may be few. */
+  private boolean hasOverThirdsOfRun(int thirds) {
+    var others = new BitSet();
+    others.set(0, run.all().size());
+    others.andNot(farBehind);
+    long othersBytes =
+        others.stream()
+            .mapToObj(run::numbered)
+            .filter(other -> !other.hasEnded())
+            .mapToLong(other -> other.readProgress().confirmedBytes())
+            .sum();
+    long ownBytes = sum(farBehind, ByteCounts::confirmedBytes);
+    return 3 * ownBytes > thirds * (ownBytes + othersBytes)
+        && HISTORIES_PER_SWAMPING * farBehind.cardinality()
+            > Math.max(HISTORIES_PER_SWAMPING, run.liveCount());
+  }
+
+  private long sum(BitSet timelines, ToLongFunction<ByteCounts> count) {
+    long sum = 0;
+    for (int next = timelines.nextSetBit(0); next >= 0; next = timelines.nextSetBit(next + 1)) {
+      counts.moveTo(next);
+      sum += count.applyAsLong(counts);
+    }
+    return sum;
+  }
+
+  /** The size of a new {@link ReadAhead}, if all may have so much memory. */
+  int readAheadSize(long memoryBytes) {
+    long fair = memoryBytes / Math.max(1, farBehind.cardinality());
+    return (int) Math.max(SHORT_READ_BYTES, Math.min(MAX_READ_AHEAD_BYTES, fair));
+  }
+
+  /**
+   * Returns the room that is left for them. If not every history can have one, those that are far
+   * ahead give theirs up.
+   */
+  long freeReadAheads(long memoryBytes) {
+    long room = memoryBytes + (long) READ_AHEAD_BYTES_PER_HISTORY * run.all().size();
+    boolean crowded = (long) SHORT_READ_BYTES * farBehind.cardinality() > room;
+    for (int next = farBehind.nextSetBit(0);
+        next >= 0 && (crowded || readAheadBytes > room);
+        next = farBehind.nextSetBit(next + 1)) {
+      if (readAheadBytes > room || run.frontier().known(next) > oldest + FAR_SPANS * span) {
+        freeReadAhead(next);
+      }
+    }
+    return room - readAheadBytes;
+  }
+
+  private void freeReadAhead(int timeline) {
+    ReadAhead ahead = tables.readAheads[timeline];
+    if (ahead != null) {
+      readAheadBytes -= ahead.bytes.length;
+      tables.readAheads[timeline] = null;
+    }
+  }
+
+  /**
+   * The pass has read so much of the {@link #farBehind}, and made so much of {@link ReadAhead}s.
+   */
+  void endPass(long readBytes, long newReadAheadBytes) {
+    readAheadBytes += newReadAheadBytes;
+    slightlyBehind.clear();
+    for (int next = farBehind.nextSetBit(0); next >= 0; next = farBehind.nextSetBit(next + 1)) {
+      counts.moveTo(next);
+      if (counts.unreadBytes() == 0) {
+        farBehind.clear(next);
+        freeReadAhead(next);
+      }
+    }
+    swamped = swamped && hasOverThirdsOfRun(1);
+    if (!farBehind.isEmpty() || readBytes > run.passBytes()) {
+      span = nextSpan(span, readBytes, run.passBytes());
+    }
+  }
+
+  /** How much Lamport time the next pass should read, when the last span had so many bytes. */
+  static long nextSpan(long span, long bytes, long passBytes) {
+    if (bytes > 2 * passBytes) {
+      return Math.max(1, span / 2);
+    }
+    return bytes < passBytes * 2 / 3 ? Math.min(MAX_SPAN, span + span / 2 + 1) : span;
+  }
+}
