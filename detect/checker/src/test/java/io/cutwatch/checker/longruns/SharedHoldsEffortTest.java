@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.longruns.Relay.Shape;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -86,6 +87,36 @@ class SharedHoldsEffortTest {
       holders.add(grant("permit", 0, holders));
     }
     assertThat(effortToCheck() / 3_000).isLessThan(400);
+  }
+
+  /** A newcomer may have heard by chance of the end of another permit than its own. */
+  @ParameterizedTest
+  @CsvSource({"2", "4", "10"})
+  void soDoesOneThatGoesFromHolderToHolder(int permits) {
+    checking.watch("AT LEAST " + (permits + 1) + " permit[$k]@*");
+    byte[] key = "0".getBytes(UTF_8);
+    List<Actor> peers = relay.actors.subList(0, 30);
+    List<Actor> free = new ArrayList<>(peers);
+    List<Actor> holders = new ArrayList<>();
+    List<Actor.Stamp> onTheirWay = new ArrayList<>(Collections.nCopies(permits, server.stamp()));
+    for (int hold = 0; hold < 3_000; hold++) {
+      while (onTheirWay.isEmpty() || (!holders.isEmpty() && random.nextBoolean())) {
+        Actor holder = holders.remove(random.nextInt(holders.size()));
+        holder.set("permit", key, false, null);
+        onTheirWay.add(holder.stamp());
+        free.add(holder);
+      }
+      for (int message = 0; message < peers.size(); message++) {
+        peers.get(random.nextInt(peers.size())).accept(peers.get(message).stamp());
+      }
+      Actor next = free.remove(random.nextInt(free.size()));
+      next.accept(onTheirWay.remove(random.nextInt(onTheirWay.size())));
+      next.set("permit", key, true, null);
+      holders.add(next);
+    }
+
+    assertThat(effortToCheck() / 3_000).isLessThan(900);
+    assertThat(checking.detections).isEmpty();
   }
 
   @Test
