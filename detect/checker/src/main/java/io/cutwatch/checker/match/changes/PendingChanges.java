@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that a share has taken from the index's logs, and has yet to match: first the ready
- * ones, then the others, each in the {@link EventOrder}. The buffer keeps nothing for each process,
+ * ones, in the {@link EventOrder}, then the others. The buffer keeps nothing for each process,
  * since thousands of such places would each be a cache miss.
  */
 final class PendingChanges {
@@ -42,51 +42,63 @@ final class PendingChanges {
     return heap.hold(CHANGE_BYTES * (changes.length + count) + keyBytes + loggedBytes);
   }
 
-  /** Adds these changes, and looks again at which are ready. */
+  /**
+   * Adds these changes, and looks again at which are ready. With many hosts a change waits through
+   * many steps for its causes, so it is sorted only once it is ready.
+   */
   void arrange(List<Change> added) {
     int held = size();
-    int count = held + added.size();
-    Change[] all = Arrays.copyOfRange(changes, next, next + count);
-    for (int i = held; i < count; i++) {
+    Change[] all = Arrays.copyOfRange(changes, next, next + held + added.size());
+    for (int i = held; i < all.length; i++) {
       all[i] = added.get(i - held);
     }
-    RadixSort sort = sort(all);
-    keyBytes = 0;
-    changes = new Change[count];
-    Change[] early = new Change[count];
+    keyBytes = keyBytesOf(all, keyBytes == 0 ? held : 0);
     int ready = 0;
-    for (int i = 0; i < count; i++) {
-      Change change = all[sort.indexAt(i)];
-      keyBytes += (long) Long.BYTES * change.key().wordCount();
+    for (int i = 0; i < all.length; i++) {
+      Change change = all[i];
       if (order.isReady(change.timeline(), change.time())) {
-        changes[ready++] = change;
-      } else {
-        early[i - ready] = change;
+        all[i] = all[ready];
+        all[ready++] = change;
       }
     }
-    System.arraycopy(early, 0, changes, ready, count - ready);
+    changes = all;
     next = 0;
     readyEnd = ready;
+    sort(0, ready);
     firstByTimeline = null;
     reserve(0, 0);
   }
 
-  private RadixSort sort(Change[] all) {
-    long[] keys = new long[all.length];
+  private static long keyBytesOf(Change[] all, int from) {
+    long words = 0;
+    for (int i = from; i < all.length; i++) {
+      words += all[i].key().wordCount();
+    }
+    return Long.BYTES * words;
+  }
+
+  private void sort(int from, int to) {
+    if (to - from < 2) {
+      return;
+    }
+    Change[] unsorted = Arrays.copyOfRange(changes, from, to);
+    long[] keys = new long[unsorted.length];
     var sort = new RadixSort();
-    sort.reset(all.length);
-    for (int i = 0; i < all.length; i++) {
-      keys[i] = all[i].time();
+    sort.reset(keys.length);
+    for (int i = 0; i < keys.length; i++) {
+      keys[i] = unsorted[i].time();
     }
     sort.sortBy(keys);
     // Second, so that the changes of one process in one microsecond keep their order.
     if (order.byWall()) {
-      for (int i = 0; i < all.length; i++) {
-        keys[i] = all[i].wall();
+      for (int i = 0; i < keys.length; i++) {
+        keys[i] = unsorted[i].wall();
       }
       sort.sortBy(keys);
     }
-    return sort;
+    for (int i = 0; i < keys.length; i++) {
+      changes[from + i] = unsorted[sort.indexAt(i)];
+    }
   }
 
   int size() {
@@ -144,6 +156,7 @@ final class PendingChanges {
   }
 
   private Int2IntHashMap linkByTimeline() {
+    sort(Math.max(next, readyEnd), changes.length);
     var firsts = new Int2IntHashMap(2 * size(), 0.65f, NONE);
     nextOfTimeline = new int[changes.length];
     for (int i = changes.length - 1; i >= next; i--) {
