@@ -3,12 +3,12 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All the clocks of a wide cut, from one pass back through Lamport time. Each start is a bit, and
@@ -34,30 +34,16 @@ public final class ClockSweep {
   private static final int STEP_EFFORT = 8;
   private static final int STEPS_AT_ONCE = 256;
   private static final int REMEMBERED_SENDERS = 8;
+  private static final int RECEIVES_AT_ONCE = 24;
+  private static final int RECEIVES_PER_START = 5;
+  private static final int NO_MEMBER = -1;
+  private static final long NOT_SCANNING = -1;
 
-  /** The sweep's state for one timeline. */
-  private final class Track {
-    final Timeline timeline;
-    final BackwardCursor cursor;
-
-    /** The bits that it has, but has not passed to all of its senders. */
-    final long[] carried = new long[words];
-
-    /** Some {@link PackedPoint} words that have been given all of those bits. */
-    final long[] passed = new long[REMEMBERED_SENDERS];
-
-    int member = -1;
-    boolean scanning;
-    int idleLeft;
-
-    /** How far it had been read when its scan began. */
-    long known;
-
-    Track(Timeline timeline) {
-      this.timeline = timeline;
-      cursor = new BackwardCursor(run, timeline.number());
-    }
-  }
+  // An item of the queue is one of these, plus any receiver times KINDS.
+  private static final int SEND = 0;
+  private static final int RECEIVE = 1;
+  private static final int UNQUEUED_RECEIVES = 2;
+  private static final int KINDS = 4;
 
   private final RunIndex run;
   private final Effort effort;
@@ -65,19 +51,36 @@ public final class ClockSweep {
   private final int words;
   private final ClockTable table;
   private final InFlightMessages messages;
+  private final Receives receives;
 
-  /** Sends are odd keys and items, and receives even: at one time, the bits arrive first. */
+  /** Sends have odd keys, and receives even ones: at one time, the bits arrive first. */
   private final BackwardQueue queue = new BackwardQueue();
 
   /** The starts that have no missing record in their past. */
   private final long[] whole;
 
+  /** The starts that the sweep has come to. */
+  private final long[] begun;
+
   private final long[] news;
 
-  /** For each timeline, the bits that it has. */
+  // By timeline. The sweep visits timelines at random, so an object for each would miss the cache.
+
+  /** The bits that it has. */
   private long[] followers = {};
 
-  private @Nullable Track[] tracks = {};
+  /** Of those, the ones that it has not passed to all of its senders. */
+  private long[] carried = {};
+
+  /** Some {@link PackedPoint} words that have been given all of the carried bits. */
+  private long[] passed = {};
+
+  /** How far it had been read when its scan began. */
+  private long[] scannedFrom = {};
+
+  private int[] idleReceives = {};
+  private int[] memberOn = {};
+
   private long now = Long.MAX_VALUE;
   private int stepsSinceShortcuts;
 
@@ -89,11 +92,13 @@ public final class ClockSweep {
     words = (members.size() + Long.SIZE - 1) / Long.SIZE;
     table = new ClockTable(members, words);
     messages = new InFlightMessages(words);
+    receives = new Receives(run);
     whole = new long[words];
+    begun = new long[words];
     news = new long[words];
     makeRoom();
     for (int member = 0; member < members.size(); member++) {
-      track(members.get(member).number()).member = member;
+      memberOn[members.get(member).number()] = member;
     }
   }
 
@@ -141,19 +146,17 @@ public final class ClockSweep {
 
   private void makeRoom() {
     int timelines = run.all().size();
-    if (timelines > tracks.length) {
-      tracks = Arrays.copyOf(tracks, timelines);
+    int before = memberOn.length;
+    if (timelines > before) {
       followers = Arrays.copyOf(followers, timelines * words);
+      carried = Arrays.copyOf(carried, timelines * words);
+      passed = Arrays.copyOf(passed, timelines * REMEMBERED_SENDERS);
+      scannedFrom = Arrays.copyOf(scannedFrom, timelines);
+      idleReceives = Arrays.copyOf(idleReceives, timelines);
+      memberOn = Arrays.copyOf(memberOn, timelines);
+      Arrays.fill(scannedFrom, before, timelines, NOT_SCANNING);
+      Arrays.fill(memberOn, before, timelines, NO_MEMBER);
     }
-  }
-
-  private Track track(int timeline) {
-    Track track = tracks[timeline];
-    if (track == null) {
-      track = new Track(run.numbered(timeline));
-      tracks[timeline] = track;
-    }
-    return track;
   }
 
   private void step() {
@@ -166,11 +169,12 @@ public final class ClockSweep {
       return;
     }
     now = key >> 1;
+    long word = queue.topWord();
     int item = queue.removeTop();
-    if ((item & 1) == 1) {
-      arrive(messages.remove(item >> 1, news));
-    } else {
-      scan(item >> 1);
+    switch (item % KINDS) {
+      case SEND -> arrive(messages.remove((int) word, news));
+      case RECEIVE -> idleReceives[item / KINDS] += pass(item / KINDS, word) ? 0 : 1;
+      default -> scanOn(item / KINDS);
     }
     if (++stepsSinceShortcuts >= STEPS_PER_MEMBER_BETWEEN_SHORTCUTS * members.size()) {
       stepsSinceShortcuts = 0;
@@ -183,111 +187,128 @@ public final class ClockSweep {
   /** The timeline is to get the {@link #news} at this time. */
   private void send(int timeline, long time) {
     if (time > 0) {
-      queue.add(2 * Math.min(time, now) + 1, 2 * messages.add(timeline, news) + 1);
+      queue.add(2 * Math.min(time, now) + 1, SEND, messages.add(timeline, news));
     }
   }
 
   /** Gives the timeline the {@link #news}. */
   private void arrive(int number) {
-    if (!findNews(news, number)) {
+    if (!findNews(news, 0, number)) {
       return;
     }
-    Track track = track(number);
     for (int w = 0; w < words; w++) {
       followers[number * words + w] |= news[w];
-      track.carried[w] |= news[w];
+      carried[number * words + w] |= news[w];
+      begun[w] |= news[w];
     }
-    Arrays.fill(track.passed, 0);
-    Timeline timeline = track.timeline;
-    track.idleLeft = IDLE_RECEIVES + IDLE_RECEIVES_PER_PEER * timeline.peerCount();
-    if (!track.scanning) {
-      track.known = timeline.known();
-      track.cursor.moveTo(Math.min(now, track.known));
-      queueReceive(number, track);
+    Arrays.fill(passed, number * REMEMBERED_SENDERS, (number + 1) * REMEMBERED_SENDERS, 0);
+    idleReceives[number] = 0;
+    if (scannedFrom[number] == NOT_SCANNING) {
+      scannedFrom[number] = run.frontier().known(number);
+      queueScan(number, Math.min(now, scannedFrom[number]));
     }
-    long missing = now > track.known ? now : timeline.breaks().lastMissing(now);
-    if (missing > 0) {
-      table.noteMissing(news, missing);
+    if (now > scannedFrom[number]) {
+      table.noteMissing(news, now);
+    } else if (run.hasHoles()) {
+      table.noteMissing(news, run.numbered(number).breaks().lastMissing(now));
     }
-    if (track.member >= 0) {
-      table.enter(track.member, now, news);
+    if (memberOn[number] != NO_MEMBER) {
+      table.enter(memberOn[number], now, news);
     }
   }
 
   /** Sets the {@link #news} to the open ones of these bits that the timeline lacks, if any. */
-  private boolean findNews(long[] bits, int timeline) {
+  private boolean findNews(long[] bits, int from, int timeline) {
     long any = 0;
     for (int w = 0; w < words; w++) {
-      news[w] = bits[w] & table.open[w] & ~followers[timeline * words + w];
+      news[w] = bits[from + w] & table.open[w] & ~followers[timeline * words + w];
       any |= news[w];
     }
     return any != 0;
   }
 
-  private void queueReceive(int number, Track track) {
-    long time = track.cursor.nextTime();
-    track.scanning = time > 0;
-    if (track.scanning) {
-      queue.add(2 * time, 2 * number);
+  private void queueScan(int number, long through) {
+    if (through > 0) {
+      queue.add(2 * through, KINDS * number + UNQUEUED_RECEIVES, 0);
     }
   }
 
-  private void scan(int number) {
-    Track track = track(number);
-    if (!pass(track, track.cursor.takeHeard())) {
-      if (!carriesOpen(track)) {
-        track.scanning = false;
-        return;
-      }
-      if (--track.idleLeft < 0) {
-        passToAllSenders(track);
-        return;
-      }
+  /** The sweep has passed all of the timeline's receives that were queued. */
+  private void scanOn(int number) {
+    if (!carriesOpen(number)) {
+      scannedFrom[number] = NOT_SCANNING;
+    } else if (isIdle(number)) {
+      passToAllSenders(number);
+    } else {
+      queueReceives(number);
     }
-    queueReceive(number, track);
   }
 
-  private boolean carriesOpen(Track track) {
+  /** The fewer starts are under way, the sooner they have their entries, and need no more. */
+  private void queueReceives(int number) {
+    int wanted = 0;
     for (int w = 0; w < words; w++) {
-      if ((track.carried[w] & table.open[w]) != 0) {
+      wanted += RECEIVES_PER_START * Long.bitCount(begun[w] & table.open[w]);
+    }
+    receives.read(number, 0, now, Math.min(wanted, RECEIVES_AT_ONCE));
+    int next = 0;
+    // The entries of one vector clock share a time, and go together.
+    for (;
+        next < receives.size() && (next < wanted || receives.time(next) == receives.time(next - 1));
+        next++) {
+      queue.add(2 * receives.time(next), KINDS * number + RECEIVE, receives.heard(next));
+    }
+    queueScan(number, receives.time(next));
+  }
+
+  private boolean isIdle(int number) {
+    int beyond = idleReceives[number] - IDLE_RECEIVES;
+    return beyond > 0 && beyond > IDLE_RECEIVES_PER_PEER * run.numbered(number).peerCount();
+  }
+
+  private boolean carriesOpen(int number) {
+    for (int w = 0; w < words; w++) {
+      if ((carried[number * words + w] & table.open[w]) != 0) {
         return true;
       }
     }
     return false;
   }
 
-  /** Returns whether the sender needed any of the track's bits. */
-  private boolean pass(Track track, long heard) {
+  /** Returns whether the sender needed any of the receiver's bits. */
+  private boolean pass(int receiver, long heard) {
     int sender = PackedPoint.timeline(heard);
-    if (!findNews(track.carried, sender)) {
+    if (!findNews(carried, receiver * words, sender)) {
       return false;
     }
     // A consumer that lags behind a hub would send it the same bits for each message of the lag.
-    long passed = track.passed[sender % REMEMBERED_SENDERS];
-    if (PackedPoint.timeline(passed) == sender && passed >= heard) {
+    int slot = receiver * REMEMBERED_SENDERS + sender % REMEMBERED_SENDERS;
+    if (PackedPoint.timeline(passed[slot]) == sender && passed[slot] >= heard) {
       return false;
     }
-    track.passed[sender % REMEMBERED_SENDERS] = heard;
+    passed[slot] = heard;
     send(sender, PackedPoint.time(heard));
     return true;
   }
 
-  /** Only each sender's latest word counts, so the track needs no scan until it gets more bits. */
-  private void passToAllSenders(Track track) {
+  /** Only each sender's latest word counts, so it then needs no scan until it gets more bits. */
+  private void passToAllSenders(int receiver) {
     var latest = new Long2LongHashMap(0);
-    track.timeline.forEachReceive(
-        0,
-        now,
-        heard -> {
-          effort.spend(1);
-          int sender = PackedPoint.timeline(heard);
-          if (findNews(track.carried, sender) && PackedPoint.time(heard) > latest.get(sender)) {
-            latest.put(sender, PackedPoint.time(heard));
-          }
-        });
-    latest.forEachLong((sender, time) -> pass(track, PackedPoint.of((int) sender, time)));
-    Arrays.fill(track.carried, 0);
-    track.scanning = false;
+    run.numbered(receiver)
+        .forEachReceive(
+            0,
+            now,
+            heard -> {
+              effort.spend(1);
+              int sender = PackedPoint.timeline(heard);
+              if (findNews(carried, receiver * words, sender)
+                  && PackedPoint.time(heard) > latest.get(sender)) {
+                latest.put(sender, PackedPoint.time(heard));
+              }
+            });
+    latest.forEachLong((sender, time) -> pass(receiver, PackedPoint.of((int) sender, time)));
+    Arrays.fill(carried, receiver * words, (receiver + 1) * words, 0);
+    scannedFrom[receiver] = NOT_SCANNING;
   }
 
   /** Before a member's first event, there is no entry but 0 left to find. */
