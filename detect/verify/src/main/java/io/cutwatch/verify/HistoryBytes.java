@@ -3,9 +3,8 @@ package io.cutwatch.verify;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Clocks;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
@@ -38,7 +37,9 @@ final class HistoryBytes {
 
   final List<String> flags = new ArrayList<>();
 
-  private final Map<Long, Integer> placesById = new HashMap<>();
+  /** An open hash table of one more than each place. A map would take eight times the heap. */
+  private int[] placesById = new int[2];
+
   private final StoredRun.Reader reader;
   private final int windowBytes;
   private Window window = new Window(0, new byte[0]);
@@ -55,10 +56,33 @@ final class HistoryBytes {
   }
 
   void addPeer(long id) {
-    if (placesById.putIfAbsent(id, peers.size()) == null) {
-      peers.addLong(id);
+    if (2 * peers.size() >= placesById.length) {
+      placesById = new int[2 * placesById.length];
+      for (int place = 0; place < peers.size(); place++) {
+        placesById[slotOf(peers.getLong(place))] = place + 1;
+      }
     }
-    peerPlaces.add(placesById.get(id));
+    int slot = slotOf(id);
+    if (placesById[slot] == 0) {
+      peers.addLong(id);
+      placesById[slot] = peers.size();
+    }
+    peerPlaces.addInt(placesById[slot] - 1);
+  }
+
+  private int slotOf(long id) {
+    int mask = placesById.length - 1;
+    int slot = Hashing.hash(id, mask);
+    while (placesById[slot] != 0 && peers.getLong(placesById[slot] - 1) != id) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  long heapBytes() {
+    return window.bytes.length
+        + (long) Long.BYTES * peers.size()
+        + (long) Integer.BYTES * (peerPlaces.size() + placesById.length);
   }
 
   /** Holds the whole record at this offset, if the history does. */

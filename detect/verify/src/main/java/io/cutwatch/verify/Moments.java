@@ -21,6 +21,9 @@ final class Moments {
   /** Every nth bookmark is kept for a distance of this many times n. */
   private static final int DENSITY = 4;
 
+  /** With more histories it keeps half as many, since each has more peers too. */
+  private static final int FEW_HISTORIES = 1_000;
+
   private record Bookmark(long number, HistoryCursor.Place place, Moment moment) {}
 
   final HistoryBytes tape;
@@ -30,8 +33,15 @@ final class Moments {
   private long bookmarksMade;
   private long nextBookmarkOffset = MIN_SPACING_BYTES;
 
-  Moments(HistoryBytes tape) {
+  private final int density;
+
+  Moments(HistoryBytes tape, int histories) {
+    density = histories <= FEW_HISTORIES ? DENSITY : DENSITY / 2;
     this.tape = tape;
+  }
+
+  long heapBytes() {
+    return tape.heapBytes() + (long) Long.BYTES * bookmarks.size() * tape.peers.size();
   }
 
   HostClock clock() {
@@ -83,7 +93,7 @@ final class Moments {
   private void leaveBookmark(HistoryCursor cursor, Moment moment) {
     bookmarks.add(new Bookmark(++bookmarksMade, cursor.place(), moment.copy()));
     bookmarks.removeIf(
-        old -> bookmarksMade - old.number >= DENSITY * Long.lowestOneBit(old.number));
+        old -> bookmarksMade - old.number >= density * Long.lowestOneBit(old.number));
     nextBookmarkOffset =
         cursor.offset() + Math.max(MIN_SPACING_BYTES, SPACING_BYTES_PER_PEER * tape.peers.size());
   }

@@ -29,8 +29,16 @@ public final class Verifier {
 
   private final StoredRun run;
 
+  private final long maxHeapBytes;
+
   public Verifier(StoredRun run) {
+    this(run, Long.MAX_VALUE);
+  }
+
+  /** One that leaves unproven what would take much more heap than this. */
+  public Verifier(StoredRun run, long maxHeapBytes) {
     this.run = run;
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   public Verification verify(WatchSpec watch, Detection detection) {
@@ -120,7 +128,6 @@ public final class Verifier {
   }
 
   private LongFunction<Moments> histories() {
-    Map<Long, Moments> opened = new HashMap<>();
-    return history -> opened.computeIfAbsent(history, id -> new Moments(new HistoryBytes(run, id)));
+    return new OpenHistories(run, maxHeapBytes);
   }
 }

@@ -72,6 +72,23 @@ class VerifierTest {
   }
 
   @Test
+  void whatTakesTooMuchHeapIsUnproven() {
+    kind = StampKind.DIRECT;
+    set("a", true);
+    set("b", true);
+    Detection found =
+        detection(
+            Map.of(),
+            openEntry("a", 1, 1, 2, Map.of("a", 1L)),
+            openEntry("b", 1, 1, 2, Map.of("b", 1L)));
+
+    assertThat(new Verifier(stored(), 1 << 20).verify(watch(BOTH_UP), found).outcome())
+        .isEqualTo(VERIFIED);
+    assertThat(new Verifier(stored(), 0).verify(watch(BOTH_UP), found).outcome())
+        .isEqualTo(UNPROVEN);
+  }
+
+  @Test
   void aForkedChildsFirstIntervalStartsAtItsBirth() {
     kind = StampKind.DIRECT;
     set("a", true);

@@ -36,6 +36,8 @@ final class EvidenceTaker {
   /** About that of a cut of 30,000 processes. */
   private static final int MAX_BYTES = 8 << 20;
 
+  private static final int HEAP_DIVISOR = 8;
+
   private final Retainer.Parts parts;
   private final LedgerView ledger;
   private final Run run;
@@ -112,7 +114,8 @@ final class EvidenceTaker {
                   byte[] bytes = new byte[length];
                   parts.read(run.name(), history, offset, bytes, length);
                   return bytes;
-                }));
+                }),
+        Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
   }
 
   /** Without the watch's {@code since}, which a re-arm may have moved past the detection. */
