@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -85,6 +86,35 @@ class LatecomersTest {
         seed -> joins(seed, seed % 5 < 2, KEYED_FLAGS, KEYED_WATCHES),
         (run, seed) -> gapsOf(run, kind, seed, seed % 3 == 0));
     assertThat(matchesInACut.sum()).isGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingIsMissedWithoutAGapWhereProcessesComeAndGo(StampKind kind) {
+    Seeds.check(150, LatecomersTest::churn, (run, seed) -> gapsOf(run, kind, seed, seed % 4 != 0));
+  }
+
+  /** Each process opens some time before it takes part, and ends when two more have joined. */
+  private static Scenario churn(long seed) {
+    Random random = Seeds.random(seed);
+    List<FlagId> flags = seed % 3 == 0 ? FLAGS : KEYED_FLAGS;
+    List<Step> steps = new ArrayList<>();
+    List<String> sent = new ArrayList<>();
+    int last = 2 * PROCESSES;
+    for (int opened = 1; opened <= last; opened++) {
+      steps.add(new Step("p" + opened, new Step.SetFlag(flags.get(0), false), null));
+      for (int step = 0; step < STEPS_BETWEEN_JOINS; step++) {
+        int process = opened - 1 - random.nextInt(Math.min(3, opened));
+        steps.add(new Step("p" + process, anyOp(random, flags, sent), null));
+      }
+      if (opened >= 3) {
+        steps.add(new Step("p" + (opened - 3), new Step.End(), null));
+      }
+    }
+    IntStream.rangeClosed(last - 2, last)
+        .forEach(process -> steps.add(new Step("p" + process, new Step.End(), null)));
+    return Timed.of(
+        new Scenario(steps, seed % 3 == 0 ? WATCHES.subList(0, 2) : KEYED_WATCHES.subList(0, 3)));
   }
 
   private static Scenario withoutRestarts(Scenario scenario) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ public final class Base {
   private final long number;
   private final Contents contents;
   private final List<Cutoff> cutoffs;
+
+  /** As in the contents, but fit for a look-up at every read. */
+  private final Long2ObjectHashMap<Contents.HistoryEntry> histories = new Long2ObjectHashMap<>();
+
   private final long latestWall;
   private final long untraceablyHiddenThrough;
   private @Nullable Map<Condition, List<Contents.WatchEntry>> byCondition;
@@ -49,6 +54,7 @@ public final class Base {
         };
     this.number = number;
     this.contents = contents;
+    histories.putAll(contents.histories());
     cutoffs = contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
     latestWall = cutoffs.stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);
     long untraced = contents.untraced().values().stream().mapToLong(t -> t + 1).max().orElse(0);
@@ -88,7 +94,7 @@ public final class Base {
    * #indexOfChanges}. The array may be short. Do not change it.
    */
   public long[] omittedChanges(long history) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     return entry == null ? NONE_OMITTED : entry.omitted();
   }
 
@@ -96,7 +102,7 @@ public final class Base {
    * Null if they are unknown: the history has a gap or a doubt, or was in a base before format 4.
    */
   public @Nullable FirstHolds firstHolds(long history) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     return entry == null ? FirstHolds.NONE : entry.firstHolds();
   }
 
@@ -112,7 +118,7 @@ public final class Base {
 
   /** All zeros for a history that it leaves whole. */
   public Cutoff cutoff(long history) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     return entry == null ? Cutoff.NONE : entry.cutoff();
   }
 
@@ -147,7 +153,7 @@ public final class Base {
   }
 
   public byte[] prelude(long history) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     return entry == null
         ? new byte[0]
         : bytes.read(number, entry.preludeAt(), entry.preludeBytes());
@@ -155,7 +161,7 @@ public final class Base {
 
   /** The length of a prelude and the rest, when the store has so many bytes of the history. */
   public long length(long history, long stored) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     return entry == null
         ? stored
         : entry.preludeBytes() + Math.max(0, stored - entry.cutoff().offset());
@@ -168,7 +174,7 @@ public final class Base {
 
   /** One read of what {@link #over} gives. */
   public void read(HistorySource stored, long history, long offset, byte[] into, int length) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     if (entry == null) {
       stored.read(history, offset, into, length);
       return;
@@ -186,7 +192,7 @@ public final class Base {
 
   /** Tells the source of its part in a coming {@link #read}. */
   public void prefetch(HistorySource stored, long history, long offset, int length) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     if (entry == null) {
       stored.prefetch(history, offset, length);
     } else if (offset + length > entry.preludeBytes()) {
@@ -355,7 +361,7 @@ public final class Base {
 
   /** The numbers of the history's tables of {@link Counts}, by the text of their shape. */
   Map<String, Long> tables(long history) {
-    Contents.HistoryEntry entry = contents.histories().get(history);
+    Contents.HistoryEntry entry = histories.get(history);
     return entry == null ? Map.of() : entry.tables();
   }
 

@@ -56,7 +56,11 @@ public final class BaseMaker {
     cut =
         offered != null && lost.isEmpty()
             ? offered
-            : new ConsistentCut(parent, source, lengths, this::spare, lost);
+            : new ConsistentCut(parent, source, lengths, this::spare, lost, ended());
+  }
+
+  private Set<Long> ended() {
+    return needs.stream().flatMap(checker -> checker.ended().stream()).collect(Collectors.toSet());
   }
 
   private long spare(long history) {

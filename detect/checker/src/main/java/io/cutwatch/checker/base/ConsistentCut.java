@@ -4,8 +4,6 @@ import static io.cutwatch.history.HistoryDecoder.HEARD;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.GAP_AT_END;
-import static io.cutwatch.history.HistoryFormat.MARK;
-import static io.cutwatch.history.HistoryFormat.MARK_ALIVE;
 import static io.cutwatch.history.HistoryFormat.NOTE;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static io.cutwatch.history.HistoryFormat.OPEN;
@@ -17,7 +15,6 @@ import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Finds the largest cut within some limits that has the sending of each message it receives. No
@@ -36,10 +34,11 @@ final class ConsistentCut implements Cut {
   private static final int ALL_BUFFERS_BYTES = 32 << 20;
   private static final int MAX_BUFFER_BYTES = 256 << 10;
 
-  private static final int MAX_RECORDS_AHEAD = 10_000;
-
   private final Map<Long, Edge> edges = new LinkedHashMap<>();
-  private final Map<Long, Edge> absent = new HashMap<>();
+
+  /** With those that only a stamp names. */
+  private final Long2ObjectHashMap<Edge> named = new Long2ObjectHashMap<>();
+
   private final HistorySource source;
   private final Set<Long> lost;
   private final Set<Long> silent = new HashSet<>();
@@ -55,13 +54,16 @@ final class ConsistentCut implements Cut {
    * @param lengths of the histories as {@code source} has them, preludes included
    * @param spare for a history, the latest time that may be in the cut
    * @param lost the histories of which no more will come
+   * @param ended those whose process has ended, in the cut or after it
    */
   ConsistentCut(
       Base parent,
       HistorySource source,
       Map<Long, Long> lengths,
       LongUnaryOperator spare,
-      Set<Long> lost) {
+      Set<Long> lost,
+      Set<Long> ended) {
+    silent.addAll(ended);
     this.source = source;
     this.lost = lost;
     int share = Math.min(MAX_BUFFER_BYTES, ALL_BUFFERS_BYTES / Math.max(1, lengths.size()));
@@ -72,6 +74,7 @@ final class ConsistentCut implements Cut {
           edges.put(
               history, new Edge(history, length, bufferBytes, limit, parent.length(history, 0)));
         });
+    named.putAll(edges);
     complete();
   }
 
@@ -86,7 +89,7 @@ final class ConsistentCut implements Cut {
     holds = findHolds();
     edges.forEach(
         (history, edge) -> {
-          if (edge.isLost || edge.endsSoon()) {
+          if (edge.isLost) {
             silent.add(history);
           }
         });
@@ -115,8 +118,7 @@ final class ConsistentCut implements Cut {
   @Override
   public Map<Long, Long> untraced() {
     Map<Long, Long> untraced = new TreeMap<>();
-    edges.forEach((history, edge) -> untraced.put(history, edge.suspects.untracedThrough()));
-    absent.forEach((history, edge) -> untraced.put(history, edge.suspects.untracedThrough()));
+    named.forEach((history, edge) -> untraced.put(history, edge.suspects.untracedThrough()));
     untraced.values().removeIf(time -> time == 0);
     return untraced;
   }
@@ -145,8 +147,7 @@ final class ConsistentCut implements Cut {
   }
 
   private Edge edgeOf(long history) {
-    Edge edge = edges.get(history);
-    return edge != null ? edge : absent.computeIfAbsent(history, id -> new Edge(id, 0, 0, 0, 0));
+    return named.computeIfAbsent(history, id -> new Edge(id, 0, 0, 0, 0));
   }
 
   /** The cut's place in one history, and the record after it. */
@@ -179,8 +180,6 @@ final class ConsistentCut implements Cut {
     /** False for a hole that stands for no receive. */
     boolean holeHides;
 
-    boolean ended;
-
     Edge(long history, long length, int bufferBytes, long limit, long preludeBytes) {
       this.limit = limit;
       this.preludeBytes = preludeBytes;
@@ -209,19 +208,11 @@ final class ConsistentCut implements Cut {
       return stopped || bytes > before;
     }
 
-    /** The last events of a process that has ended are often unheard, and so stay after the cut. */
-    boolean endsSoon() {
-      for (int left = MAX_RECORDS_AHEAD; left > 0 && !exhausted; left--) {
-        read();
-      }
-      return exhausted && ended;
-    }
-
     private int read() {
       try {
         int type = replay.next();
         exhausted = type == INCOMPLETE;
-        ended = exhausted ? ended : type == MARK && replay.record.argument() != MARK_ALIVE;
+
         return type;
       } catch (CorruptHistoryException unreadable) {
         exhausted = true;

@@ -151,8 +151,11 @@ public final class Cone {
       if (mayStop && witnessCount >= 0 && effort.exhausted()) {
         return Answer.LATE;
       }
-      witnessCount = witnessCount < 0 ? findWitnesses(target) : witnessCount;
-      scanNewest(time);
+      if (witnessCount < 0) {
+        witnessCount = findWitnesses(target);
+      } else {
+        scanNewest(time);
+      }
       for (int i = 0; i < witnessCount; i++) {
         if (reached[PackedPoint.timeline(witnesses[i])] >= PackedPoint.time(witnesses[i])) {
           follow(target, frontier.lastHeard(target));

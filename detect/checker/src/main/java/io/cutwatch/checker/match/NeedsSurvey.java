@@ -45,7 +45,7 @@ public final class NeedsSurvey {
   private final Map<String, WatchCoverage> coverages = new LinkedHashMap<>();
 
   private final List<Needs.Hold> holds = new ArrayList<>();
-  private final Pivots pivots = new Pivots();
+  private final Pivots pivots;
   private final Set<Base> bases = new HashSet<>();
 
   /** Of the watch at the head of the queue, while its searches go on. */
@@ -65,6 +65,7 @@ public final class NeedsSurvey {
   public NeedsSurvey(
       RunIndex run, Base newest, Collection<List<WatchChecker>> watches, long goneAfterMicros) {
     this.newest = newest;
+    pivots = new Pivots(run.frontier(), newest);
     this.run = run;
     this.goneAfterMicros = goneAfterMicros;
     // The searches of wide watches serve narrow ones too, and a pool is asked only for that.

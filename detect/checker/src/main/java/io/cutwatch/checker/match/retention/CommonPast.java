@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,7 @@ public final class CommonPast {
     }
     unaskedSources = new ArrayDeque<>();
     if (!sources.isEmpty()) {
-      pivot = bounds.pivots().among(sources, run.frontier());
+      pivot = bounds.pivots().among(sources);
       slowest = pivot;
       point = seen(pivot);
       startWall = sources.stream().mapToLong(this::nextStartWall).min().orElseThrow();
@@ -110,6 +111,9 @@ public final class CommonPast {
       wider = bounds.pivots().searches().stream().filter(this::canGoBy).findFirst().orElse(null);
       if (wider == null) {
         askAllSources();
+      }
+      if (wider == null && unaskedSources.element().hasEnded()) {
+        movePivotBefore(unaskedSources.element());
       }
     }
   }
@@ -179,13 +183,14 @@ public final class CommonPast {
       past.add(chosen, point);
     }
     if (point == 0 && !triedSecondPivot) {
-      trySecondPivot(source);
+      triedSecondPivot = true;
+      movePivotBefore(source);
     }
   }
 
   /** Few sources lower the point. Those that have ended share a few senders, and their searches. */
   private boolean followsPoint(Timeline source, Timeline chosen) {
-    Point sender = source.hasEnded() ? lastSender(source) : null;
+    Point sender = source.hasEnded() ? lastHeardOf(source, any -> true) : null;
     if (sender != null
         && (followers.getOrDefault(sender.process(), Long.MAX_VALUE) <= sender.time()
             || watch.handoffs().follows(sender.process(), sender.time(), chosen, point))) {
@@ -195,10 +200,9 @@ public final class CommonPast {
     return watch.handoffs().follows(source, seen(source), chosen, point);
   }
 
-  /** The first may have been born after this source had ended. */
-  private void trySecondPivot(Timeline source) {
-    triedSecondPivot = true;
-    Point sender = lastSender(source);
+  /** The pivot may have been born after this source had ended. */
+  private void movePivotBefore(Timeline source) {
+    Point sender = lastHeardOf(source, other -> !other.hasEnded());
     if (sender != null && sender.time() > watch.origin().floor(sender.process())) {
       pivot = sender.process();
       point = sender.time();
@@ -207,16 +211,19 @@ public final class CommonPast {
     }
   }
 
-  private @Nullable Point lastSender(Timeline source) {
-    return Point.lastHeardBy(run, source, watch.origin().floor(source), seen(source));
+  private @Nullable Point lastHeardOf(Timeline source, Predicate<Timeline> wanted) {
+    return new Point(source, seen(source)).lastHeardOf(run, watch.origin().base(), wanted);
   }
 
   private void limit(Timeline party) {
     long floor = watch.origin().floor(party);
     if (wider == null) {
-      // A search for one that was born after the point would go through all that is kept.
-      boolean unborn = floor == 0 && party.positionAt(Math.min(point, seen(party))) == 0;
-      long known = unborn ? point : Pivots.lateTimeIn(past, party, floor, point);
+      // A search for one that was born near the point would go through all that is kept.
+      long useless = floor == 0 ? party.timeAfter(0) - 1 : floor;
+      long known =
+          floor == 0 && useless >= point
+              ? point
+              : bounds.pivots().lateTimeIn(past, party, useless, point);
       reached.put(party, past.reached(party));
       long most = Math.min(seen(party), run.frontier().lastHeard(party.number()));
       if (most > floor && 2 * known <= floor + most) {

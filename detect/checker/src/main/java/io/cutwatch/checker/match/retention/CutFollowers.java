@@ -44,10 +44,15 @@ final class CutFollowers {
     if (witnesses.stream().anyMatch(w -> handoffs.follows(process, time, w.process(), w.time()))) {
       return Answer.YES;
     }
+    Point early = witnesses.size() < MAX_WITNESSES ? halfwayBack(process, time) : null;
+    if (early != null && search(early.process(), early.time(), null) == Answer.YES) {
+      witnesses.add(early);
+      return Answer.YES;
+    }
     Answer answer = search(process, time, process);
     if (answer == Answer.YES && witnesses.size() < MAX_WITNESSES) {
       // Others are likelier to follow the sender that told it, which is often a hub.
-      Point sender = Point.lastHeardBy(run, process, base.cutoff(process.history()).time(), time);
+      Point sender = new Point(process, time).lastHeardOf(run, base, any -> true);
       Stream.of(sender, new Point(process, time))
           .filter(
               point -> point != null && search(point.process(), point.time(), null) == Answer.YES)
@@ -55,6 +60,20 @@ final class CutFollowers {
           .ifPresent(witnesses::add);
     }
     return answer;
+  }
+
+  /** A point in this one's past that all who talk have heard of by now. */
+  private @Nullable Point halfwayBack(Timeline process, long time) {
+    Point sender =
+        new Point(process, time)
+            .lastHeardOf(run, base, other -> base.cutoff(other.history()).time() > 0);
+    return sender == null
+        ? null
+        : new Point(
+            sender.process(),
+            Math.min(
+                sender.time(),
+                (sender.time() + base.cutoff(sender.process().history()).time()) / 2));
   }
 
   private boolean hasReadCut() {

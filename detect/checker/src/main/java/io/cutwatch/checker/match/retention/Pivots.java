@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.retention;
 
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Timeline;
@@ -30,6 +32,14 @@ public final class Pivots {
 
   private final List<CommonPast> searches = new ArrayList<>();
 
+  private final Frontier frontier;
+  private final long latestInCut;
+
+  public Pivots(Frontier frontier, Base newest) {
+    this.frontier = frontier;
+    latestInCut = newest.cutoffs().stream().mapToLong(Cutoff::time).max().orElse(0);
+  }
+
   /** The widest of those that have ended. */
   List<CommonPast> searches() {
     return searches;
@@ -45,7 +55,7 @@ public final class Pivots {
   }
 
   /** One of these processes: an earlier pivot, or else the one that was heard of last. */
-  Timeline among(Collection<Timeline> sources, Frontier frontier) {
+  Timeline among(Collection<Timeline> sources) {
     return sources.stream()
         .max(
             Comparator.<Timeline, Boolean>comparing(answers::containsKey)
@@ -70,10 +80,12 @@ public final class Pivots {
    * A time of the process, after its floor, that is in the cone of a point at the other time; or 0.
    * A search stops at the first that will do, which may be a summary's old one, so it aims high.
    */
-  static long lateTimeIn(Cone past, Timeline process, long floor, long time) {
+  long lateTimeIn(Cone past, Timeline process, long floor, long time) {
+    // One that was born since the cut has no floor, and one that has ended was last heard long ago.
+    long from = floor == 0 && latestInCut < time ? latestInCut : floor;
+    long aim = Math.min(time - (time - from) / RECENT_PART, frontier.lastHeard(process.number()));
     boolean found =
-        past.reaches(process, Math.max(floor + 1, time - (time - floor) / RECENT_PART))
-            || past.reaches(process, floor + 1);
+        past.reaches(process, Math.max(floor + 1, aim)) || past.reaches(process, floor + 1);
     return found ? past.reached(process) : 0;
   }
 }

@@ -148,6 +148,7 @@ final class Strangers {
       }
       if (moot
           || !isStranger(process)
+          || (bounds.isGone(process) && vouchedThrough(process) == process.known())
           || reported.get(process.number())
           || latecomers.fillsEveryTerm(process)
           || isPastTrimmed(process)) {
