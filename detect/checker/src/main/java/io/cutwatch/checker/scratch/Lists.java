@@ -62,6 +62,12 @@ public final class Lists {
     return chunk + 1 + (index + 2 - capacity) * width;
   }
 
+  /** For a {@link Prefetch}: the likely address of the last entry, or NULL. */
+  public long peekLast(long list) {
+    long size = scratch.peek(list);
+    return size == 0 ? Scratch.NULL : scratch.peek(list + 1) + 1 + (size + 1 - Long.highestOneBit(size + 1)) * width;
+  }
+
   public long get(long list, long index, int word) {
     return scratch.get(entry(list, index) + word);
   }

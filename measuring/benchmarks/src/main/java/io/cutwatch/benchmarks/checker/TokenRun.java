@@ -20,7 +20,7 @@ import java.util.Map;
 public final class TokenRun {
   private static final String FENCING = "writing[$k,$x]@$a AND wrote[$k,$y]@$b AND $x < $y";
   private static final int PROCESSES = 600;
-  private static final int ACCOUNTS = 200_000;
+  private static final int ACCOUNTS = Integer.getInteger("accounts", 200_000);
   private static final int CHANGES_PER_TICK = (int) (100_000 * World.TICK_MICROS / 1_000_000);
   private static final int TICKS_PER_PLANT = 100;
 
@@ -91,7 +91,7 @@ public final class TokenRun {
 
   private void replicate(int process, long index, int replicas) {
     use(process, index, 1, () -> {});
-    int follower = (process + 1) % PROCESSES;
+    int follower = (process + 1 + world.random.nextInt(PROCESSES / form.changes)) % PROCESSES;
     if (replicas > 1) {
       world.send(process, follower, () -> replicate(follower, index, replicas - 1));
     }

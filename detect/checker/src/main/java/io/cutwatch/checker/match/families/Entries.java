@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.families;
 
+import io.cutwatch.checker.scratch.Prefetch;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Key;
@@ -37,6 +38,7 @@ final class Entries {
   private final Scratch scratch;
   private final Allocator space;
   private final Lists lists;
+  private final Prefetch newest;
   private final int[] freePlaces;
   private final int[] wordByPlace;
   private final boolean hasDeadlines;
@@ -52,6 +54,7 @@ final class Entries {
       wordByPlace[freePlaces[i]] = VALUES + i;
     }
     width = VALUES + freePlaces.length + (hasDeadlines ? 1 : 0);
+    newest = new Prefetch(scratch);
     lists = new Lists(scratch, space, Arena.TRACKS, width);
   }
 
@@ -61,6 +64,15 @@ final class Entries {
 
   long at(long family, long index) {
     return lists.entry(family, index);
+  }
+
+  /** With the room after each. The addresses of the families may be wrong. */
+  void prefetchNewest(Prefetch families) {
+    for (int i = 0; i < families.size(); i++) {
+      newest.add(lists.peekLast(families.address(i)));
+    }
+    newest.load(2 * width);
+    newest.clear();
   }
 
   /** Adds an open interval, whose start is a {@link PackedPoint}. Returns its entry. */

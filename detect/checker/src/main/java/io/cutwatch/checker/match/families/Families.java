@@ -28,9 +28,7 @@ public final class Families {
   private final List<FamilyTable> deferring;
   private final List<FamilyCollector> collectors;
 
-  // Several ask for the parts of one change's key.
-  private Key lastSplit = Key.NONE;
-  private Key[] lastParts = {Key.NONE};
+  private final Splitter splitter = new Splitter();
 
   public Families(WatchContext watch, Pattern pattern, KeyIndex index, Collection<Lookup> needed) {
     this.watch = watch;
@@ -69,11 +67,30 @@ public final class Families {
     if (count == 1) {
       return new Key[] {key};
     }
-    if (!key.equals(lastSplit)) {
-      lastSplit = key;
-      lastParts = key.parts();
+    Key[] parts = splitter.partsOf(key);
+    return parts.length == count ? parts : null;
+  }
+
+  /**
+   * Loads what these changes will need into the processor's cache. Returns whether any of them is
+   * likely to need the index.
+   */
+  boolean prefetch(List<Change> changes) {
+    boolean needsIndex = tables.isEmpty();
+    splitter.clear();
+    for (int i = 0; !tables.isEmpty() && i < changes.size(); i++) {
+      Change change = changes.get(i);
+      Key[] parts = splitter.expect(change.key());
+      needsIndex |= deferringFor(change.flag()) == null;
+      // A rise mostly searches a family whose fixed parts are in the same places of its own key.
+      for (FamilyTable table : tables) {
+        if (table.parts() == parts.length && (change.raises() || table.flag() == change.flag())) {
+          table.expect(change.timeline(), parts);
+        }
+      }
     }
-    return lastParts.length == count ? lastParts : null;
+    tables.forEach(FamilyTable::prefetch);
+    return needsIndex;
   }
 
   /** Returns whether the interval is deferred. If not, the index must be told of the rise. */

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.families;
 
+import io.cutwatch.checker.scratch.Prefetch;
 import static io.cutwatch.checker.match.families.Entries.OPEN;
 import static io.cutwatch.checker.match.families.Entries.TRACKED;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
@@ -37,6 +38,7 @@ final class FamilyTable {
   final FamilyRows rows;
   final Entries entries;
   private final Lookup lookup;
+  private final Prefetch expected;
   private final int tokenPlace;
   private final boolean tokenIsOrdered;
 
@@ -45,6 +47,7 @@ final class FamilyTable {
     this.index = index;
     this.lookup = lookup;
     Scratch scratch = watch.shard().scratch();
+    expected = new Prefetch(scratch);
     spaces = new SemiSpaces(scratch);
     rows = new FamilyRows(scratch, spaces, lookup);
     entries = new Entries(scratch, spaces, lookup, watch.limits().hasSlack());
@@ -111,7 +114,22 @@ final class FamilyTable {
   private boolean canDefer(long family, long rank) {
     long size = entries.size(family);
     return !rows.mayHaveTrack(family, rank)
-        && (size < WINDOW || entries.greatestRank(entries.at(family, size - WINDOW)) < rank);
+        && (size < WINDOW || isBelow(family, size - 1, rank) || isBelow(family, size - WINDOW, rank));
+  }
+
+  private boolean isBelow(long family, long through, long rank) {
+    return entries.greatestRank(entries.at(family, through)) < rank;
+  }
+
+  void expect(int timeline, Key[] parts) {
+    expected.add(rows.hash(timeline, parts));
+  }
+
+  /** Loads the expected families, and their newest entries, into the processor's cache. */
+  void prefetch() {
+    rows.lookUp(expected);
+    entries.prefetchNewest(expected);
+    expected.clear();
   }
 
   /** Ends the interval, and returns true, if it is deferred. */

@@ -32,6 +32,11 @@ public final class Screening {
     screens.forEach(screen -> flags.set(screen.flag()));
   }
 
+  /** As {@link KeyIndex#prefetch}. */
+  public void prefetch(List<Change> changes) {
+    index.prefetch(families.prefetch(changes) ? changes : List.of());
+  }
+
   /** As {@link KeyIndex#raise}. */
   public long raise(Change rise) {
     if (!flags.get(rise.flag())) {

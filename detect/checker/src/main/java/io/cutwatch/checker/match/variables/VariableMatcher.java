@@ -336,7 +336,7 @@ public final class VariableMatcher implements Matcher {
           return false;
         }
       } else if (changes.draw()) {
-        index.prefetch(changes.batch());
+        screening.prefetch(changes.batch());
       } else {
         break;
       }
