@@ -62,12 +62,6 @@ public final class Lists {
     return chunk + 1 + (index + 2 - capacity) * width;
   }
 
-  /** For a {@link Prefetch}: the likely address of the last entry, or NULL. */
-  public long peekLast(long list) {
-    long size = scratch.peek(list);
-    return size == 0 ? Scratch.NULL : scratch.peek(list + 1) + 1 + (size + 1 - Long.highestOneBit(size + 1)) * width;
-  }
-
   public long get(long list, long index, int word) {
     return scratch.get(entry(list, index) + word);
   }
@@ -138,10 +132,15 @@ public final class Lists {
   }
 
   private long countWhile(long list, long freed, int word, LongPredicate test) {
-    long failing = size(list);
-    long passing = freed - 1;
-    for (long stride = 1; failing - stride >= freed; stride *= 2) {
-      if (test.test(get(list, failing - stride, word))) {
+    return gallop(freed, size(list), index -> test.test(get(list, index, word)));
+  }
+
+  /** The first index that fails a test which, once failed, no later index passes; or the size. */
+  public static long gallop(long first, long size, LongPredicate test) {
+    long failing = size;
+    long passing = first - 1;
+    for (long stride = 1; failing - stride >= first; stride *= 2) {
+      if (test.test(failing - stride)) {
         passing = failing - stride;
         break;
       }
@@ -149,7 +148,7 @@ public final class Lists {
     }
     while (passing + 1 < failing) {
       long middle = (passing + failing) >>> 1;
-      if (test.test(get(list, middle, word))) {
+      if (test.test(middle)) {
         passing = middle;
       } else {
         failing = middle;

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * The intervals of each family, in the order in which they rose.
  *
  * <pre>
- * entry:  start, end, the greatest rank so far, its copy during a collection, three words for
+ * entry:  start, end, the greatest rank so far, the number of its copy during a collection, three words for
  *         {@link Skips}, a value for each part that is not fixed, and a deadline if ends have one
  * value:  the part's number, or else minus the address of its words
  * </pre>
@@ -37,12 +37,13 @@ final class Entries {
 
   private final Scratch scratch;
   private final Allocator space;
-  private final Lists lists;
+  private final TailedLists lists;
   private final Prefetch newest;
   private final int[] freePlaces;
   private final int[] wordByPlace;
   private final boolean hasDeadlines;
   private final int width;
+  private long copy = NULL;
 
   Entries(Scratch scratch, Allocator space, Lookup lookup, boolean hasDeadlines) {
     this.scratch = scratch;
@@ -55,7 +56,12 @@ final class Entries {
     }
     width = VALUES + freePlaces.length + (hasDeadlines ? 1 : 0);
     newest = new Prefetch(scratch);
-    lists = new Lists(scratch, space, Arena.TRACKS, width);
+    lists = new TailedLists(scratch, space, width);
+  }
+
+  /** So many words of a family's row are this class's. */
+  int headerWords() {
+    return lists.headerWords();
   }
 
   long size(long family) {
@@ -89,9 +95,19 @@ final class Entries {
     return entry;
   }
 
-  /** As {@link #add}. From now on the copy ends when the entry does. */
-  void copy(long entry, long family, Key[] parts, long rank) {
-    scratch.set(entry + COPY, add(family, start(entry), parts, rank));
+  /** Of the family that is being collected, or NULL. */
+  long copy() {
+    return copy;
+  }
+
+  void copyTo(long family) {
+    copy = family;
+  }
+
+  /** Adds it to the {@link #copy()}, where it ends when it does here. */
+  void addToCopy(long entry, Key[] parts) {
+    add(copy, start(entry), parts, greatestRank(entry));
+    scratch.set(entry + COPY, size(copy));
     setEnd(entry, end(entry), deadline(entry));
   }
 
@@ -125,11 +141,13 @@ final class Entries {
   }
 
   void setEnd(long entry, long end, long deadline) {
-    for (long each = entry; each != NULL; each = scratch.get(each + COPY)) {
-      scratch.set(each + END, end);
-      if (hasDeadlines) {
-        scratch.set(each + width - 1, deadline);
-      }
+    scratch.set(entry + END, end);
+    if (hasDeadlines) {
+      scratch.set(entry + width - 1, deadline);
+    }
+    long number = scratch.get(entry + COPY);
+    if (number > 0) {
+      setEnd(at(copy, number - 1), end, deadline);
     }
   }
 
@@ -140,7 +158,7 @@ final class Entries {
 
   /** The index of the first entry with this rank or a greater one. */
   long firstFrom(long family, long rank) {
-    return lists.countWhile(family, GREATEST_RANK, greatest -> greatest < rank);
+    return Lists.gallop(0, size(family), index -> greatestRank(at(family, index)) < rank);
   }
 
   long value(long entry, int place) {

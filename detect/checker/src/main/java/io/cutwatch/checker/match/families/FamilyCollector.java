@@ -27,7 +27,6 @@ final class FamilyCollector {
   private long family = NULL;
 
   private long nextEntry;
-  private long copy = NULL;
 
   FamilyCollector(FamilyTable table) {
     this.table = table;
@@ -46,7 +45,7 @@ final class FamilyCollector {
       due = false;
       spaces.flip();
       copiedWords = 0;
-      family = spaces.firstOld(Arena.GROUPS, NULL);
+      family = firstFrom(NULL);
     }
     long left = most;
     while (left > 0 && family != NULL) {
@@ -66,8 +65,10 @@ final class FamilyCollector {
     for (long last = nextEntry + count; nextEntry < last; nextEntry++) {
       long entry = entries.at(family, nextEntry);
       if (isAlive(entry, fixed)) {
-        copy = copy == NULL ? table.rows.copyEmpty(family) : copy;
-        entries.copy(entry, copy, entries.parts(entry, fixed), entries.greatestRank(entry));
+        if (entries.copy() == NULL) {
+          entries.copyTo(table.rows.copyEmpty(family));
+        }
+        entries.addToCopy(entry, entries.parts(entry, fixed));
       }
     }
     return count;
@@ -80,17 +81,21 @@ final class FamilyCollector {
         : end == Entries.OPEN || end > table.watch.origin().floor(table.holder(entry));
   }
 
+  private long firstFrom(long address) {
+    return table.rows.familyIn(spaces.firstOld(Arena.GROUPS, address));
+  }
+
   private void moveOn() {
-    family = spaces.firstOld(Arena.GROUPS, table.rows.replace(family, copy));
+    family = firstFrom(table.rows.replace(family, entries.copy()));
     nextEntry = 0;
-    copy = NULL;
+    entries.copyTo(NULL);
     if (family == NULL) {
       spaces.freeOld();
     }
   }
 
   void save(Saver out) {
-    spaces.save(out.put(due).put(copiedWords).put(family).put(nextEntry).put(copy));
+    spaces.save(out.put(due).put(copiedWords).put(family).put(nextEntry).put(entries.copy()));
     table.rows.save(out);
   }
 
@@ -99,7 +104,7 @@ final class FamilyCollector {
     copiedWords = in.nextLong();
     family = in.nextLong();
     nextEntry = in.nextLong();
-    copy = in.nextLong();
+    entries.copyTo(in.nextLong());
     spaces.load(in);
     table.rows.load(in);
   }

@@ -16,26 +16,28 @@ import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.Arrays;
 
 /**
- * A row in scratch for each family of one table. Its address stands for the family.
+ * A row in scratch for each family of one table.
  *
  * <pre>
- * row:   the list of its {@link Entries}, the least rank that has no track, the name's length, name
+ * row:   the name's length, the name backwards, its length again, the least rank that has no track, and then the
+ *        header of its {@link Entries}, whose address stands for the family
  * name:  the timeline if that is fixed, then each fixed part's number and words
  * </pre>
  */
 final class FamilyRows {
-  private static final int UNTRACKED_FROM = Lists.HEADER_WORDS;
-  private static final int LENGTH = UNTRACKED_FROM + 1;
-  private static final int NAME = LENGTH + 1;
+  private static final int UNTRACKED_FROM = -1;
+  private static final int LENGTH = -2;
 
   private final Scratch scratch;
   private final Allocator space;
   private final Lookup lookup;
+  private final int headerWords;
   private final HashIndex index;
   private long[] name = new long[4];
   private int length;
 
-  FamilyRows(Scratch scratch, Allocator space, Lookup lookup) {
+  FamilyRows(Scratch scratch, Allocator space, Lookup lookup, int headerWords) {
+    this.headerWords = headerWords;
     this.scratch = scratch;
     this.space = space;
     this.lookup = lookup;
@@ -75,7 +77,7 @@ final class FamilyRows {
   /** Replaces each {@link #hash} by its family's likely address, and loads that row. */
   void lookUp(Prefetch hashes) {
     hashes.lookUpIn(index);
-    hashes.load(NAME + length);
+    hashes.load(1);
   }
 
   private void add(long word) {
@@ -96,18 +98,25 @@ final class FamilyRows {
   private boolean hasName(long family) {
     boolean same = scratch.get(family + LENGTH) == length;
     for (int i = 0; same && i < length; i++) {
-      same = scratch.get(family + NAME + i) == name[i];
+      same = scratch.get(family + LENGTH - 1 - i) == name[i];
     }
     return same;
   }
 
   private long allocate() {
-    long family = space.allocate(Arena.GROUPS, (long) NAME + length);
+    long row = space.allocate(Arena.GROUPS, 1L + length - LENGTH + headerWords);
+    scratch.set(row, length);
+    long family = familyIn(row);
     scratch.set(family + LENGTH, length);
     for (int i = 0; i < length; i++) {
-      scratch.set(family + NAME + i, name[i]);
+      scratch.set(family + LENGTH - 1 - i, name[i]);
     }
     return family;
+  }
+
+  /** That of the row with this address, which may be NULL. */
+  long familyIn(long row) {
+    return row == NULL ? NULL : row + 1 + scratch.get(row) - LENGTH;
   }
 
   /** False only if no key of the family that has this rank has a track. */
@@ -148,7 +157,7 @@ final class FamilyRows {
   private void readName(long family) {
     length = 0;
     while (length < scratch.get(family + LENGTH)) {
-      add(scratch.get(family + NAME + length));
+      add(scratch.get(family + LENGTH - 1 - length));
     }
   }
 
@@ -160,7 +169,7 @@ final class FamilyRows {
       scratch.set(copy + UNTRACKED_FROM, scratch.get(family + UNTRACKED_FROM));
       index.add(hashOfName(), copy);
     }
-    return family + NAME + length;
+    return family + headerWords;
   }
 
   void save(Saver out) {

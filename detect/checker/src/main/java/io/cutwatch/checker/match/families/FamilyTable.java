@@ -49,8 +49,8 @@ final class FamilyTable {
     Scratch scratch = watch.shard().scratch();
     expected = new Prefetch(scratch);
     spaces = new SemiSpaces(scratch);
-    rows = new FamilyRows(scratch, spaces, lookup);
     entries = new Entries(scratch, spaces, lookup, watch.limits().hasSlack());
+    rows = new FamilyRows(scratch, spaces, lookup, entries.headerWords());
     int[] free = IntStream.range(0, parts()).filter(place -> !lookup.fixes(place)).toArray();
     tokenPlace =
         IntStream.of(free)
