@@ -179,6 +179,21 @@ class VerifierTest {
   }
 
   @Test
+  void partsAndConjunctsOnKeysAreHeldTo() {
+    kind = StampKind.DIRECT;
+    probe("c").probe().keyedFlag("vote").set("9,10,n", true);
+    var found =
+        detection(Map.of("x", "9", "y", "10", "z", "n"), openEntry("c", 1, 1, 2, Map.of("c", 1L)));
+    assertThat(verify(watch("vote[$x,$y,$z]@c AND $x < $y"), found)).isEqualTo(VERIFIED);
+    assertThat(verify(watch("vote[$y,$x,$z]@c"), found)).isEqualTo(REFUTED);
+    for (String wrong : List.of("$x < $y - 1", "$x > 9", "$z >= 0", "$y != 10", "$z IN m*")) {
+      assertThat(verify(watch("vote[$x,$y,$z]@c AND " + wrong), found))
+          .as(wrong)
+          .isEqualTo(REFUTED);
+    }
+  }
+
+  @Test
   void wallTimesAreHeldToForAndWhileAlive() {
     kind = StampKind.DIRECT;
     set("a", true);

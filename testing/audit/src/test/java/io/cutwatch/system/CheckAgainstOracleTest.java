@@ -39,7 +39,8 @@ class CheckAgainstOracleTest {
   @TempDir Path directory;
 
   static LongStream seeds() {
-    return LongStream.range(0, 4 * Long.getLong("scale", 1));
+    return LongStream.concat(
+        LongStream.range(0, 4 * Long.getLong("scale", 1)), LongStream.of(Scenarios.WITH_TOKENS));
   }
 
   @ParameterizedTest

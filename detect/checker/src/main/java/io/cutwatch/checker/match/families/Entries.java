@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.families;
 
-import io.cutwatch.checker.scratch.Prefetch;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Key;
@@ -9,6 +8,7 @@ import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.pattern.Lookup;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.Lists;
+import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.Arrays;

@@ -7,7 +7,6 @@ import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.match.pattern.Lookup;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.HashIndex;
-import io.cutwatch.checker.scratch.Lists;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Saver;

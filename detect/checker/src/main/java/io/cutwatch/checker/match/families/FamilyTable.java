@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.families;
 
-import io.cutwatch.checker.scratch.Prefetch;
 import static io.cutwatch.checker.match.families.Entries.OPEN;
 import static io.cutwatch.checker.match.families.Entries.TRACKED;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
@@ -15,6 +14,7 @@ import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.match.pattern.Constraints;
 import io.cutwatch.checker.match.pattern.Lookup;
+import io.cutwatch.checker.scratch.Prefetch;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.SemiSpaces;
 import io.cutwatch.watch.Names;
@@ -114,7 +114,9 @@ final class FamilyTable {
   private boolean canDefer(long family, long rank) {
     long size = entries.size(family);
     return !rows.mayHaveTrack(family, rank)
-        && (size < WINDOW || isBelow(family, size - 1, rank) || isBelow(family, size - WINDOW, rank));
+        && (size < WINDOW
+            || isBelow(family, size - 1, rank)
+            || isBelow(family, size - WINDOW, rank));
   }
 
   private boolean isBelow(long family, long through, long rank) {
