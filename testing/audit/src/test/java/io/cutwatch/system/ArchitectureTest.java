@@ -71,7 +71,8 @@ class ArchitectureTest {
     "checker.match, fixed,       pattern elimination results retention",
     "checker.match, changes,     elimination",
     "checker.match, keys,        pattern elimination retention changes variables",
-    "checker.match, variables,   pattern elimination results retention changes keys quotas",
+    "checker.match, families,    pattern elimination retention changes keys",
+    "checker.match, variables,   pattern elimination results retention changes keys families quotas",
     "checker.match, quotas,      pattern elimination results retention keys variables",
   })
   void aPackageFollowsOnlyItsArrows(String part, String name, @Nullable String allowed) {
