@@ -55,6 +55,14 @@ final class Catalog {
     return run;
   }
 
+  Catalog withOnly(String name) {
+    var single = new Catalog();
+    single.runs.put(name, run(name));
+    single.version = version;
+    single.lastRunId = lastRunId;
+    return single;
+  }
+
   void start(Command.StartRun command) {
     String name = command.run();
     Refusals.checkName("run", name);

@@ -7,11 +7,13 @@ import io.cutwatch.wire.Decoder;
 import io.cutwatch.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,6 +138,20 @@ final class DetectionTable {
       bytes += detections.get(to).bytes().length;
     }
     return to;
+  }
+
+  /** As {@link LedgerView#rowsOf}. Those of the {@link BaseTable} are among them. */
+  List<Map.Entry<byte[], byte[]>> rowsOfRun(long run, byte @Nullable [] afterKey) {
+    List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
+    var size = new AtomicLong();
+    table.scan(
+        afterKey == null ? bytes(run) : Arrays.copyOf(afterKey, afterKey.length + 1),
+        bytes(run + 1),
+        (key, value) -> {
+          rows.add(Map.entry(key, value));
+          return size.addAndGet(key.length + value.length) < LedgerView.PAGE_BYTES / 4;
+        });
+    return rows;
   }
 
   void deleteRun(long run) {

@@ -540,6 +540,23 @@ public final class LedgerState implements LedgerView {
   }
 
   @Override
+  public synchronized byte[] catalogOf(String run) {
+    return Codec.encode(shown().withOnly(run));
+  }
+
+  @Override
+  public List<Map.Entry<byte[], byte[]>> rowsOf(String run, byte @Nullable [] afterKey) {
+    long runId;
+    synchronized (this) {
+      requireWholeTable();
+      runId = shown().run(run).id;
+    }
+    List<Map.Entry<byte[], byte[]>> page = detections.rowsOfRun(runId, afterKey);
+    requireWholeTable();
+    return page;
+  }
+
+  @Override
   public synchronized byte @Nullable [] basePiece(String run, long base, long offset) {
     RunRecord record = shown().runs.get(run);
     Long draft = record == null || record.retention == null ? null : record.retention.draftOf(base);

@@ -121,6 +121,12 @@ public interface LedgerView {
   /** The instance's detection under this arming. */
   Optional<RecordedDetection> detectionOf(String run, long watchId, String instance);
 
+  /** The saved catalog of a ledger that has this run and nothing else. */
+  byte[] catalogOf(String run);
+
+  /** A page of the table's entries for a run, after a key or from the first. The last is empty. */
+  List<Map.Entry<byte[], byte[]>> rowsOf(String run, byte @Nullable [] afterKey);
+
   /** The piece of a base that was put at this offset; null if the base is no longer kept. */
   byte @Nullable [] basePiece(String run, long base, long offset);
 

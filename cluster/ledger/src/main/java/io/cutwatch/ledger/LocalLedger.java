@@ -1,6 +1,8 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,16 @@ public final class LocalLedger implements Ledger {
   /** Keeps detections in the heap while they are few, and then in a table on disk. */
   public static LocalLedger spillingTo(Supplier<Table> openDisk) {
     return new LocalLedger(new SpillingTable(openDisk));
+  }
+
+  /** Takes one of another ledger's {@link LedgerView#rowsOf rows}, before the catalog. */
+  public void restoreRow(byte[] key, byte[] value) {
+    table.putAll(List.of(Map.entry(key, value)));
+  }
+
+  /** Takes another ledger's {@link LedgerView#catalogOf catalog}, before any command. */
+  public void restoreCatalog(byte[] catalog) {
+    state.restore(catalog, () -> {});
   }
 
   @Override

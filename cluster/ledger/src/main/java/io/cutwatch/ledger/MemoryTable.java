@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A table in the heap. */
@@ -21,6 +22,15 @@ final class MemoryTable implements Table {
   public byte @Nullable [] first(byte[] from, byte[] to) {
     Map.Entry<byte[], byte[]> entry = values.subMap(from, true, to, false).firstEntry();
     return entry == null ? null : entry.getValue();
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    for (Map.Entry<byte[], byte[]> entry : values.subMap(from, to).entrySet()) {
+      if (!visitor.test(entry.getKey(), entry.getValue())) {
+        return;
+      }
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,11 @@ final class SpillingTable implements Table {
   @Override
   public byte @Nullable [] first(byte[] from, byte[] to) {
     return current.first(from, to);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    current.scan(from, to, visitor);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sorted keys and their values, for what is too large for the heap. One writer, many readers. */
@@ -10,6 +11,9 @@ public interface Table extends AutoCloseable {
 
   /** The value of the first key in [from, to). */
   byte @Nullable [] first(byte[] from, byte[] to);
+
+  /** Shows the entries of [from, to) in order, for as long as the visitor returns true. */
+  void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 
   void putAll(List<Map.Entry<byte[], byte[]>> entries);
 

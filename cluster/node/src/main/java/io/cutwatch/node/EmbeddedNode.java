@@ -17,6 +17,9 @@ import io.cutwatch.node.checking.Lenders;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.ThreadScheduler;
+import io.cutwatch.node.exports.ExportFile;
+import io.cutwatch.node.exports.UnpackedHistories;
+import io.cutwatch.node.exports.Unpacking;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.histories.StoredHistories;
@@ -43,6 +46,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +64,7 @@ public final class EmbeddedNode extends LocalDebugger {
   private static final Duration SPOOL_PATIENCE = Duration.ofSeconds(15);
 
   /** The embedded node has no HTTP address, but status shows one for each node. */
-  private static final Address SELF = new Address(HOST, 0);
+  public static final Address SELF = new Address(HOST, 0);
 
   private final Resources resources;
   private final Ledger ledger;
@@ -128,6 +132,19 @@ public final class EmbeddedNode extends LocalDebugger {
         });
   }
 
+  /** A node with no sockets, that has one exported run. Start no other on it. */
+  public static EmbeddedNode opened(
+      Path directory, ExportFile file, Function<Path, LocalLedger> ledgerIn) {
+    return Resources.build(
+        resources -> {
+          DataDirectory data = resources.add(DataDirectory.open(directory));
+          LocalLedger ledger = resources.add(ledgerIn.apply(data.ledger()));
+          var histories = resources.add(new UnpackedHistories(directory.resolve("histories")));
+          new Unpacking(ledger, histories).from(file);
+          return assemble(resources, data, ledger, histories, new Checkers(), any -> true);
+        });
+  }
+
   public static EmbeddedNode assemble(
       Resources resources,
       DataDirectory data,
@@ -142,7 +159,11 @@ public final class EmbeddedNode extends LocalDebugger {
                 ledger, histories, data.checkers(), Lenders.NONE, scheduler, Runnable::run, false));
     var context = new NodeContext(scheduler, ledger, histories, saved, MemoryAccount.ofGuest());
     Function<Run, Set<Job>> jobs =
-        run -> ready.test(run) ? Set.of(Job.whole(run.name())) : Set.of();
+        run ->
+            run.spread().withoutHeirs().entries().stream()
+                .filter(any -> ready.test(run))
+                .map(entry -> Job.of(run.name(), entry))
+                .collect(Collectors.toSet());
     resources.add(new CheckerHost(checkers, context, jobs, job -> true)).start();
     var changes = new LedgerChanges();
     ledger.addListener(changes);

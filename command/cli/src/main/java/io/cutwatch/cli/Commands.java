@@ -53,6 +53,8 @@ final class Commands implements Runnable {
           "report",
           "notify",
           "explain",
+          "export",
+          "open",
           "status",
           "verify",
           "clock",
@@ -108,6 +110,8 @@ final class Commands implements Runnable {
       case "notify" -> new NotifyCommand();
       case "report" -> new ReportCommand();
       case "explain" -> new ExplainCommand();
+      case "export" -> new ExportCommand();
+      case "open" -> new OpenCommand();
       case "status" -> new StatusCommand();
       case "verify" -> new VerifyCommand();
       case "clock" -> new ClockCommand();

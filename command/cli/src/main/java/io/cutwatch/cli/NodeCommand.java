@@ -2,6 +2,7 @@ package io.cutwatch.cli;
 
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.CredentialOption;
+import io.cutwatch.cli.options.PortConverter;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.server.Node;
@@ -30,7 +31,6 @@ import picocli.CommandLine.Option;
       "      --peers db1:7400 --credential cluster.p12"
     })
 final class NodeCommand implements Callable<Integer> {
-  private static final int MAX_PORT = 65_535;
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Its data.")
   Path directory;
@@ -70,12 +70,14 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--viewers-port",
       paramLabel = "PORT",
+      converter = PortConverter.class,
       description = "The port for viewers. Default: that of --listen, plus 3.")
   @Nullable Integer viewersPort;
 
   @Option(
       names = "--health-port",
       paramLabel = "PORT",
+      converter = PortConverter.class,
       description = "Also answer /health and /ready here, in plain HTTP and with no credential.")
   @Nullable Integer healthPort;
 
@@ -116,8 +118,7 @@ final class NodeCommand implements Callable<Integer> {
             credential.load(),
             viewerAccess(address),
             zone);
-    Address health =
-        healthPort == null ? null : new Address(address.host(), checked(healthPort, "health"));
+    Address health = healthPort == null ? null : new Address(address.host(), healthPort);
     try (Node node = Node.start(config);
         HttpServer unused = health == null ? null : HttpServer.forHealth(health, node::isInTouch)) {
       Lifetime.onSignal(
@@ -139,13 +140,6 @@ final class NodeCommand implements Callable<Integer> {
       return null;
     }
     int port = viewersPort == null ? address.ledger().port() + 1 : viewersPort;
-    return ViewerFiles.load(viewers, checked(port, "viewers"));
-  }
-
-  private static int checked(int port, String purpose) {
-    if (port < 1 || port > MAX_PORT) {
-      throw new BadInputException("the port for " + purpose + " is from 1 to " + MAX_PORT);
-    }
-    return port;
+    return ViewerFiles.load(viewers, port);
   }
 }

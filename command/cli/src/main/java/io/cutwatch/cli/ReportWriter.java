@@ -3,6 +3,7 @@ package io.cutwatch.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.DetectionPages;
 import io.cutwatch.api.FullReport;
 import io.cutwatch.api.Incident;
@@ -15,12 +16,14 @@ import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Excerpt;
 import io.cutwatch.report.Comparison;
 import io.cutwatch.report.HtmlReport;
 import io.cutwatch.report.JunitXmlReport;
 import io.cutwatch.report.RunError;
 import io.cutwatch.report.ShivizExport;
 import io.cutwatch.report.TextReport;
+import io.cutwatch.server.http.ReportAssets;
 import io.cutwatch.verify.FinalOverlaps;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
@@ -32,11 +35,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run's report, to standard output and to files, as its options ask. */
 final class ReportWriter {
   private static final int SHOWN_IN_TEXT = 5;
+  private static final int MAX_DIAGRAMS = 10;
   private static final int SHOWN_IN_FILES = 50;
   private static final int OVERLAPS_MEBIBYTES = 1024;
 
@@ -163,8 +168,32 @@ final class ReportWriter {
       Files.writeString(options.junit, JunitXmlReport.of(report, errors));
     }
     if (options.html != null) {
-      Files.writeString(options.html, HtmlReport.of(report, errors, comparison(bare)));
+      Files.writeString(
+          options.html,
+          HtmlReport.of(report, errors, comparison(bare), ReportAssets.drawing(excerpts(report))));
     }
+  }
+
+  /** Of each watch's first detection, then of each one's second, and so on. */
+  private Map<Long, Excerpt> excerpts(Report report) {
+    Map<Long, Excerpt> excerpts = new HashMap<>();
+    try {
+      IntStream.range(0, MAX_DIAGRAMS)
+          .boxed()
+          .flatMap(
+              rank ->
+                  report.watches().stream()
+                      .flatMap(watch -> watch.detections().stream().skip(rank).limit(1)))
+          .limit(MAX_DIAGRAMS)
+          .map(Reported::sequence)
+          .forEach(
+              number ->
+                  excerpts.put(
+                      number, debugger.explainDetection(run, number, List.of()).excerpt()));
+    } catch (BadInputException | DebuggerException e) {
+      Terminal.tell("some diagrams are left out: " + e.getMessage());
+    }
+    return excerpts;
   }
 
   private Report page(Report bare, int usualLimit) {

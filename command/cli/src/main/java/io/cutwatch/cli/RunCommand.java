@@ -9,6 +9,7 @@ import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
 import io.cutwatch.cli.options.ClockToleranceOption;
+import io.cutwatch.cli.options.PortConverter;
 import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.cli.options.StampsOption;
@@ -18,6 +19,7 @@ import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.report.RunError;
 import io.cutwatch.report.TextReport;
+import io.cutwatch.server.http.EmbeddedServer;
 import io.cutwatch.server.rocksdb.DiskTable;
 import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Watch;
@@ -63,6 +65,19 @@ final class RunCommand implements Callable<Integer> {
       description = "The program. Every process that it starts must end before it does.")
   List<String> command;
 
+  @Option(
+      names = "--serve",
+      paramLabel = "PORT",
+      converter = PortConverter.class,
+      description = "Serve the live page meanwhile, read-only, on this port of loopback.")
+  @Nullable Integer pagePort;
+
+  @Option(
+      names = "--export",
+      paramLabel = "FILE",
+      description = "Keep the run in this file, for `cutwatch open`.")
+  @Nullable Path exportFile;
+
   @Mixin RosterOptions rosterOptions;
   @Mixin StampsOption stamps;
   @Mixin ClockToleranceOption clockTolerance;
@@ -73,6 +88,7 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     report.validate();
+    ExportCommand.requireWritable(exportFile);
     List<Watch> watches = WatchesFile.read(watchesFile);
     List<String> roster = rosterOptions.roster();
     if (roster != null) {
@@ -82,12 +98,10 @@ final class RunCommand implements Callable<Integer> {
     Lifetime.onSignal(() -> signalledAt = Instant.now());
     String run = UniqueName.startingWith("run");
     try (ScratchDirectory scratch = new ScratchDirectory();
-        Debugger node =
+        EmbeddedNode node =
             EmbeddedNode.shipping(
-                scratch.resolve("node"),
-                scratch.resolve("spool"),
-                run,
-                DiskTable::spillingLedger)) {
+                scratch.resolve("node"), scratch.resolve("spool"), run, DiskTable::spillingLedger);
+        EmbeddedServer unused = pagePort == null ? null : servePage(node, pagePort)) {
       node.startRun(
           run,
           new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList())
@@ -106,6 +120,10 @@ final class RunCommand implements Callable<Integer> {
         errors.add(0, new RunError(RunError.PROGRAM, failure));
       }
       int status = new ReportWriter(report, node, run, null).with(errors).print();
+      if (exportFile != null) {
+        awaitVerdictsForExport(node, run);
+        ExportCommand.write(node, run, exportFile);
+      }
       if (errors.isEmpty() && status == ExitStatus.OK && signalledAt != null) {
         Terminal.tell("the run was cut short, so its verdicts cover only a part of the program");
         return ExitStatus.INCOMPLETE;
@@ -116,6 +134,17 @@ final class RunCommand implements Callable<Integer> {
       // A watch may be refused only because the program failed before its process began.
       return failure != null ? ExitStatus.PROGRAM_FAILED : ExitStatus.BAD_INPUT;
     }
+  }
+
+  private static EmbeddedServer servePage(EmbeddedNode node, int port) {
+    var server = new EmbeddedServer(node, port, /* readOnly= */ true);
+    Terminal.tell("the live page is at http://" + server.address() + "/");
+    return server;
+  }
+
+  /** The report may have stopped at the first detection, but the file is of the whole run. */
+  private void awaitVerdictsForExport(Debugger node, String run) {
+    VerdictWait.await(node, run, VerdictWait.FOR_EVER, this::hasWaitedAfterSignal);
   }
 
   /**
@@ -202,9 +231,12 @@ final class RunCommand implements Callable<Integer> {
     return VerdictWait.await(node, run, VerdictWait.FOR_EVER, () -> stopsEarly(node, run));
   }
 
-  private boolean stopsEarly(Debugger node, String run) {
+  private boolean hasWaitedAfterSignal() {
     Instant signalled = signalledAt;
-    return (signalled != null && Instant.now().isAfter(signalled.plus(WAIT_AFTER_SIGNAL)))
-        || (report.stopAtFirst && FirstDetection.exists(node, run, null));
+    return signalled != null && Instant.now().isAfter(signalled.plus(WAIT_AFTER_SIGNAL));
+  }
+
+  private boolean stopsEarly(Debugger node, String run) {
+    return hasWaitedAfterSignal() || (report.stopAtFirst && FirstDetection.exists(node, run, null));
   }
 }

@@ -8,6 +8,9 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -186,6 +189,14 @@ public final class ClusterClient implements Debugger {
   public byte[] readHistory(String run, long history, long offset, int length) {
     return failover.call(
         node -> node.readHistory("/api/history", run, history, offset, length, SILENCE));
+  }
+
+  @Override
+  public void export(String run, OutputStream out) throws IOException {
+    try (InputStream file =
+        failover.call(node -> node.stream(target("/api/export", "run", run), SILENCE))) {
+      file.transferTo(out);
+    }
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.cutwatch.api;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -123,6 +125,9 @@ public interface Debugger extends AutoCloseable {
 
   /** Reads confirmed bytes of a history: exactly {@code length}, up to {@link #MAX_READ_BYTES}. */
   byte[] readHistory(String run, long history, long offset, int length);
+
+  /** Writes a finished run as one file. If a node fails meanwhile, the file may lack its end. */
+  void export(String run, OutputStream out) throws IOException;
 
   /** What stands for the start of each history that has been trimmed. Mostly there is none. */
   List<Prelude> preludes(String run);

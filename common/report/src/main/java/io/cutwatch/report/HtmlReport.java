@@ -1,12 +1,19 @@
 package io.cutwatch.report;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.cutwatch.api.Json;
 import io.cutwatch.api.Report;
+import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.Excerpt;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A report as one HTML file, with no scripts and no outside assets. */
+/** A report as one HTML file, with no outside assets. Only its diagrams need a script. */
 public final class HtmlReport {
   private static final int MAX_ROWS = 200;
 
@@ -16,7 +23,7 @@ public final class HtmlReport {
       <html lang="en">
       <meta charset="utf-8">
       <meta name="viewport" content="width=device-width, initial-scale=1">
-      <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+      <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'; script-src data:">
       <style>
       :root { color-scheme: light dark; }
       body { font: 15px/1.5 system-ui, sans-serif; max-width: 76rem; margin: 2rem auto; padding: 0 1rem; }
@@ -33,13 +40,19 @@ public final class HtmlReport {
       </style>
       """;
 
+  /** Excerpts by the numbers of their detections, and what draws them. */
+  public record Diagrams(Map<Long, Excerpt> bySequence, String style, String scriptUrl) {
+    static final Diagrams NONE = new Diagrams(Map.of(), "", "");
+  }
+
   private HtmlReport() {}
 
   public static String of(Report report, List<RunError> errors) {
-    return of(report, errors, null);
+    return of(report, errors, null, Diagrams.NONE);
   }
 
-  public static String of(Report report, List<RunError> errors, @Nullable Comparison comparison) {
+  public static String of(
+      Report report, List<RunError> errors, @Nullable Comparison comparison, Diagrams diagrams) {
     HtmlPage page = new HtmlPage();
     page.html.append(HEAD);
     page.element("title", "Cutwatch: " + report.run());
@@ -51,7 +64,19 @@ public final class HtmlReport {
     if (comparison != null) {
       layout.comparison(comparison);
     }
-    report.watches().forEach(layout::watch);
+    for (WatchReport watch : report.watches()) {
+      layout.watch(watch);
+      for (Reported found : watch.detections()) {
+        Excerpt excerpt = diagrams.bySequence().get(found.sequence());
+        if (excerpt != null) {
+          page.diagram(found.sequence(), excerpt);
+        }
+      }
+    }
+    if (!diagrams.bySequence().isEmpty()) {
+      page.html.append("<style>\n" + diagrams.style() + "</style>\n");
+      page.html.append("<script type=\"module\" src=\"" + diagrams.scriptUrl() + "\"></script>\n");
+    }
     return page.html + "</html>\n";
   }
 
@@ -62,6 +87,13 @@ public final class HtmlReport {
     void error(RunError error) {
       html.append("<p><span class=\"verdict error\">error</span> ")
           .append(escape(error.message()) + "</p>\n");
+    }
+
+    void diagram(long sequence, Excerpt excerpt) {
+      byte[] json = Json.MAPPER.valueToTree(excerpt).toString().getBytes(UTF_8);
+      heading("Around detection " + sequence);
+      html.append("<div data-excerpt=\"" + Base64.getEncoder().encodeToString(json) + "\">")
+          .append("Download this file to see the diagram, which a script draws.</div>\n");
     }
 
     void contents(List<WatchReport> watches) {

@@ -33,6 +33,7 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.exports.ExportWriter;
 import io.cutwatch.node.incidents.IncidentCache;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
@@ -42,6 +43,8 @@ import io.cutwatch.os.Daemons;
 import io.cutwatch.verify.FinalOverlaps;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Collections;
@@ -386,6 +389,11 @@ public class LocalDebugger implements Debugger {
       trimmings(run).refuseIfTrimmed(history, offset);
       throw e;
     }
+  }
+
+  @Override
+  public void export(String run, OutputStream out) throws IOException {
+    new ExportWriter(caughtUp(), peers, run).writeTo(out);
   }
 
   @Override

@@ -31,6 +31,7 @@ import io.cutwatch.report.TextReport;
 import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.Header;
@@ -51,6 +52,7 @@ public final class ApiRoutes implements Routes {
   private static final int DEFAULT_LIMIT = 100;
   private static final long MAX_WAIT_MS = 20_000;
   private static final int MAX_WAITERS = 1_024;
+  private static final int EXPORT_BYTES = 8 << 20;
   private static final int EXPLANATION_COPIES = 2;
 
   /** As bytes, as objects, and as an entry of the ledger. */
@@ -122,6 +124,13 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/timings", query(r -> debugger.timings(run(r))));
     routes.get("/api/preludes", query(r -> debugger.preludes(run(r))));
     routes.get("/api/rechecks", query(r -> debugger.rechecks(run(r), number(r, "after", 0))));
+    routes.get(
+        "/api/export",
+        granted(
+            r -> EXPORT_BYTES,
+            r ->
+                debugger.export(
+                    run(r), r.contentType(ContentType.OCTET_STREAM).res().getOutputStream())));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get("/api/processes", query(r -> debugger.processes(run(r))));
     routes.get("/api/seen-roster", query(r -> debugger.seenRoster(run(r))));

@@ -138,6 +138,10 @@ public final class HttpServer implements AutoCloseable {
         new Problem(Objects.requireNonNullElseGet(cause.getMessage(), cause::toString)));
   }
 
+  int port() {
+    return javalin.port();
+  }
+
   @Override
   public void close() {
     javalin.stop();

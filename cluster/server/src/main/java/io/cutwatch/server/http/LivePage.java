@@ -20,6 +20,7 @@ public final class LivePage implements Routes {
   private static final List<String> FILES =
       List.of(
           "page.css",
+          "diagram.css",
           "icon.svg",
           "main.js",
           "api.js",
@@ -68,7 +69,7 @@ public final class LivePage implements Routes {
                 .result(read(file)));
   }
 
-  private static byte[] read(String file) {
+  static byte[] read(String file) {
     try (InputStream in = LivePage.class.getResourceAsStream("page/" + file)) {
       return Objects.requireNonNull(in, file).readAllBytes();
     } catch (IOException e) {

@@ -3,7 +3,6 @@ package io.cutwatch.server.rocksdb;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
-import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Table;
 import io.cutwatch.os.Daemons;
@@ -14,13 +13,14 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
@@ -138,7 +138,7 @@ public final class DiskTable implements Table {
   }
 
   /** A ledger for one process, whose detections go to this directory once they are many. */
-  public static Ledger spillingLedger(Path directory) {
+  public static LocalLedger spillingLedger(Path directory) {
     return LocalLedger.spillingTo(() -> new DiskTable(directory));
   }
 
@@ -157,19 +157,27 @@ public final class DiskTable implements Table {
     if (recent != null) {
       return recent;
     }
+    List<byte[]> found = new ArrayList<>(1);
+    scan(from, to, (key, value) -> !found.add(value));
+    return found.isEmpty() ? null : found.get(0);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
     write(List.of());
-    Optional<byte[]> value =
-        use(
-            db -> {
-              try (var end = new Slice(to);
-                  var range = new ReadOptions();
-                  RocksIterator cursor = db.newIterator(range.setIterateUpperBound(end))) {
-                cursor.seek(from);
-                cursor.status();
-                return cursor.isValid() ? Optional.of(cursor.value()) : Optional.empty();
-              }
-            });
-    return value.orElse(null);
+    use(
+        db -> {
+          try (var end = new Slice(to);
+              var range = new ReadOptions();
+              RocksIterator cursor = db.newIterator(range.setIterateUpperBound(end))) {
+            cursor.seek(from);
+            while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
+              cursor.next();
+            }
+            cursor.status();
+          }
+          return db;
+        });
   }
 
   @Override

@@ -1,0 +1,116 @@
+package io.cutwatch.node.exports;
+
+import io.cutwatch.checker.base.Base;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.watch.Names;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+
+/** Writes a finished run in the {@link ExportFormat}. */
+public final class ExportWriter {
+  private static final int BYTES_PER_READ = 1 << 20;
+
+  private final LedgerView ledger;
+  private final Peers peers;
+  private final String run;
+
+  public ExportWriter(LedgerView ledger, Peers peers, String run) {
+    this.ledger = ledger;
+    this.peers = peers;
+    this.run = run;
+  }
+
+  /** After a failure, what has been written lacks its end, so no reader takes it for whole. */
+  public void writeTo(OutputStream target) throws IOException {
+    Run before = ledger.run(run);
+    long detections = ledger.extent(run).count();
+    if (!before.facts().finished()) {
+      throw new BadInputException("run " + Names.excerpt(run) + " must be finished first");
+    }
+    byte[] catalog = ledger.catalogOf(run);
+    List<Peer.Held> histories = allHistories();
+    target.write(ExportFormat.firstLine());
+    var packed = new QuickGzip(target);
+    var out = new DataOutputStream(new BufferedOutputStream(packed, ExportFormat.BUFFER_BYTES));
+    write(out, ExportFormat.CATALOG, catalog);
+    writeRows(out);
+    Base trimmed = Bases.oldest(ledger, run);
+    if (ledger.extent(run).count() != detections
+        || !Objects.equals(ledger.run(run).retention(), before.retention())) {
+      throw new UnavailableException("the run is still being checked");
+    }
+    for (Peer.Held history : histories) {
+      writeHistory(out, history, trimmed.cutoff(history.history()).offset());
+    }
+    out.write(ExportFormat.END);
+    out.flush();
+    packed.finish();
+  }
+
+  /** Refuses if the nodes that answer lack some of what was confirmed. */
+  private List<Peer.Held> allHistories() {
+    Map<Long, Long> missing = new HashMap<>(ledger.confirmedLengths(run));
+    Base trimmed = Bases.oldest(ledger, run);
+    missing.entrySet().removeIf(each -> each.getValue() <= trimmed.cutoff(each.getKey()).offset());
+    List<Peer.Held> histories = peers.checkedHistories(run);
+    for (Peer.Held held : histories) {
+      missing.computeIfPresent(
+          held.history(), (id, length) -> held.length() < length ? length : null);
+    }
+    if (!missing.isEmpty()) {
+      throw new UnavailableException("some of the run's history is on no node that answers");
+    }
+    return histories;
+  }
+
+  private void writeRows(DataOutputStream out) throws IOException {
+    for (var rows = ledger.rowsOf(run, null);
+        !rows.isEmpty();
+        rows = ledger.rowsOf(run, rows.get(rows.size() - 1).getKey())) {
+      for (Map.Entry<byte[], byte[]> row : rows) {
+        write(out, ExportFormat.ROW, row.getKey(), row.getValue());
+      }
+    }
+  }
+
+  private void writeHistory(DataOutputStream out, Peer.Held held, long start) throws IOException {
+    out.write(ExportFormat.HISTORY);
+    for (long number : new long[] {held.history(), start, held.length(), held.aliveMicros()}) {
+      out.writeLong(number);
+    }
+    for (long at = start; at < held.length(); at += BYTES_PER_READ) {
+      int length = (int) Math.min(BYTES_PER_READ, held.length() - at);
+      write(out, ExportFormat.BYTES, peers.read(run, held.history(), at, length));
+    }
+  }
+
+  private static void write(DataOutputStream out, int kind, byte[]... parts) throws IOException {
+    out.write(kind);
+    for (byte[] part : parts) {
+      out.writeInt(part.length);
+      out.write(part);
+    }
+  }
+
+  /** Histories are packed already, so more effort would gain little. */
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream target) throws IOException {
+      super(target, ExportFormat.BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
+}

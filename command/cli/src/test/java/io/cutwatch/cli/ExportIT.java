@@ -1,0 +1,131 @@
+package io.cutwatch.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.launch.FreePorts;
+import io.cutwatch.wire.Address;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A run that is kept in a file, and looked at later. */
+@Timeout(240)
+class ExportIT {
+  @TempDir Path directory;
+  private final Address port = FreePorts.forNodes(1).get(0);
+  private Path watches;
+  private Path file;
+
+  @BeforeEach
+  void writeWatches() throws Exception {
+    file = directory.resolve("night.cutwatch");
+    watches =
+        Files.writeString(
+            directory.resolve("watches.yaml"),
+            "split: leader@b AND leader@c\ncalm: leader@a AND leader@b\n");
+  }
+
+  @Test
+  void anOpenedRunHasTheSameReportAndAnswersNewQuestions() throws Exception {
+    JsonNode report = runAndExport();
+    String run = report.get("run").asText();
+    byte[] before = Files.readAllBytes(file);
+    Path again = directory.resolve("again.cutwatch");
+
+    try (Running open = open(file)) {
+      assertThat(ask("report", run, "--json").expect(1).json()).isEqualTo(report);
+      assertThat(ask("explain", run, 1).out()).contains("term 2");
+      assertThat(ask("explain", run, "--watch", "calm").out()).contains("near miss");
+      ask("verify", run).expect(0);
+      ask("watch", "add", run, "later", "leader@a AND leader@c").expect(0);
+      assertThat(ask("report", run, "--wait=2m", "--json").json().findValuesAsText("verdict"))
+          .containsExactly("detected", "never-held", "detected");
+      assertThat(ask("start", "other", "--watches", watches).expect(2).err())
+          .contains("needs a cluster");
+      ask("export", run, again).expect(0);
+      open.process.destroy();
+      open.outcome().expect(0);
+    }
+    assertThat(file).hasBinaryContent(before);
+    try (Running unused = open(again)) {
+      assertThat(ask("report", run, "--json").json().get("watches")).hasSize(3);
+    }
+  }
+
+  @Test
+  void aDamagedFileIsRefusedWithTheCause() throws Exception {
+    runAndExport();
+    byte[] whole = Files.readAllBytes(file);
+    int header = "cutwatch export 1\n".length() + 10;
+
+    assertRefused(new byte[0], "it is not from `cutwatch export`");
+    assertRefused("cutwatch export 2\n".getBytes(UTF_8), "a later Cutwatch");
+    for (int at = whole.length - 1; at >= header; at -= 37) {
+      assertRefused(Arrays.copyOf(whole, at), "cut short");
+      byte[] changed = whole.clone();
+      changed[at] ^= 1;
+      assertRefused(changed, "damaged");
+    }
+  }
+
+  @Test
+  void aRunServesItsPageReadOnlyAndIsExportedOnlyOnceFinished() throws Exception {
+    Files.writeString(file, "last night's");
+    try (Running run = run("linger", "--serve", port.port())) {
+      run.awaitOutput("split");
+      String name = ask("runs", "--json").json().findValue("name").asText();
+      try (var page = URI.create("http://" + port + "/").toURL().openStream()) {
+        assertThat(page).asString(UTF_8).contains("main.js");
+      }
+      assertThat(ask("explain", name, 1).out()).contains("term 2");
+      ask("delete", name).expect(2);
+      assertThat(ask("export", name, file).expect(2).err()).contains("must be finished first");
+      assertThat(file).hasContent("last night's");
+      assertThat(directory).isDirectoryNotContaining("glob:**/.export*");
+      run.process.destroy();
+      run.outcome().expect(1);
+    }
+  }
+
+  private JsonNode runAndExport() throws Exception {
+    try (Running run = run("", "--json", "--export", file)) {
+      return run.outcome().expect(1).json();
+    }
+  }
+
+  private Running run(String mode, Object... options) throws Exception {
+    var program = mode.isEmpty() ? TwoLeaders.command() : TwoLeaders.command(mode);
+    return Running.cutwatch(
+        directory,
+        Stream.of(
+                new Object[] {"run", "--watches", watches},
+                options,
+                new Object[] {"--"},
+                program.toArray())
+            .flatMap(Arrays::stream)
+            .toArray());
+  }
+
+  private Running open(Path export) throws Exception {
+    Running open = Running.cutwatch(directory, "open", export, "--port", port.port());
+    open.awaitOutput("http://" + port + "/");
+    return open;
+  }
+
+  private Outcome ask(Object... words) {
+    return Outcome.of(Stream.concat(Stream.of(words), Stream.of("--cluster", port)).toArray());
+  }
+
+  private void assertRefused(byte[] bytes, String cause) throws Exception {
+    Files.write(file, bytes);
+    assertThat(Outcome.of("open", file).expect(2).err()).contains(file.toString(), cause);
+  }
+}
