@@ -2,8 +2,8 @@ package io.cutwatch.checker.scratch;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
-import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table in scratch from well-mixed hashes to non-zero values. Slots follow the hash's top bits,
@@ -16,29 +16,28 @@ import java.util.function.LongPredicate;
 public final class HashIndex {
   private static final int FIRST_BITS = 4;
 
-  /** A table of fewer slots shares its page, and so cannot be freed. */
-  private static final int PAGE_BITS = Scratch.PAGE_SHIFT - 1;
-
   /** Enough to have emptied the last table long before the next is full. */
   private static final int SLOTS_MOVED_PER_ADDITION = 16;
 
   private static final long TOMBSTONE = 1;
 
   private final Scratch scratch;
-  private int bits;
-  private long table;
+  private final LongPredicate isRemoved = this::isRemoved;
+
+  /** Null until the first addition. */
+  private @Nullable HashTable table;
+
   private long size;
 
-  /** Slots of the table that are not empty, those of removed entries included. */
+  /** How full the table is, removed entries included. */
   private long used;
 
   /** Values from {@link #TOMBSTONE} up to this one have been removed. */
   private long removedBelow;
 
-  /** The table that was full, or NULL once its entries have all been moved. */
-  private long old;
+  /** The table that was full, until its entries have all been moved. */
+  private @Nullable HashTable old;
 
-  private int oldBits;
   private long oldSlotsMoved;
 
   public HashIndex(Scratch scratch) {
@@ -47,19 +46,13 @@ public final class HashIndex {
 
   /** The value under this hash that passes the test, or {@link Scratch#NULL}. */
   public long find(long hash, LongPredicate test) {
-    long value = size == 0 ? NULL : scratch.get(seek(table, bits, hash, test));
-    return value == NULL && old != NULL ? scratch.get(seek(old, oldBits, hash, test)) : value;
+    long at = size == 0 ? NULL : seek(table, hash, test);
+    at = at == NULL ? seek(old, hash, test) : at;
+    return at == NULL ? NULL : scratch.get(at);
   }
 
-  /** The address of that value, or else of an empty slot's. */
-  private long seek(long in, int inBits, long hash, LongPredicate test) {
-    for (long slot = home(hash, inBits); ; slot = after(slot, inBits)) {
-      long value = scratch.get(in + 2 * slot + 1);
-      if (value == NULL
-          || (scratch.get(in + 2 * slot) == hash && !isRemoved(value) && test.test(value))) {
-        return in + 2 * slot + 1;
-      }
-    }
+  private static long seek(@Nullable HashTable in, long hash, LongPredicate test) {
+    return in == null ? NULL : in.seek(hash, test);
   }
 
   private boolean isRemoved(long value) {
@@ -68,28 +61,43 @@ public final class HashIndex {
 
   /** Loads the first slot that {@link #find} would try. The result means nothing. */
   long peekFirstSlot(long hash) {
-    return scratch.peek(table + 2 * home(hash, Math.max(FIRST_BITS, bits)));
+    return table == null ? 0 : table.touch(hash);
   }
 
   /** What {@link #find} most likely gives, or NULL. It reads no page from disk. */
   long peek(long hash) {
-    for (long slot = home(hash, bits); size > 0; slot = after(slot, bits)) {
-      long value = scratch.peek(table + 2 * slot + 1);
-      if (value == NULL || (scratch.peek(table + 2 * slot) == hash && !isRemoved(value))) {
-        return value;
-      }
-    }
-    return NULL;
+    return table == null ? NULL : table.peek(hash);
   }
 
   public void add(long hash, long value) {
-    if (4 * (used + 1) > 3L << bits) {
-      rebuild();
+    if (table == null || 4 * (used + 1) > 3L << table.bits) {
+      old = table;
+      oldSlotsMoved = 0;
+      table =
+          HashTable.allocate(scratch, old == null ? FIRST_BITS : bitsAfter(old.bits), isRemoved);
+      used = 0;
     }
     size++;
-    place(hash, value);
-    if (old != NULL) {
-      moveSome();
+    used += table.add(hash, value) ? 1 : 0;
+    if (old != null) {
+      moveSome(old, table);
+    }
+  }
+
+  /** The new table is at most half full, before the additions that fill it. */
+  private int bitsAfter(int bits) {
+    if (bits < HashTable.PAGE_BITS || 2 * size > 1L << bits) {
+      return bits + 1;
+    }
+    return bits > HashTable.PAGE_BITS && 8 * size < 1L << bits ? bits - 1 : bits;
+  }
+
+  private void moveSome(HashTable from, HashTable to) {
+    used += from.copyTo(to, oldSlotsMoved, SLOTS_MOVED_PER_ADDITION);
+    oldSlotsMoved += SLOTS_MOVED_PER_ADDITION;
+    if (oldSlotsMoved == 1L << from.bits) {
+      from.free();
+      old = null;
     }
   }
 
@@ -97,14 +105,12 @@ public final class HashIndex {
   public void remove(long hash, long address) {
     removedBelow = Math.max(removedBelow, TOMBSTONE + 1);
     size--;
-    bury(seek(table, bits, hash, value -> value == address));
-    if (old != NULL) {
-      bury(seek(old, oldBits, hash, value -> value == address));
-    }
+    bury(seek(table, hash, value -> value == address));
+    bury(seek(old, hash, value -> value == address));
   }
 
   private void bury(long valueAddress) {
-    if (scratch.get(valueAddress) != NULL) {
+    if (valueAddress != NULL) {
       scratch.set(valueAddress, TOMBSTONE);
     }
   }
@@ -116,65 +122,24 @@ public final class HashIndex {
   }
 
   public void save(Saver out) {
-    out.put(bits).put(table).put(size).put(used).put(removedBelow);
-    out.put(old).put(oldBits).put(oldSlotsMoved);
+    save(table, out.put(size).put(used).put(removedBelow).put(oldSlotsMoved));
+    save(old, out);
+  }
+
+  private static void save(@Nullable HashTable saved, Saver out) {
+    out.put(saved == null ? 0 : saved.bits).put(saved == null ? NULL : saved.address);
   }
 
   public void load(Loader in) {
-    bits = in.nextInt();
-    table = in.nextLong();
     size = in.nextLong();
     used = in.nextLong();
     removedBelow = in.nextLong();
-    old = in.nextLong();
-    oldBits = in.nextInt();
     oldSlotsMoved = in.nextLong();
+    table = loadTable(in.nextInt(), in.nextLong());
+    old = loadTable(in.nextInt(), in.nextLong());
   }
 
-  /** The new table is at most half full, before the additions that fill it. */
-  private void rebuild() {
-    old = table;
-    oldBits = bits;
-    oldSlotsMoved = 0;
-    if (bits < PAGE_BITS || 2 * size > 1L << bits) {
-      bits = Math.max(FIRST_BITS, bits + 1);
-    } else if (bits > PAGE_BITS && 8 * size < 1L << bits) {
-      bits--;
-    }
-    table = scratch.allocate(Arena.INDEX, 2L << bits);
-    used = 0;
-  }
-
-  private void moveSome() {
-    for (int left = SLOTS_MOVED_PER_ADDITION; left > 0; left--, oldSlotsMoved++) {
-      long value = scratch.get(old + 2 * oldSlotsMoved + 1);
-      if (value != NULL && !isRemoved(value)) {
-        place(scratch.get(old + 2 * oldSlotsMoved), value);
-      }
-    }
-    if (oldSlotsMoved == 1L << oldBits) {
-      scratch.free(old, old + 2 * oldSlotsMoved);
-      old = NULL;
-    }
-  }
-
-  private void place(long hash, long value) {
-    long slot = home(hash, bits);
-    long there = scratch.get(table + 2 * slot + 1);
-    while (there != NULL && !isRemoved(there)) {
-      slot = after(slot, bits);
-      there = scratch.get(table + 2 * slot + 1);
-    }
-    used += there == NULL ? 1 : 0;
-    scratch.set(table + 2 * slot, hash);
-    scratch.set(table + 2 * slot + 1, value);
-  }
-
-  private static long home(long hash, int bits) {
-    return hash >>> (Long.SIZE - bits);
-  }
-
-  private static long after(long slot, int bits) {
-    return (slot + 1) & ((1L << bits) - 1);
+  private @Nullable HashTable loadTable(int bits, long address) {
+    return address == NULL ? null : new HashTable(scratch, bits, address, isRemoved);
   }
 }

@@ -6,6 +6,7 @@ import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -123,6 +124,30 @@ class ScratchTest {
       assertThat(pager.misses() - before).isLessThan(10);
     }
     assertThat(file.bytes()).as("a table of 2 MiB, and none before it").isLessThan(3_300_000);
+  }
+
+  @Test
+  void aHashIndexOfFourTimesTheMemoryTakesSeveralNewEntriesForEachPageThatItFetches() {
+    Pager pager = scratchFile.newPager(16 << 20, new SpareMemory(0));
+    HashIndex index = new HashIndex(pager.newScratch());
+    long[] hashes = random.longs(2_500_000).toArray();
+    var removed = new BitSet();
+    for (int value = 2; value < hashes.length; value++) {
+      if (index.find(hashes[value], any -> true) == Scratch.NULL) {
+        index.add(hashes[value], value);
+      }
+      if (value % 50 == 0) {
+        int asked = Math.max(2, value - random.nextInt(random.nextBoolean() ? value : 50_000));
+        assertThat(index.find(hashes[asked], any -> true))
+            .isEqualTo(removed.get(asked) ? 0 : asked);
+        if (!removed.get(asked)) {
+          index.remove(hashes[asked], asked);
+          removed.set(asked);
+        }
+        pager.releaseSome();
+      }
+    }
+    assertThat(pager.misses()).isLessThan(hashes.length / 5);
   }
 
   @Test
