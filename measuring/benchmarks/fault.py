@@ -8,6 +8,7 @@ import argparse
 import csv
 import json
 import os
+import shutil
 import signal
 import statistics
 import subprocess
@@ -43,6 +44,10 @@ class Rig:
         for number, node in enumerate(founders):
             zone = [f"--zone=zone-{number % self.zones}"] if self.zones else []
             self.start(node, "--init", "--peers=" + ",".join(founders), *zone)
+        while not subprocess.run(self.command("status", "--json"), capture_output=True).stdout:
+            for node in founders:
+                if self.nodes[node].poll() is not None:
+                    sys.exit(self.file(node, ".log").read_text())
 
     def start(self, node: str, *options: str) -> None:
         environment = dict(os.environ)
@@ -70,7 +75,7 @@ class Rig:
 
     def start_load(self, seconds: int, options: list[str]) -> None:
         """Returns once the measured time has begun."""
-        fixed = ["--transport=memory", "--pairs=0", "--warm-up=30", f"--dir={self.work}", f"--series={self.series}"]
+        fixed = ["--transport=memory", "--pairs=0", f"--dir={self.work}", f"--series={self.series}"]
         self.soak = subprocess.Popen(self.command("soak", f"--seconds={seconds}", *fixed, *options))
         while not rows(self.series):
             if self.soak.poll() is not None:
@@ -83,14 +88,18 @@ class Rig:
 
     def shippers(self) -> list[int]:
         assert self.soak
-        children = map(int, subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(self.soak.pid)]).split())
-        return [pid for pid in children if b"\0ship\0" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+        return [pid for pid in descendants(self.soak.pid) if b"\0ship\0" in Path(f"/proc/{pid}/cmdline").read_bytes()]
 
     def close(self) -> None:
         if self.soak:
             self.soak.terminate()
             self.soak.wait()
         self.kill(self.nodes)
+
+
+def descendants(parent: int) -> list[int]:
+    listed = subprocess.run(["ps", "-o", "pid=", "--ppid", str(parent)], stdout=subprocess.PIPE).stdout
+    return [pid for child in map(int, listed.split()) for pid in [child, *descendants(child)]]
 
 
 def rows(file: Path) -> list[dict[str, str]]:
@@ -220,11 +229,14 @@ def main() -> int:
     parser.add_argument("fault", choices=FAULTS, metavar="FAULT")
     parser.add_argument("seconds", type=int, nargs="?", metavar="SECONDS")
     parser.add_argument("--then", type=int, help="seconds of load afterwards (default: 30 and a fifth of SECONDS)")
+    parser.add_argument("--warm-up", type=int, default=30)
+    parser.add_argument("--logs", type=Path, help="keep the nodes' logs and the load's series here")
     parser.add_argument("--port", type=int, default=7500, help="the first port; each node takes three")
     parser.add_argument("--launcher", default=str(ROOT / "cutwatch"), help="that of another build")
     arguments, options = parser.parse_known_args()
     fault = FAULTS[arguments.fault]
     seconds = fault.seconds if arguments.seconds is None else arguments.seconds
+    options += [*fault.options, f"--warm-up={arguments.warm_up}"]
     subprocess.run([arguments.launcher, "--version"], check=True)
     with tempfile.TemporaryDirectory(prefix="cutwatch-fault-") as work:
         rig = Rig(Path(work), arguments.launcher, arguments.port)
@@ -234,7 +246,7 @@ def main() -> int:
             subprocess.run(["gcc", "-shared", "-fPIC", "-o", rig.work / "slow-syncs.so", source], check=True)
         try:
             rig.found(fault.nodes)
-            rig.start_load(CALM_SECONDS + seconds + (arguments.then or 30 + seconds // 5), [*fault.options, *options])
+            rig.start_load(CALM_SECONDS + seconds + (arguments.then or 30 + seconds // 5), options)
             time.sleep(max(0, rig.opened() + CALM_SECONDS - time.time()))
             since = fault.inflict(rig, seconds) - rig.opened()
             assert rig.soak
@@ -243,6 +255,10 @@ def main() -> int:
             return status
         finally:
             rig.close()
+            if arguments.logs:
+                arguments.logs.mkdir(parents=True, exist_ok=True)
+                for file in [*rig.work.glob("*.log"), *rig.work.glob("series.*")]:
+                    shutil.copy(file, arguments.logs)
 
 
 if __name__ == "__main__":

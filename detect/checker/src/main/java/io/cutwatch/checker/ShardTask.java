@@ -146,6 +146,7 @@ final class ShardTask implements Runnable {
     busy = left > 0 || !behind.isEmpty() || !woken.isEmpty();
     holdsReading =
         busy
+            && !run.watermark().hasLate()
             && Stream.concat(level.stream().limit(left), behind.stream())
                 .anyMatch(turn -> isWorthWaitingFor(turn, stride));
   }
@@ -189,11 +190,12 @@ final class ShardTask implements Runnable {
 
   /**
    * A share that falls out of the index's slabs gets several times slower. But one that is slow
-   * anyway, in a flood, or added late, must not hold up the others.
+   * anyway, in a flood, added late, or behind its scout, must not hold up the others.
    */
   private boolean isWorthWaitingFor(Turn turn, int stride) {
     long records = run.recordsRead() - turn.levelAtRecords;
     return !turn.late
+        && !turn.share.hasScout()
         && turn.matchesSinceLevel * FLOOD_EFFORT_PER_MATCH <= turn.effortSinceLevel
         && records > MAX_RECORDS_BEHIND * stride
         && records < 4 * MAX_RECORDS_BEHIND * stride

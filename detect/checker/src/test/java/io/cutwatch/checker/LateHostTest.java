@@ -57,9 +57,9 @@ class LateHostTest {
 
   private static long workOf(IntPredicate isLate, String... conditions) {
     var locks = new Locks(conditions);
-    locks.play(TICKS / 4, process -> false);
-    locks.play(TICKS / 2, isLate);
-    locks.play(TICKS / 4, process -> false);
+    locks.play(TICKS / 10, process -> false);
+    locks.play(TICKS * 8 / 10, isLate);
+    locks.play(TICKS / 10, process -> false);
     locks.run.finish(List.of(), locks.all);
     locks.run.ship(locks.all);
     locks.run.settle();
@@ -68,7 +68,22 @@ class LateHostTest {
         .allMatch(end -> end.gaps().isEmpty());
     assertThat(locks.run.detections).isEmpty();
     long bytes = Arrays.stream(locks.all).mapToLong(ScriptedProbe::length).sum();
+
     return locks.work() + EFFORT_PER_BYTE * bytes;
+  }
+
+  @Test
+  void andSoItDoesBesideHundredsOfNarrowWatches() {
+    String[] narrow =
+        IntStream.range(0, 300)
+            .mapToObj(
+                i ->
+                    "lock[%1$d]@p%2$d AND lock[%1$d]@p%3$d"
+                        .formatted(i % KEYS, i % PROCESSES, (i + 1 + i / PROCESSES) % PROCESSES))
+            .toArray(String[]::new);
+
+    assertThat(workOf(ONE_IN_THREE, narrow))
+        .isLessThanOrEqualTo(2 * workOf(process -> false, narrow));
   }
 
   enum Upset {

@@ -1,7 +1,9 @@
 package io.cutwatch.checker.causality;
 
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Receives;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -18,7 +20,17 @@ public final class Absentees {
   /** A search for an unread point gives up after this long. */
   private static final int MAX_TURNS = 32;
 
+  private static final int LATEST_RECEIVES = 16;
+
+  /** With fewer absentees among the histories, a look at the latest receives seldom pays. */
+  private static final int MANY_ONE_IN = 8;
+
+  /** As for a turn of a {@link BidirectionalSearch}. */
+  private static final int READ_EFFORT = 30;
+
   private final RunIndex run;
+  private final Effort effort;
+  private final Receives receives;
   private final Frontier frontier;
   private final BitSet absent = new BitSet();
   private final Handoffs handoffs;
@@ -34,10 +46,13 @@ public final class Absentees {
 
   private long reviewedVersion = -1;
   private boolean changed;
+  private boolean areMany;
   private long found;
 
   /** It has none until {@link #review}. */
-  public Absentees(RunIndex run, Handoffs handoffs) {
+  public Absentees(RunIndex run, Handoffs handoffs, Effort effort) {
+    this.effort = effort;
+    receives = new Receives(run);
     this.handoffs = handoffs;
     this.run = run;
     frontier = run.frontier();
@@ -62,6 +77,7 @@ public final class Absentees {
         .filter(each -> !absent.get(each) && frontier.known(each) < firstLacking(each))
         .filter(run.watermark()::mayCome)
         .forEach(absent::set);
+    areMany = MANY_ONE_IN * absent.cardinality() >= run.all().size();
   }
 
   public boolean includes(Timeline history) {
@@ -100,6 +116,31 @@ public final class Absentees {
       return true;
     }
     found = 0;
+    if (areMany) {
+      noteLatestReceives(timeline, end, start);
+    }
+    boolean follows =
+        found <= end
+            && (handoffs.plainlyFollows(run.numbered(timeline), start, run.numbered(holder), end)
+                || searchPast(holder, end, timeline, start));
+    if (found > exposure[timeline]) {
+      exposedFrom[timeline] = start;
+      exposure[timeline] = found;
+    }
+    return follows || found > end;
+  }
+
+  /** Mostly one of these comes from an absentee, or from a process that had heard from one. */
+  private void noteLatestReceives(int timeline, long after, long through) {
+    receives.read(timeline, after, through, LATEST_RECEIVES);
+    effort.spend(READ_EFFORT + receives.size() / 2);
+    for (int i = 0; i < receives.size(); i++) {
+      note(receives.heard(i));
+    }
+  }
+
+  /** Returns whether it met the holder's end. It stops at an unread point after that end, too. */
+  private boolean searchPast(int holder, long end, int timeline, long start) {
     past.clear();
     past.add(run.numbered(timeline), start);
     for (int turn = 0; turn < MAX_TURNS && found <= end && past.scannedAbove() > end; turn++) {
@@ -108,11 +149,7 @@ public final class Absentees {
         return true;
       }
     }
-    if (found > exposure[timeline]) {
-      exposedFrom[timeline] = start;
-      exposure[timeline] = found;
-    }
-    return found > end;
+    return false;
   }
 
   private long exposureOf(int timeline, long time) {

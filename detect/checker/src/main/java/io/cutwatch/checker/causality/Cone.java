@@ -213,6 +213,28 @@ public final class Cone {
     return Answer.NO;
   }
 
+  /** Whether it has an unread point of a late history after this time. It stops at the first. */
+  boolean hasLatePointAbove(long time) {
+    refresh();
+    for (int turn = 1; run.watermark().hasLate(); turn *= 2) {
+      for (Timeline unread : dangling) {
+        if (reached[unread.number()] > time
+            && run.watermark().isLate(unread)
+            && !unread.isSpent()) {
+          awaited = unread;
+          return true;
+        }
+      }
+      if (unscanned.topNewest() <= time) {
+        break;
+      }
+      for (int left = turn; left > 0 && unscanned.topNewest() > time; left--) {
+        scanNewest(time);
+      }
+    }
+    return false;
+  }
+
   /** Whatever a missing record refers to is older than the record. */
   Answer missingAbove(long time) {
     Answer answer = droppedBefore > time ? Answer.LOST : Answer.NO;

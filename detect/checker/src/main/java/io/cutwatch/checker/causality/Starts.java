@@ -3,6 +3,7 @@ package io.cutwatch.checker.causality;
 import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public final class Starts {
   private final Handoffs handoffs;
   private final List<Timeline> timelines = new ArrayList<>();
   private final long[] times = new long[MAX_SEPARATE];
+  private BooleanSupplier mayWait = () -> false;
   private boolean separate;
   private @Nullable Timeline awaited;
 
@@ -33,6 +35,14 @@ public final class Starts {
     separate = processes <= MAX_SEPARATE;
     joined.clear();
     timelines.clear();
+  }
+
+  /**
+   * While this holds, {@link #mayFollow} says LATE as soon as it meets late history. Telling that
+   * from YES or LOST can take a search of the whole outage.
+   */
+  public void waitForLateHistoryWhile(BooleanSupplier condition) {
+    mayWait = condition;
   }
 
   /** Call when no more will be asked. */
@@ -109,7 +119,10 @@ public final class Starts {
   }
 
   private Answer ask(Cone cone, Timeline timeline, long end) {
-    Answer answer = cone.contains(timeline, end);
+    Answer answer =
+        mayWait.getAsBoolean() && cone.hasLatePointAbove(end)
+            ? Answer.LATE
+            : cone.contains(timeline, end);
     awaited = answer == Answer.LATE ? cone.awaited() : awaited;
     return answer;
   }

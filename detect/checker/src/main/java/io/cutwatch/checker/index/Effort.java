@@ -36,6 +36,11 @@ public final class Effort {
     limit = total() + units;
   }
 
+  /** For work that the index counts, as bytes read again. */
+  void shortenTurn(long units) {
+    limit -= units;
+  }
+
   public boolean exhausted() {
     return total() >= limit;
   }

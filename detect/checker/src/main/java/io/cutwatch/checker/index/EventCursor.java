@@ -8,6 +8,8 @@ import io.cutwatch.history.HistoryFormat;
 /** Walks forward over the events of an opened timeline. The getters describe the next event. */
 public final class EventCursor {
   private static final EventRow NO_ROW = new EventRow(new long[0], 0, 0);
+  private static final int BLOCK_EFFORT = Blocks.BYTES;
+  private static final int FEW_EVENTS = 64;
 
   private final Timeline timeline;
   private final FlagFilter filter;
@@ -17,6 +19,8 @@ public final class EventCursor {
 
   /** A copy of the next few events, since the slabs move on while a cursor rests. */
   private EventRow row = NO_ROW;
+
+  private int blocksRead;
 
   /** Starts after so many events. If the next ones were lost, it starts with the first known. */
   public EventCursor(Timeline timeline, long position) {
@@ -32,12 +36,31 @@ public final class EventCursor {
 
   /** Starts with the first event after this time. */
   public static EventCursor after(Timeline timeline, long time) {
-    return new EventCursor(timeline, time == 0 ? 0 : timeline.positionAt(time));
+    return after(timeline, time, FlagFilter.ALL);
+  }
+
+  public static EventCursor after(Timeline timeline, long time, FlagFilter filter) {
+    return new EventCursor(timeline, time == 0 ? 0 : timeline.positionAt(time), filter);
   }
 
   /** Whether the cursor is past all events in the base's cut. It reads no history for that. */
   public boolean hasPassed(Base base) {
     return passed >= base.cutoff(timeline.history()).position();
+  }
+
+  /** Shortens the turn by the blocks read since the last call, which dwarf the events in them. */
+  public void chargeBlocksTo(Effort effort) {
+    effort.shortenTurn((long) BLOCK_EFFORT * blocksRead);
+    blocksRead = 0;
+  }
+
+  /** Otherwise it is on no {@link Walk}, however slow its process's Lamport clock. */
+  public boolean isFarBehind() {
+    return timeline.position() - passed > FEW_EVENTS;
+  }
+
+  public long passed() {
+    return passed;
   }
 
   /** False if no further event has been read yet. */
@@ -47,7 +70,9 @@ public final class EventCursor {
 
   private boolean findNext() {
     while (passed < timeline.position()) {
-      row = timeline.copyEventsBeyond(passed, filter);
+      EventRow found = timeline.copyFromSlabs(passed, filter);
+      blocksRead += found == null ? 1 : 0;
+      row = found == null ? timeline.copyFromBlock(passed) : found;
       if (row.type() != HistoryFormat.SKIP) {
         return true;
       }
@@ -62,6 +87,11 @@ public final class EventCursor {
   private EventRow entry() {
     hasNext();
     return row;
+  }
+
+  /** Whether the event after the next must be fetched. */
+  public boolean isAtEndOfCopy() {
+    return entry().isLast();
   }
 
   /** Passes all events up to this position, which must have been read. It never goes back. */

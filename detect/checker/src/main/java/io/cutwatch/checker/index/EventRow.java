@@ -58,7 +58,7 @@ sealed class EventRow permits EventRowDraft {
     int filled = length;
     for (int next; at < end; at = next) {
       next = following();
-      if (filter.admits(flag()) || (lastToo && next == end)) {
+      if (filter.admits(flag(), route()) || (lastToo && next == end)) {
         System.arraycopy(words, at, to, filled, next - at);
         filled += next - at;
       }
@@ -77,6 +77,10 @@ sealed class EventRow permits EventRowDraft {
   /** Moves on, perhaps past the last. */
   final void next() {
     at = following();
+  }
+
+  final boolean isLast() {
+    return following() == end;
   }
 
   final boolean hasEntry() {

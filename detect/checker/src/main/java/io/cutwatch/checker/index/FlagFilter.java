@@ -1,29 +1,54 @@
 package io.cutwatch.checker.index;
 
+import java.util.function.IntUnaryOperator;
+
 /** The flags whose changes a reader of events needs. It always needs those that change no flag. */
 public final class FlagFilter {
-  static final FlagFilter ALL = new FlagFilter(-1L);
+  static final FlagFilter ALL = new FlagFilter(-1L, 0, 0);
 
   /** Flag names share these bits, so it admits some that are not needed. */
   private final long bits;
 
-  private FlagFilter(long bits) {
-    this.bits = bits;
+  /**
+   * Of those, the flags that are needed only in these {@link ChangeLogs#BUCKETS buckets} of keys.
+   */
+  private final long divided;
+
+  private final int buckets;
+
+  private FlagFilter(long whole, long divided, int buckets) {
+    bits = whole | divided;
+    this.divided = divided & ~whole;
+    this.buckets = buckets;
   }
 
   public static FlagFilter of(int... flags) {
-    long bits = bit(FlagNames.NONE);
+    return of(flags, flag -> -1);
+  }
+
+  /** {@code bucketsOf} gives a bit for each bucket in which a keyed flag is needed. */
+  public static FlagFilter of(int[] flags, IntUnaryOperator bucketsOf) {
+    long whole = bit(FlagNames.NONE);
+    long divided = 0;
+    int buckets = 0;
     for (int flag : flags) {
-      bits |= bit(flag);
+      int needed = bucketsOf.applyAsInt(flag);
+      if (FlagNames.isKeyed(flag) && Integer.bitCount(needed) < ChangeLogs.BUCKETS) {
+        divided |= bit(flag);
+        buckets |= needed;
+      } else {
+        whole |= bit(flag);
+      }
     }
-    return new FlagFilter(bits);
+    return new FlagFilter(whole, divided, buckets);
   }
 
   private static long bit(int flag) {
     return Long.rotateLeft(1, flag >> 1);
   }
 
-  boolean admits(int flag) {
-    return (bits & bit(flag)) != 0;
+  boolean admits(int flag, int keyRoute) {
+    long refused = (buckets >> (keyRoute % ChangeLogs.BUCKETS) & 1) == 0 ? divided : 0;
+    return (bits & ~refused & bit(flag)) != 0;
   }
 }

@@ -186,11 +186,20 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
    * It may leave out changes that the filter does not admit.
    */
   EventRow copyEventsBeyond(long passed, FlagFilter filter) {
+    EventRow found = copyFromSlabs(passed, filter);
+    return found != null ? found : copyFromBlock(passed);
+  }
+
+  @Nullable EventRow copyFromSlabs(long passed, FlagFilter filter) {
     EventRow found = run.revisit().copyEventsBeyond(number(), passed, filter);
     if (found == null && passed >= blocksPosition) {
       found = run.slabs().events.copyBeyond(number(), passed, filter);
     }
-    return found != null ? found : blocks.after(passed).eventBeyond(passed).copyRest();
+    return found;
+  }
+
+  EventRow copyFromBlock(long passed) {
+    return blocks.after(passed).eventBeyond(passed).copyRest();
   }
 
   /** How many events there are up to this time; inside a gap, how many before the gap. */

@@ -32,9 +32,13 @@ final class Landmark {
 
   private int searched;
 
-  Landmark(RunIndex run, Slabs slabs) {
+  Landmark(Slabs slabs, Receives receives) {
     this.slabs = slabs;
-    receives = new Receives(run);
+    this.receives = receives;
+  }
+
+  long time() {
+    return ownTime;
   }
 
   /** Forgets what it knew, and stands for this point of a run with so many timelines. */

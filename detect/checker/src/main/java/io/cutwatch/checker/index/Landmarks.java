@@ -1,9 +1,14 @@
 package io.cutwatch.checker.index;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
 /**
  * Shows with no search that a recent point follows an old one: a {@link Landmark} lies between
  * them. Keys that rest between holders are the commonest case, and their ends are out of every
  * cache. It keeps the newest landmark, and the one before for those that have yet to hear of that.
+ * For readers that are behind it keeps earlier ones too, about as far back as its slabs can reach.
  */
 public final class Landmarks {
   /**
@@ -14,7 +19,19 @@ public final class Landmarks {
   /** Spreads the search of a landmark's past over several steps. */
   private static final int RECORDS_PER_SEARCHED_PROCESS = 64;
 
+  /** The records between two landmarks take at least this much of the slabs for each process. */
+  private static final int SLAB_BYTES_PER_PROCESS = 16 * RECORDS_PER_PROCESS;
+
+  private static final int MOST_EARLIER = 128;
+
+  private final Supplier<Landmark> blank;
+  private final RunIndex run;
   private final Frontier frontier;
+
+  /** Those before the two, the oldest first. */
+  private final List<Landmark> earlier = new ArrayList<>();
+
+  private long slabBytes;
   private Landmark newest;
   private Landmark older;
   private long recordsSinceReview;
@@ -24,9 +41,17 @@ public final class Landmarks {
   private int followersOfOlder;
 
   Landmarks(RunIndex run, Slabs slabs) {
+    this.run = run;
     frontier = slabs.frontier;
-    newest = new Landmark(run, slabs);
-    older = new Landmark(run, slabs);
+    var receives = new Receives(run);
+    blank = () -> new Landmark(slabs, receives);
+    newest = blank.get();
+    older = blank.get();
+  }
+
+  /** The slabs may take so much. */
+  void resize(long bytes) {
+    slabBytes = bytes;
   }
 
   /** The fewest records between two landmarks, with so many live processes. */
@@ -37,7 +62,20 @@ public final class Landmarks {
   /** True only if the point follows the target's time, which must be above 0. */
   public boolean show(int from, long time, int target, long least) {
     return newest.isBetween(target, least, from, time)
-        || older.isBetween(target, least, from, time);
+        || older.isBetween(target, least, from, time)
+        || (time <= newest.time() && earlierShow(from, time, target, least));
+  }
+
+  /** It asks the last two before the time. Their times mostly rise, and need not. */
+  private boolean earlierShow(int from, long time, int target, long least) {
+    int before = 0;
+    for (int step = Integer.highestOneBit(earlier.size()); step > 0; step /= 2) {
+      if (before + step <= earlier.size() && earlier.get(before + step - 1).time() < time) {
+        before += step;
+      }
+    }
+    return (before > 0 && earlier.get(before - 1).isBetween(target, least, from, time))
+        || (before > 1 && earlier.get(before - 2).isBetween(target, least, from, time));
   }
 
   /** Takes one run of a {@link ReceiveBatch}. Thread-safe. */
@@ -59,24 +97,30 @@ public final class Landmarks {
     recordsSinceReview += records;
     int sender = PackedPoint.timeline(heard);
     long time = heard == 0 ? 0 : Math.min(PackedPoint.time(heard), frontier.known(sender));
-    if (recordsSinceReview >= spacing(live) && time > 0 && frontier.isDirect(sender)) {
+    // One in the backlog of a late host would be of no use to those who keep up.
+    long least = run.watermark().hasLate() ? newest.time() : 0;
+    if (recordsSinceReview >= spacing(live) && time > least && frontier.isDirect(sender)) {
       recordsSinceReview = 0;
       int before = followers;
       followers = newest.countFollowers();
       boolean isSpreading = followers > before + before / 8 + 1 && followers < live - live / 8;
       if (!isSpreading) {
-        retireNewest();
+        retireNewest(timelines);
         newest.moveTo(sender, time, timelines);
       }
     }
   }
 
   /** One that few have heard of is worth less than its predecessor. */
-  private void retireNewest() {
+  private void retireNewest(int timelines) {
     if (2 * followers >= followersOfOlder) {
-      Landmark spare = older;
+      earlier.add(older);
       older = newest;
-      newest = spare;
+      long most = Math.min(MOST_EARLIER, slabBytes / SLAB_BYTES_PER_PROCESS / timelines);
+      newest = blank.get();
+      while (earlier.size() > most) {
+        newest = earlier.remove(0);
+      }
       followersOfOlder = followers;
     } else {
       // Otherwise a run that has shrunk would keep its last landmark for ever.

@@ -61,6 +61,22 @@ final class Rereading {
     return through + count * span;
   }
 
+  /** A scan looks for its next event before that is due, so walkers keep half a pass behind. */
+  long timeForWalkers() {
+    return through - span / 2;
+  }
+
+  /**
+   * Whether the index is about to read more of a late history in the next span. Hearers that are
+   * added afterwards lie out of order, which doubles the cost of a search.
+   */
+  boolean awaitsIndex() {
+    return run.watermark()
+        .late()
+        .mapToObj(run::numbered)
+        .anyMatch(late -> late.known() < through + span && late.readProgress().unreadBytes() > 0);
+  }
+
   /**
    * Reads what the index has meanwhile got of the time so far and, if it is to advance, a span
    * more.

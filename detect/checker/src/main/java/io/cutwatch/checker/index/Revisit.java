@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Revisit {
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
-  /** A walker that is more passes ahead than this does not wait. */
+  /** A walker that began more passes ahead than this does not wait. */
   private static final int MOST_PASSES_AHEAD = 12;
 
   /** Each pass waits a few steps for a walker that is so many behind. */
@@ -60,17 +60,19 @@ public final class Revisit {
    * A walker says that its next questions are about points from this time on. It gets the time up
    * to which it had best ask now. If that is lower, it should call again in the next step.
    * Thread-safe.
+   *
+   * @param began where its walk began. Walkers that set out together stay so
    */
-  public synchronized long walkFrom(long time) {
+  public synchronized long walkFrom(long time, long began) {
     if (rereading == null
         || time < rereading.timeAfterPasses(-MOST_PASSES_AHEAD)
-        || time > rereading.timeAfterPasses(MOST_PASSES_AHEAD)) {
+        || began > rereading.timeAfterPasses(MOST_PASSES_AHEAD)) {
       lowestOther = Math.min(lowestOther, time);
       return NO_LIMIT;
     }
     lowestNear = Math.min(lowestNear, time);
     highestNear = Math.max(highestNear, time);
-    return rereading.timeAfterPasses(0);
+    return rereading.timeForWalkers();
   }
 
   /** Call in each step, after the index has read. */
@@ -101,8 +103,8 @@ public final class Revisit {
   }
 
   private void goOn(Rereading begun, TaskRunner tasks) {
-    stepsIdle = lowestNear == NO_LIMIT ? stepsIdle + 1 : 0;
-    // It stays a pass ahead, since a scan looks for its next event before that is due.
+    boolean awaitsIndex = begun.awaitsIndex();
+    stepsIdle = lowestNear == NO_LIMIT && !awaitsIndex ? stepsIdle + 1 : 0;
     boolean wanted = lowestNear != NO_LIMIT && highestNear > begun.timeAfterPasses(-2);
     boolean waits =
         wanted
@@ -113,7 +115,7 @@ public final class Revisit {
       endedUnused = begun.isLittleUsed() ? Math.min(MOST_DOUBLINGS, endedUnused + 1) : 0;
       end();
     } else {
-      begun.read(wanted && !waits, tasks);
+      begun.read(wanted && !waits && !awaitsIndex, tasks);
     }
   }
 

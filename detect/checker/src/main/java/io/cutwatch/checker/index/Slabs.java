@@ -39,6 +39,7 @@ final class Slabs {
   /** Call while no task runs. */
   void resize(long bytes) {
     memoryBytes = bytes;
+    landmarks.resize(bytes);
     makeRoom();
   }
 

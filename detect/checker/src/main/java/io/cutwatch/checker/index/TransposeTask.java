@@ -12,7 +12,7 @@ import java.util.List;
  */
 final class TransposeTask implements Runnable {
   /** A sender with several rows has its receives sorted into about so many buckets for each. */
-  private static final int BUCKETS_PER_ROW = 4;
+  private static final int BUCKETS_PER_ROW = 16;
 
   private final Slabs slabs;
   private final Frontier frontier;

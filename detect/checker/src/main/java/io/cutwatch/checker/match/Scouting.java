@@ -45,7 +45,7 @@ final class Scouting {
     if (scout == null && held) {
       var state = new Saver();
       watch.save(state);
-      var absentees = new Absentees(shard.run(), shard.handoffs());
+      var absentees = new Absentees(shard.run(), shard.handoffs(), shard.effort());
       absentees.review();
       send(shard.scratch().fork(), absentees, new Loader(state.finish()));
     }
@@ -97,7 +97,7 @@ final class Scouting {
 
   void load(Loader in) {
     if (in.nextBoolean()) {
-      var absentees = new Absentees(shard.run(), shard.handoffs());
+      var absentees = new Absentees(shard.run(), shard.handoffs(), shard.effort());
       absentees.load(in);
       send(shard.scratch().restoredFork().orElseThrow(), absentees, in);
       recallIfTrimmed();

@@ -87,7 +87,7 @@ final class Indexing {
       if (event != null && random.nextInt(20 * ticksPerLook) == 0) {
         walkedTo = event.time();
       }
-      long until = run.revisit().walkFrom(walkedTo);
+      long until = run.revisit().walkFrom(walkedTo, walkedTo);
       walkedTo =
           until == Long.MAX_VALUE || random.nextInt(3 * ticksPerLook) > 0
               ? walkedTo

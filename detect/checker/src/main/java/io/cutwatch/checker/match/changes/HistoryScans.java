@@ -3,10 +3,12 @@ package io.cutwatch.checker.match.changes;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
+import io.cutwatch.checker.index.FlagFilter;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex.FirstRaise;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Walk;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.scratch.Loader;
@@ -23,11 +25,8 @@ import org.jspecify.annotations.Nullable;
  * is level, the process's changes are <em>logged</em>: they come from the index's logs.
  */
 final class HistoryScans {
-  /** A scan rests on an event of no interest after skipping this many, to let others work. */
-  private static final int MAX_SKIPS = 1024;
-
-  /** A scan with no more left is no walk through old history, however slow its Lamport clock. */
-  private static final int SHORT_SCAN_EVENTS = 64;
+  /** The filter passes over so many events for one unit of effort. */
+  private static final int FILTERED_PER_EFFORT = 2;
 
   // In place of a logged position.
   private static final long NO_CURSOR = -2;
@@ -35,9 +34,11 @@ final class HistoryScans {
 
   private final Shard shard;
   private final Effort effort;
+  private final Walk walk;
   private final Int2ObjectHashMap<Interest> byFlag = new Int2ObjectHashMap<>();
   private final Share share;
   private final EventOrder order;
+  private final FlagFilter filter;
   private final List<Timeline> processes = new ArrayList<>();
 
   // By timeline.
@@ -52,15 +53,14 @@ final class HistoryScans {
 
   private int firstRaisesSeen;
 
-  /** Up to this time, the index has slabs for this turn's questions. */
-  private long cheapThrough;
-
   HistoryScans(Shard shard, List<Interest> interests, Share share, EventOrder order) {
     this.shard = shard;
     interests.forEach(interest -> byFlag.put(interest.flag(), interest));
     this.share = share;
     this.order = order;
     effort = shard.effort();
+    walk = new Walk(shard.run(), effort);
+    filter = FlagFilter.of(interests.stream().mapToInt(Interest::flag).toArray(), share::bucketsOf);
   }
 
   /** Starts to scan each process that has newly raised one of the flags. */
@@ -86,7 +86,7 @@ final class HistoryScans {
         }
         processes.add(first.timeline());
         cursors[timeline] =
-            EventCursor.after(first.timeline(), atFirstRaise ? first.time() - 1 : 0);
+            EventCursor.after(first.timeline(), atFirstRaise ? first.time() - 1 : 0, filter);
         loggedThrough[timeline] = 0;
       }
     }
@@ -120,7 +120,8 @@ final class HistoryScans {
 
   /** Looks again at which scans have a ready event. */
   void review() {
-    cheapThrough = 0;
+    boolean held = shard.absentees() == null && shard.run().watermark().hasLate();
+    walk.beginTurn(!ready.isEmpty() || (held && !early.isEmpty()));
     if (!early.isEmpty()) {
       for (int timeline : early.removeAll()) {
         place(timeline);
@@ -131,17 +132,24 @@ final class HistoryScans {
   /** Moves a cursor on to an event of interest, and queues it unless it has run out. */
   private void queue(int timeline) {
     EventCursor cursor = cursors[timeline];
-    int skips = 0;
-    for (; skips < MAX_SKIPS && cursor.hasNext() && !isOfInterest(timeline, cursor); skips++) {
+    long from = cursor.passed();
+    while (cursor.hasNext() && !isOfInterest(timeline, cursor) && !rests(cursor)) {
       cursor.skip();
     }
-    effort.spend(skips);
+    long reached = cursor.hasNext() ? cursor.position() : cursor.passed();
+    effort.spend((reached - from) / FILTERED_PER_EFFORT);
+    cursor.chargeBlocksTo(effort);
     loggedThrough[timeline] = cursor.hasNext() ? SCANNING : 0;
     if (cursor.hasNext()) {
       nextTimes[timeline] = cursor.time();
       nextRanks[timeline] = order.rank(cursor.time(), cursor.wall(), cursor.raises());
       place(timeline);
     }
+  }
+
+  /** A walk may rest on an event of no interest, or it would run ahead of the slabs. */
+  private static boolean rests(EventCursor cursor) {
+    return cursor.isAtEndOfCopy() && cursor.isFarBehind();
   }
 
   private void place(int timeline) {
@@ -179,28 +187,21 @@ final class HistoryScans {
     return ready.topRank();
   }
 
-  /** Passes the oldest ready event. Null if it is of no interest. */
+  /**
+   * Passes the oldest ready event. Null if it is of no interest, or must wait for the next turn.
+   */
   @Nullable Change take() {
-    int timeline = ready.removeTop();
+    int timeline = ready.top();
     EventCursor cursor = cursors[timeline];
-    if (shard.run().numbered(timeline).position() - cursor.position() > SHORT_SCAN_EVENTS) {
-      keepBehindSlabs(cursor.time());
+    if (cursor.isFarBehind() && !walk.mayReach(nextTimes[timeline])) {
+      return null;
     }
+    ready.removeTop();
     Change change =
         isOfInterest(timeline, cursor) ? Change.at(shard.run().numbered(timeline), cursor) : null;
     cursor.skip();
     queue(timeline);
     return change;
-  }
-
-  /** Ends the turn where the slabs that are being built again end. */
-  private void keepBehindSlabs(long time) {
-    if (time > cheapThrough) {
-      cheapThrough = shard.run().revisit().walkFrom(time);
-      if (time > cheapThrough) {
-        effort.allow(0);
-      }
-    }
   }
 
   /** No scan has anything left of this process up to this time. */

@@ -2,7 +2,6 @@ package io.cutwatch.checker.match.changes;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.ChangeLog;
-import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -46,11 +45,7 @@ public final class MergedEvents {
   }
 
   private void subscribe(Interest interest, Runnable wake) {
-    int buckets = 0;
-    for (int bucket = 0; bucket < ChangeLogs.BUCKETS; bucket++) {
-      buckets |= share.needsBucket(interest.flag(), bucket) ? 1 << bucket : 0;
-    }
-    logs.addAll(run.changes().follow(interest, buckets, wake));
+    logs.addAll(run.changes().follow(interest, share.bucketsOf(interest.flag()), wake));
   }
 
   void close() {

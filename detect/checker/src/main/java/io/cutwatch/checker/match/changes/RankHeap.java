@@ -12,6 +12,10 @@ final class RankHeap {
     return size == 0;
   }
 
+  int top() {
+    return numbers[0];
+  }
+
   long topRank() {
     return ranks[0];
   }

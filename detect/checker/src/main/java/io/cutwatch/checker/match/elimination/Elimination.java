@@ -122,7 +122,7 @@ public final class Elimination {
       boolean quickly = starts.areFew();
       dropEnded(parts, keepUpThrough, quickly);
       boolean stuck = !changed && starved == null && !paused;
-      if (stuck && !hurry && !parts.stream().allMatch(this::isReady)) {
+      if (stuck && !hurry && !areReady(parts)) {
         return Outcome.POSTPONED;
       }
       if (quickly && (stuck || keepUpThrough == Long.MAX_VALUE)) {
@@ -141,6 +141,11 @@ public final class Elimination {
         }
       }
     }
+  }
+
+  /** Whether the causes of the heads' starts have been read, but for those that are late. */
+  public boolean areReady(List<? extends Intervals> parts) {
+    return parts.stream().allMatch(this::isReady);
   }
 
   private boolean isReady(Intervals head) {

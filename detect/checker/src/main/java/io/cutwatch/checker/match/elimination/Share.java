@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.elimination;
 
 import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 
+import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.match.pattern.Atom;
@@ -91,8 +92,16 @@ public final class Share {
     return parts.length == place.among && owns(parts[place.index]);
   }
 
-  /** False if all the flag's changes in this bucket of keys are other shares'. */
-  public boolean needsBucket(int flag, int bucket) {
+  /** A bit for each bucket of keys, unless all the flag's changes there are other shares'. */
+  public int bucketsOf(int flag) {
+    int buckets = 0;
+    for (int bucket = 0; bucket < ChangeLogs.BUCKETS; bucket++) {
+      buckets |= needsBucket(flag, bucket) ? 1 << bucket : 0;
+    }
+    return buckets;
+  }
+
+  private boolean needsBucket(int flag, int bucket) {
     return FlagNames.isKeyed(flag)
         ? !sharedOut.get(flag) || watch.assignment().hasBucket(bucket)
         : bucket == 0;

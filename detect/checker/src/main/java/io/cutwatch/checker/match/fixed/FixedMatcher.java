@@ -31,6 +31,10 @@ public final class FixedMatcher implements Matcher {
   private static final long REST_NANOS_PER_EFFORT = 500;
 
   private static final long MAX_REST_NANOS = 200_000_000;
+  private static final int RESTS_IF_UNCHANGED = 1_000;
+
+  /** Of a try, beside its searches. */
+  private static final int TRY_EFFORT = 200;
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -47,6 +51,7 @@ public final class FixedMatcher implements Matcher {
   private Outcome outcome = Outcome.INTERRUPTED;
   private long checkedVersion = -1;
   private long undecidedNanos;
+  private long undecidedIn = -1;
   private long restNanos = Long.MIN_VALUE;
 
   public FixedMatcher(WatchContext watch, Pattern pattern) {
@@ -59,6 +64,7 @@ public final class FixedMatcher implements Matcher {
       parts.add(new StreamedIntervals(part, watch, drops, parts.size()));
     }
     elimination = new Elimination(watch);
+    elimination.starts().waitForLateHistoryWhile(() -> !run.facts().finished());
     skipAhead = SkipAhead.suits(parts) ? new SkipAhead(watch.shard(), parts, elimination) : null;
     keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
     done =
@@ -113,13 +119,24 @@ public final class FixedMatcher implements Matcher {
     return outcome == Outcome.INTERRUPTED;
   }
 
-  /** Each try would search the whole outage again, so it gets a hundredth of the time at most. */
+  /** Each try would search the outage again, and mostly to no end while nothing has changed. */
   private boolean awaitsLateHistory(long nowNanos) {
     Timeline awaited = outcome == Outcome.UNDECIDED ? elimination.awaited() : null;
-    return awaited != null
-        && run.watermark().isLate(awaited)
-        && nowNanos - undecidedNanos < restNanos
-        && !run.facts().finished();
+    if (awaited == null || !run.watermark().isLate(awaited) || run.facts().finished()) {
+      return false;
+    }
+    long restedNanos = nowNanos - undecidedNanos;
+    return restedNanos < restNanos
+        || (restedNanos < RESTS_IF_UNCHANGED * restNanos && circumstances() == undecidedIn);
+  }
+
+  /** It rises when late history comes, a process comes or goes, or an open head ends. */
+  private long circumstances() {
+    long closedHeads = 0;
+    for (StreamedIntervals part : parts) {
+      closedHeads += part.findHead() && part.isOpen() && !part.isPaused() ? 0 : 1;
+    }
+    return run.watermark().lateVersion() + run.outlineVersion() + closedHeads;
   }
 
   /** Hundreds of clocks take long enough to hold up the other watches. */
@@ -161,7 +178,8 @@ public final class FixedMatcher implements Matcher {
     if (reached == Outcome.UNDECIDED) {
       undecidedNanos = nowNanos;
       long spent = watch.shard().effort().total() - effortBefore;
-      restNanos = REST_NANOS_PER_EFFORT * spent;
+      restNanos = REST_NANOS_PER_EFFORT * (TRY_EFFORT + spent);
+      undecidedIn = elimination.areReady(parts) ? circumstances() : -1;
     }
     starved = elimination.starved();
     if (skipAhead != null) {

@@ -102,6 +102,7 @@ public final class StreamedIntervals implements Intervals {
     changesSearched = NONE;
     while (end == NONE && cursor.hasNext() && !effort.exhausted()) {
       effort.spend(1);
+      cursor.chargeBlocksTo(effort);
       if (apply()) {
         if (start == NONE) {
           startIfHolding(cursor.time());
@@ -122,6 +123,10 @@ public final class StreamedIntervals implements Intervals {
     countedThrough = watch.run().base().cutoff(timeline.history()).time();
     effort.spend(countedThrough > 0 ? LOOKUP_EFFORT : 0);
     number = watch.origin().startedInTrimmed(List.of(literals));
+  }
+
+  boolean isFarBehind() {
+    return cursor.isFarBehind();
   }
 
   boolean hasPassed(Base base) {
