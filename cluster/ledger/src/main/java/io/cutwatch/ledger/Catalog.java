@@ -31,6 +31,8 @@ final class Catalog {
   final TreeSet<String> slow = new TreeSet<>();
 
   private final Map<String, Presence> notPresent = new TreeMap<>();
+  final TreeSet<String> revoked = new TreeSet<>();
+  final ActLog acts = new ActLog();
   final HandoverRecord handover = new HandoverRecord();
 
   /** The latest requests, oldest first, each with its refusal or the empty string. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.cutwatch.model.Act;
 import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.StartRun.class),
   @JsonSubTypes.Type(Command.FinishRun.class),
   @JsonSubTypes.Type(Command.DeleteRun.class),
+  @JsonSubTypes.Type(Command.Logged.class),
+  @JsonSubTypes.Type(Command.Revoke.class),
   @JsonSubTypes.Type(Command.AddWatches.class),
   @JsonSubTypes.Type(Command.RemoveWatches.class),
   @JsonSubTypes.Type(Command.RearmWatch.class),
@@ -146,6 +149,16 @@ public sealed interface Command {
 
   /** That a run has no roster, and that no watch with a glob was added after this id was given. */
   record NoRosterYet(String run, long lastWatchId) {}
+
+  /**
+   * Logs a user's act, unless its command is refused.
+   *
+   * @param command null for an act of several steps, which is logged before the first
+   */
+  record Logged(@Nullable Command command, Act act) implements Command {}
+
+  /** Makes the issued credential with this id count no more. */
+  record Revoke(String credential) implements Command {}
 
   /** Deletes a run with its detections. */
   record DeleteRun(String run) implements Command {}

@@ -1,5 +1,6 @@
 package io.cutwatch.ledger;
 
+import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
@@ -148,6 +149,14 @@ public final class LedgerState implements LedgerView {
       }
       change(adding.command(), news);
       catalog.bytesEverAdded += adding.bytes();
+    } else if (command instanceof Command.Logged logged) {
+      if (logged.command() != null) {
+        change(logged.command(), news);
+      }
+      catalog.acts.add(logged.act());
+    } else if (command instanceof Command.Revoke revoke) {
+      catalog.revoked.add(revoke.credential());
+      news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.PutMember put) {
       change(new Command.PutMembers(List.of(put.member())), news);
     } else if (command instanceof Command.PutMembers put) {
@@ -373,6 +382,16 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized List<HostId> hosts() {
     return shown().registry.all();
+  }
+
+  @Override
+  public synchronized Set<String> revoked() {
+    return Set.copyOf(shown().revoked);
+  }
+
+  @Override
+  public synchronized List<Act> acts() {
+    return shown().acts.all();
   }
 
   @Override

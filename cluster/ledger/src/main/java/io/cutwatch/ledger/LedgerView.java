@@ -1,5 +1,6 @@
 package io.cutwatch.ledger;
 
+import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
@@ -48,6 +49,12 @@ public interface LedgerView {
 
   /** The shippers that are registered and not retired, by name. */
   List<HostId> hosts();
+
+  /** The ids of the credentials that have been revoked. */
+  Set<String> revoked();
+
+  /** The latest of each project, oldest first. */
+  List<Act> acts();
 
   /** The project of a registered host, or empty. */
   String projectOfHost(String host);

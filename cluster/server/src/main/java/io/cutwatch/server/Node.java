@@ -33,6 +33,7 @@ import io.cutwatch.node.retention.Retainer;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.Headroom;
+import io.cutwatch.server.http.AccessGuard;
 import io.cutwatch.server.http.ApiRoutes;
 import io.cutwatch.server.http.DetectionStream;
 import io.cutwatch.server.http.HttpServer;
@@ -175,6 +176,7 @@ public final class Node implements AutoCloseable {
             config.listen(),
             config.credential(),
             List.of(
+                new AccessGuard(config.credential(), debugger, ledger.view()),
                 projects,
                 api,
                 new DetectionStream(debugger, memory, this::isInTouch),

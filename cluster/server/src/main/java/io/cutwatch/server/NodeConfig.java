@@ -43,6 +43,9 @@ public record NodeConfig(
   public NodeConfig {
     Credential.requireBeyondLoopback(self, credential);
     Credential.requireBeyondLoopback(listen, credential);
+    if (credential != null) {
+      credential.requireClustersOwn("a node");
+    }
     if (zone != null && !ZONE.matcher(zone).matches()) {
       throw new BadInputException(
           "a zone's name has up to 63 letters, digits, dots, hyphens and underscores");

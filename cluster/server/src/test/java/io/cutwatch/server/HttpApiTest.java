@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.ClusterClient;
-import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunFinish;
@@ -14,6 +13,7 @@ import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Status;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.ledger.Findings;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Patience;
@@ -318,7 +318,10 @@ class HttpApiTest {
       for (Credential other :
           Arrays.asList(null, CredentialGenerator.create(root.resolve("theirs")))) {
         try (var stranger = new ClusterClient(secure.addresses, other, Duration.ZERO)) {
-          assertThatThrownBy(stranger::runs).isInstanceOf(DebuggerException.class);
+          assertThatThrownBy(stranger::runs)
+              .isInstanceOf(BadInputException.class)
+              .hasMessageContaining(
+                  other == null ? "credential is missing" : "credential is wrong");
         }
       }
     }

@@ -12,13 +12,10 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.Role;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.X509Certificate;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -75,30 +72,16 @@ class PortsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a cluster has one credential, which is that of its nodes and users too",
-      withExceptions = AssertionError.class)
   void aShippersCredentialCannotDeleteARun() throws IOException {
-    Credential ofShippers = CredentialGenerator.create(root.resolve("credential"));
-    try (var cluster = new TestCluster(root, 1, ofShippers);
+    Credential own = CredentialGenerator.create(root.resolve("credential"));
+    Credential ofShippers =
+        CredentialGenerator.issue(root.resolve("ship"), own, "hosts", Role.SHIP, "", Instant.MAX);
+    try (var cluster = new TestCluster(root, 1, own);
         var host = new ClusterClient(cluster.addresses, ofShippers, PATIENCE)) {
       cluster.client.startRun("r", RunStart.watching(List.of()));
 
       assertThatThrownBy(() -> host.deleteRun("r")).isInstanceOf(BadInputException.class);
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it is valid at any time, so that a clock that jumps cuts no link",
-      withExceptions = AssertionError.class)
-  void aCredentialExpires() throws IOException, GeneralSecurityException {
-    Path file = root.resolve("credential");
-    CredentialGenerator.create(file);
-    KeyStore keys = KeyStore.getInstance(file.toFile(), Credential.PASSWORD.toCharArray());
-
-    assertThat(((X509Certificate) keys.getCertificate(Credential.ALIAS)).getNotAfter())
-        .isBefore(ZonedDateTime.now(ZoneOffset.UTC).plusYears(100).toInstant());
   }
 
   @Test

@@ -280,6 +280,10 @@ public final class Dispatcher {
     retirement.startOver();
   }
 
+  void refused(String cause) {
+    warnings.warn("Spools wait on disk, since the cluster refuses this shipper: " + cause);
+  }
+
   private void greet() {
     router.links().forEach(link -> link.send(registration.greeting()));
   }

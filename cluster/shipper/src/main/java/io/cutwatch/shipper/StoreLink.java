@@ -56,6 +56,9 @@ final class StoreLink extends DialledLink {
       dispatcher.routeSoon();
     } else if (message instanceof Message.Lag lag) {
       lagMicros = lag.micros();
+    } else if (message instanceof Message.Refusal refusal) {
+      dispatcher.refused(refusal.cause());
+      close();
     } else if (message instanceof Message.Reply reply) {
       dispatcher.views.replied(reply, this);
     } else {

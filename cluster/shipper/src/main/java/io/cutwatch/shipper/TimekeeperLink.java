@@ -64,7 +64,9 @@ final class TimekeeperLink extends DialledLink {
 
   @Override
   public void received(Message message) {
-    if (message instanceof Message.Welcome welcome) {
+    if (message instanceof Message.Refusal) {
+      close(); // The link that ships says why.
+    } else if (message instanceof Message.Welcome welcome) {
       if (watch.isOwnCluster(welcome.cluster())) {
         markAnswered();
       } else {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A store on a real disk and network. Thread-safe. */
 public final class StoreServer implements AutoCloseable {
   private static final int MAX_LINK_THREADS = 4;
+  private static final long REVIEW_MILLIS = 1_000;
   private static final long STATUS_TIMEOUT_SECONDS = 10;
   private static final long FETCH_TIMEOUT_SECONDS = 5;
 
@@ -39,6 +40,7 @@ public final class StoreServer implements AutoCloseable {
   private final List<ThreadWorker> workers = new ArrayList<>();
   private final Store store;
   private final Prefetches prefetches;
+  private final Gate gate = new Gate();
   private final Address address;
 
   private StoreServer(StoreConfig config, GrowthListener growth, HostControl control)
@@ -54,12 +56,15 @@ public final class StoreServer implements AutoCloseable {
       var world = new Store.Environment(Clock.SYSTEM, disk, thread, this::newWorker, thread);
       store = new Store(config.member(), world, StoreLimits.DEFAULT, growth, control);
       prefetches = new Prefetches(store);
-      address = transport.listen(config.listen(), link -> thread.guard(store.accept(link)));
+      address =
+          transport.listen(
+              config.listen(), link -> thread.guard(gate.guard(link, store.accept(link))));
     } catch (IOException | RuntimeException e) {
       closeParts();
       throw e;
     }
     thread.execute(this::tick);
+    thread.execute(this::reviewCredentials);
   }
 
   /** Recovers the directory and listens. Nothing is stored before the first view arrives. */
@@ -79,6 +84,11 @@ public final class StoreServer implements AutoCloseable {
     return name.equals(Store.LOG_WORKER)
         ? new InlineWorker(thread, worker, Clock.SYSTEM::millis)
         : worker;
+  }
+
+  private void reviewCredentials() {
+    gate.review();
+    thread.after(REVIEW_MILLIS, this::reviewCredentials);
   }
 
   private void tick() {
@@ -112,7 +122,16 @@ public final class StoreServer implements AutoCloseable {
 
   /** Call whenever members, runs or awaited hosts change. Does not block. */
   public void viewChanged(ClusterView view) {
-    thread.execute(() -> store.viewChanged(view));
+    thread.execute(
+        () -> {
+          gate.viewChanged(view);
+          store.viewChanged(view);
+        });
+  }
+
+  /** Call before the first view, and whenever these ids change. Does not block. */
+  public void revokedAre(Set<String> credentials) {
+    thread.execute(() -> gate.revokedAre(credentials));
   }
 
   /** As {@link Store#mirror}. Does not block. */

@@ -156,7 +156,7 @@ final class CheckCommand implements Callable<Integer> {
   private int checkOn(List<Address> cluster, String run, Played played)
       throws IOException, InterruptedException {
     Credential secret = credential.load();
-    String project = projectOption.name();
+    String project = projectOption.name(secret);
     String host = UniqueName.startingWith("trace");
     try (Debugger debugger = new ClusterClient(cluster, secret, patience.duration, project)) {
       debugger.startRun(run, RunStart.onlyOn(host, played.roster(), played.watches()));

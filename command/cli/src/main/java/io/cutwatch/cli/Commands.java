@@ -42,6 +42,8 @@ final class Commands implements Runnable {
           "node",
           "ship",
           "credential",
+          "revoke",
+          "acts",
           "viewers",
           "start",
           "finish",
@@ -99,6 +101,8 @@ final class Commands implements Runnable {
       case "node" -> new NodeCommand();
       case "ship" -> new ShipCommand();
       case "credential" -> new CredentialCommand();
+      case "revoke" -> new RevokeCommand();
+      case "acts" -> new ActsCommand();
       case "viewers" -> new ViewersCommand();
       case "start" -> new StartCommand();
       case "finish" -> new FinishCommand();

@@ -65,12 +65,13 @@ class NightlyIT {
     String program = "./soak.sh; until grep -q \"Detection 3\" told; do sleep 0.1; done; exit 7";
 
     Outcome outcome =
-        finish(
+        Running.toEnd(
             Recipe.shell(
                 directory,
                 "cutwatch run --watches watches.yaml --stop-at-first -- sh -c '"
                     + program
-                    + "' 2>told"));
+                    + "' 2>told"),
+            directory);
 
     assertThat(outcome.expect(5).out()).contains("the program exited with status 7");
   }
@@ -80,16 +81,10 @@ class NightlyIT {
     ProcessBuilder job = Recipe.shell(directory, RECIPE.blocks("sh").get(0));
     job.environment().put("CUTWATCH_CLUSTER", cluster);
     job.environment().put("CUTWATCH_SPOOL", directory.resolve("spool").toString());
-    return finish(job);
+    return Running.toEnd(job, directory);
   }
 
   private void writeSoak(String... shards) throws IOException {
     Recipe.writeScript(directory.resolve("soak.sh"), Running.java(Soak.class, shards));
-  }
-
-  private Outcome finish(ProcessBuilder command) throws Exception {
-    try (Running running = new Running(command, directory)) {
-      return running.outcome();
-    }
   }
 }

@@ -25,6 +25,13 @@ final class Running implements AutoCloseable {
     return new Running(Launcher.command(Outcome.words(arguments)), directory);
   }
 
+  static Outcome toEnd(ProcessBuilder command, Path directory)
+      throws IOException, InterruptedException {
+    try (Running running = new Running(command, directory)) {
+      return running.outcome();
+    }
+  }
+
   /** The command that runs a class of these tests. */
   static List<String> java(Class<?> main, String... arguments) {
     List<String> command = new ArrayList<>();

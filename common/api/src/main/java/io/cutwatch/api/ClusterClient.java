@@ -2,6 +2,7 @@ package io.cutwatch.api;
 
 import static io.cutwatch.api.HttpNode.target;
 
+import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.WatchSpec;
@@ -228,6 +229,16 @@ public final class ClusterClient implements Debugger {
   @Override
   public void acceptLoss(Address node, Shortage shown) {
     change("POST", "/api/shortage", shown, "address", node);
+  }
+
+  @Override
+  public void revoke(String credential) {
+    change("DELETE", "/api/credentials", null, "id", credential);
+  }
+
+  @Override
+  public List<Act> acts() {
+    return List.of(get(Act[].class, "/api/acts"));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.Address;
@@ -155,6 +156,12 @@ public interface Debugger extends AutoCloseable {
    * would be lost by now than was shown.
    */
   void acceptLoss(Address node, Shortage shown);
+
+  /** Makes the issued credential with this id count no more, for good. */
+  void revoke(String credential);
+
+  /** Who deleted, removed, abandoned, forgot or revoked what, oldest first. */
+  List<Act> acts();
 
   @Override
   void close();

@@ -194,6 +194,11 @@ public final class HttpNode {
     }
   }
 
+  /** In words, if a missing or wrong credential is why a request failed. */
+  @Nullable String credentialTrouble(IOException failure) {
+    return CredentialTrouble.behind(failure, address, tls != null);
+  }
+
   @Override
   public String toString() {
     return address.toString();

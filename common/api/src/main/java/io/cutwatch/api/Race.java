@@ -1,13 +1,16 @@
 package io.cutwatch.api;
 
+import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionService;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
@@ -38,7 +41,7 @@ final class Race {
   <T> T run(Failover.Attempt<T> attempt, Duration headStart) throws IOException {
     List<HttpNode> order = new ArrayList<>(nodes);
     Collections.rotate(order, -lastWinner);
-    Set<String> failures = new ConcurrentSkipListSet<>();
+    Map<HttpNode, Exception> failures = new ConcurrentHashMap<>();
     CompletionService<Win<T>> outcomes = new ExecutorCompletionService<>(threads);
     List<Future<Win<T>>> tries = new ArrayList<>();
     try {
@@ -60,7 +63,7 @@ final class Race {
           wanted++;
         }
       }
-      throw new IOException(String.join("; ", failures));
+      throw explained(failures);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted", e);
@@ -69,12 +72,35 @@ final class Race {
     }
   }
 
-  private static <T> Win<T> tryOn(HttpNode node, Failover.Attempt<T> attempt, Set<String> failures)
+  /** Throws a refusal instead, if a node has refused the request or all lack its credential. */
+  private static IOException explained(Map<HttpNode, Exception> failures) {
+    Set<String> causes = new TreeSet<>();
+    boolean isOnlyTheCredential = true;
+    for (Map.Entry<HttpNode, Exception> failure : failures.entrySet()) {
+      if (failure.getValue() instanceof BadInputException refusal) {
+        throw refusal;
+      }
+      String trouble =
+          failure.getValue() instanceof IOException e
+              ? failure.getKey().credentialTrouble(e)
+              : null;
+      isOnlyTheCredential &= trouble != null;
+      causes.add(
+          failure.getKey() + ": " + (trouble != null ? trouble : failure.getValue().getMessage()));
+    }
+    if (isOnlyTheCredential) {
+      throw new BadInputException(causes.iterator().next());
+    }
+    return new IOException(String.join("; ", causes));
+  }
+
+  private static <T> Win<T> tryOn(
+      HttpNode node, Failover.Attempt<T> attempt, Map<HttpNode, Exception> failures)
       throws IOException {
     try {
       return new Win<>(node, attempt.on(node));
     } catch (IOException | RuntimeException e) {
-      failures.add(node + ": " + e.getMessage());
+      failures.put(node, e);
       throw e;
     }
   }

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -16,15 +17,13 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
-import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The secret that the nodes, shippers and users of one cluster share: a key and its self-signed
- * certificate, in one PKCS #12 file. Both ends of every link show it and trust nothing else, so
- * host names play no part. Servers must ask for the client's certificate.
+ * A key and its certificates, in one PKCS #12 file. The cluster's own is self-signed. Nodes show
+ * that, and it signs those that are issued to shippers and users. Host names play no part. Servers
+ * must ask for the client's certificate.
  */
 public final class Credential {
   /** PKCS #12 tools insist on a password. What protects the file is its owner-only mode. */
@@ -35,33 +34,34 @@ public final class Credential {
   /** A server must ask for it by name: a context of this protocol enables older ones too. */
   public static final String PROTOCOL = "TLSv1.3";
 
-  private final X509ExtendedTrustManager trustManager;
+  private final X509Certificate ofCluster;
+  private final PrivateKey key;
+  private final Bearer bearer;
+  private final X509ExtendedTrustManager trustManager = new Trust(false);
   private final SSLContext sslContext;
+  private final SSLContext forIssuedClients;
 
-  private Credential(KeyStore keys, Certificate certificate)
-      throws GeneralSecurityException, IOException {
+  private Credential(KeyStore keys) throws GeneralSecurityException {
+    Certificate[] chain = keys.getCertificateChain(ALIAS);
+    ofCluster = (X509Certificate) chain[chain.length - 1];
+    key = (PrivateKey) keys.getKey(ALIAS, PASSWORD.toCharArray());
+    bearer = read(chain[0]);
     KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
     keyManagers.init(keys, PASSWORD.toCharArray());
-
-    KeyStore anchors = KeyStore.getInstance("PKCS12");
-    anchors.load(null, null);
-    anchors.setCertificateEntry(ALIAS, certificate);
-    TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
-    trustManagers.init(anchors);
-    trustManager = new AnyHostName((X509TrustManager) trustManagers.getTrustManagers()[0]);
-
     sslContext = SSLContext.getInstance(PROTOCOL);
     sslContext.init(keyManagers.getKeyManagers(), new TrustManager[] {trustManager}, null);
+    forIssuedClients = SSLContext.getInstance(PROTOCOL);
+    forIssuedClients.init(keyManagers.getKeyManagers(), new TrustManager[] {new Trust(true)}, null);
   }
 
   public static Credential load(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
       KeyStore keys = KeyStore.getInstance("PKCS12");
       keys.load(in, PASSWORD.toCharArray());
-      if (!keys.isKeyEntry(ALIAS)) {
+      if (!keys.entryInstanceOf(ALIAS, KeyStore.PrivateKeyEntry.class)) {
         throw new BadInputException(file + ": not a Cutwatch credential");
       }
-      return new Credential(keys, keys.getCertificate(ALIAS));
+      return new Credential(keys);
     } catch (NoSuchFileException e) {
       throw new BadInputException(file + ": no such credential file");
     } catch (IOException | GeneralSecurityException e) {
@@ -77,26 +77,77 @@ public final class Credential {
     }
   }
 
+  /** It takes only the cluster's own credential from the other end. */
   public SSLContext sslContext() {
     return sslContext;
+  }
+
+  /** For a server that asks {@link #bearerOf} what each client may do. */
+  public SSLContext sslContextForIssuedClients() {
+    return forIssuedClients;
+  }
+
+  public Bearer bearer() {
+    return bearer;
+  }
+
+  /** For the certificate with which a client has completed a handshake. */
+  public Bearer bearerOf(Certificate shown) {
+    try {
+      return read(shown);
+    } catch (CertificateException e) {
+      throw new IllegalStateException("the handshake should have refused it", e);
+    }
+  }
+
+  private Bearer read(Certificate shown) throws CertificateException {
+    return shown.equals(ofCluster) ? Bearer.CLUSTER : Bearer.ofIssued((X509Certificate) shown);
+  }
+
+  /** Refuses one that was issued. */
+  public void requireClustersOwn(String forWhat) {
+    if (bearer.isIssued()) {
+      throw new BadInputException(forWhat + " needs the cluster's own credential, not " + bearer);
+    }
+  }
+
+  /** What signs the credentials that are issued. */
+  public KeyStore.PrivateKeyEntry asIssuer() {
+    requireClustersOwn("issuing");
+    return new KeyStore.PrivateKeyEntry(key, new Certificate[] {ofCluster});
   }
 
   public X509ExtendedTrustManager trustManager() {
     return trustManager;
   }
 
-  /** Checks the chain but not the host name: one certificate serves hosts that it cannot list. */
-  private static final class AnyHostName extends X509ExtendedTrustManager {
-    private final X509TrustManager chains;
+  /** Leaves expiry and revocation to the server, which can then say why it refuses. */
+  private final class Trust extends X509ExtendedTrustManager {
+    private final boolean takesIssuedClients;
 
-    AnyHostName(X509TrustManager chains) {
-      this.chains = chains;
+    Trust(boolean takesIssuedClients) {
+      this.takesIssuedClients = takesIssuedClients;
+    }
+
+    private void check(X509Certificate shown, boolean mayBeIssued) throws CertificateException {
+      if (shown.equals(ofCluster)) {
+        return;
+      }
+      try {
+        shown.verify(ofCluster.getPublicKey());
+      } catch (GeneralSecurityException e) {
+        throw new CertificateException("it is of another cluster", e);
+      }
+      Bearer issued = Bearer.ofIssued(shown);
+      if (!mayBeIssued) {
+        throw new CertificateException(issued + " is not that of a node");
+      }
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type)
         throws CertificateException {
-      chains.checkClientTrusted(chain, type);
+      check(chain[0], takesIssuedClients);
     }
 
     @Override
@@ -114,7 +165,7 @@ public final class Credential {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type)
         throws CertificateException {
-      chains.checkServerTrusted(chain, type);
+      check(chain[0], false);
     }
 
     @Override
@@ -131,7 +182,7 @@ public final class Credential {
 
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-      return chains.getAcceptedIssuers();
+      return new X509Certificate[] {ofCluster};
     }
   }
 }

@@ -19,6 +19,11 @@ public interface Link {
   /** No message arrives after this, and {@link Handler#closed} follows. */
   void close();
 
+  /** Who is at the other end. Ask only once a message has come. */
+  default Bearer bearer() {
+    return Bearer.ANYONE;
+  }
+
   /** Hears from a link, on the one thread that runs its store or shipper. */
   interface Handler {
     /** May throw {@link MalformedException}, which closes the link. */

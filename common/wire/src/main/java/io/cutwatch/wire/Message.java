@@ -121,6 +121,9 @@ public sealed interface Message {
   /** Answers {@link FetchBytes}, leaving out the ranges that could not be read. */
   record Bytes(long id, Page page) implements Message {}
 
+  /** Says why a link's credential will not do. The store then closes the link. */
+  record Refusal(String cause) implements Message {}
+
   /** A request for the ledger. */
   record Request(long id, HostRequest request) implements Message {}
 

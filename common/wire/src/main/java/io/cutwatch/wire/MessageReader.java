@@ -99,6 +99,7 @@ public final class MessageReader {
       case CLOCK_QUESTION -> ClockCodec.question(versioned());
       case CLOCK_ANSWER -> ClockCodec.answer(in);
       case REPORT_CLOCK -> new Message.Request(in.number(), ClockCodec.report(in));
+      case REFUSAL -> new Message.Refusal(in.text());
       case REPLY -> new Message.Reply(in.number(), in.text());
       case SPOOL_USE ->
           new Message.SpoolUse(

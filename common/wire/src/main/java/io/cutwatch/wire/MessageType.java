@@ -31,7 +31,8 @@ enum MessageType {
   CONFIRM_VIEW(28),
   RUNS(29),
   REPORT_LENGTHS(30),
-  ANSWER_ROLL(31);
+  ANSWER_ROLL(31),
+  REFUSAL(43);
 
   private static final MessageType[] ALL = values();
 

@@ -66,6 +66,8 @@ public final class MessageWriter {
       ClockCodec.write(m, type(MessageType.CLOCK_QUESTION).number(VERSION));
     } else if (message instanceof Message.ClockAnswer m) {
       ClockCodec.write(m, type(MessageType.CLOCK_ANSWER));
+    } else if (message instanceof Message.Refusal m) {
+      type(MessageType.REFUSAL).text(m.cause());
     } else if (message instanceof Message.Reply m) {
       type(MessageType.REPLY).number(m.id()).text(m.problem());
     } else {

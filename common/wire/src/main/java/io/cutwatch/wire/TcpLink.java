@@ -6,8 +6,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +31,7 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
   private final List<Message> unsent = new ArrayList<>();
   private @Nullable Channel channel;
   private @Nullable Handler handler;
+  private volatile Supplier<Bearer> bearer = () -> Bearer.ANYONE;
   private volatile boolean closed;
   private boolean sentSinceCheck;
   private volatile boolean heardSinceCheck;
@@ -81,6 +86,22 @@ final class TcpLink extends ChannelInboundHandlerAdapter implements Link {
           channel.alloc().ioBuffer(Integer.BYTES).writeInt(0), channel.voidPromise());
     }
     sentSinceCheck = false;
+  }
+
+  void identifyBy(SSLEngine tls, Credential credential) {
+    bearer =
+        () -> {
+          try {
+            return credential.bearerOf(tls.getSession().getPeerCertificates()[0]);
+          } catch (SSLPeerUnverifiedException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+  }
+
+  @Override
+  public Bearer bearer() {
+    return bearer.get();
   }
 
   boolean isClosed() {

@@ -124,7 +124,10 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     after(LIVENESS_MILLIS, this::checkLiveness);
   }
 
-  /** Returns the address that it listens on. Call it from any thread but the transport's. */
+  /**
+   * Returns the address that it listens on. A handler must hold each link to its {@link
+   * Link#bearer}. Call it from any thread but the transport's.
+   */
   public Address listen(Address address, Function<Link, Link.Handler> accept) {
     Credential.requireBeyondLoopback(address, credential);
     ChannelFuture bound =
@@ -210,7 +213,8 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
                 if (done.isSuccess()) {
                   refused.remove(address);
                 } else if (done.cause().getCause() instanceof CertificateException cause) {
-                  warnOnce(address, "it seems to have another credential (" + cause + ")");
+                  warnOnce(
+                      address, "it seems to have another credential (" + cause.getMessage() + ")");
                 }
               });
     }
@@ -233,7 +237,8 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     channel.config().setAllocator(BUFFERS);
 
     if (credential != null) {
-      SSLEngine engine = credential.sslContext().createSSLEngine();
+      SSLEngine engine = credential.sslContextForIssuedClients().createSSLEngine();
+      link.identifyBy(engine, credential);
       engine.setUseClientMode(client);
       engine.setNeedClientAuth(true);
       engine.setEnabledProtocols(new String[] {Credential.PROTOCOL});

@@ -113,6 +113,7 @@ public final class StoredHistories implements Histories, LedgerListener {
   @Override
   public synchronized void clusterChanged() {
     LedgerView source = ledger.view();
+    store.revokedAre(source.revoked());
     ClusterView view;
     do {
       view = viewOf(source);

@@ -1,5 +1,7 @@
 package io.cutwatch.node.requests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
@@ -27,6 +29,7 @@ import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.Refusals;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.HistoryIds;
@@ -41,6 +44,7 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.verify.FinalOverlaps;
+import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import java.io.IOException;
@@ -86,13 +90,19 @@ public class LocalDebugger implements Debugger {
   private final IncidentCache incidents;
   private final Supplier<UUID> requestIds;
   private final String project;
+  private final @Nullable Act act;
 
   public LocalDebugger(Parts parts, Supplier<UUID> requestIds) {
-    this(parts, requestIds, Projects.NONE, null);
+    this(parts, requestIds, Projects.NONE, null, null);
   }
 
   private LocalDebugger(
-      Parts parts, Supplier<UUID> requestIds, String project, @Nullable LocalDebugger shared) {
+      Parts parts,
+      Supplier<UUID> requestIds,
+      String project,
+      @Nullable Act act,
+      @Nullable LocalDebugger shared) {
+    this.act = act;
     this.project = project;
     this.parts = parts;
     this.requestIds = requestIds;
@@ -109,14 +119,19 @@ public class LocalDebugger implements Debugger {
 
   /** For one change that its client may send again, to this node or another. */
   public LocalDebugger forRequest(UUID id) {
-    return new LocalDebugger(parts, () -> id, project, this);
+    return new LocalDebugger(parts, () -> id, project, act, this);
   }
 
   /**
    * One that starts runs in a project, and lists only its runs and hosts. With none, it lists all.
    */
   public LocalDebugger inProject(String name) {
-    return new LocalDebugger(parts, requestIds, name, this);
+    return new LocalDebugger(parts, requestIds, name, act, this);
+  }
+
+  /** For one change that cannot be undone, which is then logged. */
+  public LocalDebugger logging(Act entry) {
+    return new LocalDebugger(parts, requestIds, project, entry, this);
   }
 
   private boolean lists(String other) {
@@ -430,6 +445,7 @@ public class LocalDebugger implements Debugger {
   @Override
   public void removeMember(Address node) {
     caughtUp();
+    logAhead();
     parts.removeMember().accept(requestIds.get(), node);
   }
 
@@ -442,7 +458,24 @@ public class LocalDebugger implements Debugger {
   @Override
   public void acceptLoss(Address node, Shortage shown) {
     caughtUp();
+    logAhead();
     leaves.acceptLoss(node, shown, this::commitHarmless);
+  }
+
+  @Override
+  public void revoke(String credential) {
+    if (!credential.matches("[0-9a-f]{16}")) {
+      throw new BadInputException(
+          "a credential's id is 16 of 0-9 and a-f, unlike " + Names.excerpt(credential));
+    }
+    commit(new Command.Revoke(credential));
+  }
+
+  @Override
+  public List<Act> acts() {
+    return caughtUp().acts().stream()
+        .filter(each -> lists(Projects.noneIfNull(each.project())))
+        .toList();
   }
 
   @Override
@@ -465,14 +498,27 @@ public class LocalDebugger implements Debugger {
     UUID request = requestIds.get();
     Optional<String> outcome = caughtUp().outcome(request);
     if (outcome.isEmpty()) {
-      commit(request, command.get());
+      commit(request, logged(command.get()));
     } else if (!outcome.get().isEmpty()) {
       throw new BadInputException(outcome.get());
     }
   }
 
   public void commit(Command command) {
-    commit(requestIds.get(), command);
+    commit(requestIds.get(), logged(command));
+  }
+
+  private Command logged(Command command) {
+    return act == null ? command : new Command.Logged(command, act);
+  }
+
+  /** For a change of several steps. Its repeats are logged as one. */
+  private void logAhead() {
+    if (act != null) {
+      commit(
+          UUID.nameUUIDFromBytes(("act " + requestIds.get()).getBytes(UTF_8)),
+          new Command.Logged(null, act));
+    }
   }
 
   /** For one of a request's several commands, all of which may be repeated. */

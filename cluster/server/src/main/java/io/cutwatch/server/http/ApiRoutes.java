@@ -18,7 +18,9 @@ import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Settled;
 import io.cutwatch.api.Shortage;
 import io.cutwatch.ledger.RecordedDetection;
+import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.incidents.IncidentCache;
 import io.cutwatch.node.peers.Question;
@@ -30,6 +32,7 @@ import io.cutwatch.report.ShivizExport;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.watch.Names;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -39,6 +42,7 @@ import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -68,7 +72,7 @@ public final class ApiRoutes implements Routes {
   }
 
   private interface Change {
-    void make(Debugger debugger, Context request) throws IOException;
+    void make(LocalDebugger debugger, Context request) throws IOException;
   }
 
   public ApiRoutes(LocalDebugger debugger, RequestMemory memory, BooleanSupplier serving) {
@@ -91,6 +95,7 @@ public final class ApiRoutes implements Routes {
     routes.get("/api/status", request -> answer(request, inProject(request).status()));
     routes.get("/api/ready", query(r -> Map.of("version", debugger.caughtUp().version())));
     routes.get("/api/runs", query(this::runs));
+    routes.get("/api/acts", query(r -> inProject(r).acts()));
     routes.get("/api/watches", query(r -> debugger.watches(run(r))));
     routes.get(
         "/api/report",
@@ -141,22 +146,70 @@ public final class ApiRoutes implements Routes {
 
   private void addChanges(RoutesConfig routes) {
     routes.post("/api/runs", change((d, r) -> d.startRun(run(r), body(r, RunStart.class))));
-    routes.delete("/api/runs", change((d, r) -> d.deleteRun(run(r))));
+    routes.delete("/api/runs", change((d, r) -> logged(d, r, "deleted it").deleteRun(run(r))));
     routes.post("/api/finish", change((d, r) -> d.finishRun(run(r), body(r, RunFinish.class))));
-    routes.post("/api/abandon", change((d, r) -> d.abandon(run(r), body(r, Abandon.class))));
+    routes.post("/api/abandon", change(ApiRoutes::abandon));
     routes.post(
         "/api/watches",
         change((d, r) -> d.addWatches(run(r), List.of(body(r, WatchSpec[].class)))));
-    routes.delete("/api/watches", change((d, r) -> d.removeWatch(run(r), text(r, "watch"))));
+    routes.delete(
+        "/api/watches",
+        change(
+            (d, r) ->
+                logged(d, r, "removed watch " + text(r, "watch"))
+                    .removeWatch(run(r), text(r, "watch"))));
     routes.post(
         "/api/rearm",
         change(
             (d, r) ->
                 d.rearmWatch(run(r), text(r, "watch"), Routes.optionalNumber(r, "since_micros"))));
-    routes.delete("/api/hosts", change((d, r) -> d.forgetHost(text(r, "host"))));
-    routes.delete("/api/members", change((d, r) -> d.removeMember(address(r))));
+    routes.delete("/api/hosts", change(ApiRoutes::forget));
+    routes.delete(
+        "/api/members",
+        change(
+            (d, r) ->
+                logged(d, r, Projects.NONE, "told node " + address(r) + " to leave")
+                    .removeMember(address(r))));
     routes.post(
-        "/api/shortage", change((d, r) -> d.acceptLoss(address(r), body(r, Shortage.class))));
+        "/api/shortage",
+        change(
+            (d, r) ->
+                logged(d, r, Projects.NONE, "agreed to lose what only " + address(r) + " has")
+                    .acceptLoss(address(r), body(r, Shortage.class))));
+    routes.delete(
+        "/api/credentials",
+        change(
+            (d, r) ->
+                logged(d, r, Projects.NONE, "revoked " + text(r, "id")).revoke(text(r, "id"))));
+  }
+
+  private static void abandon(LocalDebugger debugger, Context request) throws IOException {
+    Abandon what = body(request, Abandon.class);
+    String kind = String.valueOf(what.kind()).toLowerCase(Locale.ROOT);
+    logged(debugger, request, "abandoned " + kind + " " + what.name()).abandon(run(request), what);
+  }
+
+  private static void forget(LocalDebugger debugger, Context request) {
+    String host = Projects.hostName(ProjectGuard.project(request), text(request, "host"));
+    logged(debugger, request, debugger.caughtUp().projectOfHost(host), "forgot host " + host)
+        .forgetHost(host);
+  }
+
+  /** For an act on the request's run. */
+  private static Debugger logged(LocalDebugger debugger, Context request, String what) {
+    String project = Projects.noneIfNull(debugger.caughtUp().projectOfRun(run(request)));
+    return logged(debugger, request, project, "run " + run(request) + ": " + what);
+  }
+
+  private static Debugger logged(
+      LocalDebugger debugger, Context request, String project, String what) {
+    return debugger.logging(
+        new Act(
+            Clock.SYSTEM.wallMicros(),
+            AccessGuard.bearer(request).toString(),
+            request.ip(),
+            Projects.nullIfNone(project),
+            what));
   }
 
   private LocalDebugger inProject(Context request) {
@@ -267,10 +320,16 @@ public final class ApiRoutes implements Routes {
           change.make(
               key == null
                   ? inProject(request)
-                  : inProject(request).forRequest(UUID.nameUUIDFromBytes(key.getBytes(UTF_8))),
+                  : inProject(request).forRequest(requestId(key, request)),
               request);
           request.status(HttpStatus.NO_CONTENT);
         });
+  }
+
+  /** Two teams may well choose the same key. */
+  private static UUID requestId(String key, Context request) {
+    String project = ProjectGuard.project(request);
+    return UUID.nameUUIDFromBytes((project.isEmpty() ? key : project + '\n' + key).getBytes(UTF_8));
   }
 
   private Handler granted(ToLongFunction<Context> heapBytes, Handler handler) {

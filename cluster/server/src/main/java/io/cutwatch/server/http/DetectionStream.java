@@ -48,7 +48,7 @@ public final class DetectionStream implements Routes {
       throw new UnavailableException("it serves " + MAX_STREAMS + " streams already");
     }
     try {
-      stream(run, after, new DetectionWriter(request));
+      stream(run, after, request);
     } catch (IOException | BadInputException | UnavailableException ended) {
       // The client has gone, the run is deleted, or the node is stopping. A client that comes back
       // is told why.
@@ -57,10 +57,11 @@ public final class DetectionStream implements Routes {
     }
   }
 
-  private void stream(String run, long after, DetectionWriter out) throws IOException {
+  private void stream(String run, long after, Context request) throws IOException {
+    var out = new DetectionWriter(request);
     out.beginStream();
     long sent = after;
-    while (true) {
+    while (AccessGuard.isStillValid(request)) {
       if (debugger.awaitDetections(run, sent, HEARTBEAT)) {
         sent = sendPage(run, sent, out);
       } else if (inTouch.getAsBoolean()) {

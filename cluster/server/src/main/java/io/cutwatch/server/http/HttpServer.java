@@ -37,13 +37,16 @@ public final class HttpServer implements AutoCloseable {
 
   private final Javalin javalin;
 
-  /** With a credential, it speaks only TLS, and only to holders of the same. */
+  /**
+   * With a credential, it speaks only TLS, and the first of the routes must be an {@link
+   * AccessGuard}.
+   */
   public static HttpServer forMembers(
       Address self, Address listen, @Nullable Credential credential, List<Routes> routes) {
     SslContextFactory.Server tls = null;
     if (credential != null) {
       tls = new SslContextFactory.Server();
-      tls.setSslContext(credential.sslContext());
+      tls.setSslContext(credential.sslContextForIssuedClients());
       tls.setNeedClientAuth(true);
     }
     var guard = new SameSiteGuard(List.of(self, listen), credential != null);

@@ -4,6 +4,7 @@ import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.server.raft.Forcing;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.HttpStatus;
+import java.lang.System.Logger.Level;
 
 /** This node's own ledger, served with no majority too. {@code LedgerClient} is the other end. */
 public record LedgerRoutes(Forcing forcing) implements Routes {
@@ -16,6 +17,13 @@ public record LedgerRoutes(Forcing forcing) implements Routes {
           forcing.force(
               new LedgerOutlook.Log(
                   Routes.number(request, "term"), Routes.number(request, "index")));
+          // With no majority, the ledger cannot log it.
+          System.getLogger(LedgerRoutes.class.getName())
+              .log(
+                  Level.WARNING,
+                  "The ledger was forced by {0}, from {1}",
+                  AccessGuard.bearer(request),
+                  request.ip());
           request.status(HttpStatus.NO_CONTENT);
         });
   }

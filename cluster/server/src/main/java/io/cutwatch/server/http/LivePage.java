@@ -1,6 +1,7 @@
 package io.cutwatch.server.http;
 
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Role;
 import io.javalin.config.RoutesConfig;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +18,7 @@ public final class LivePage implements Routes {
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types 'none'";
 
-  private static final List<String> FILES =
+  static final List<String> FILES =
       List.of(
           "page.css",
           "diagram.css",
@@ -52,7 +53,14 @@ public final class LivePage implements Routes {
 
   @Override
   public void addTo(RoutesConfig routes) {
-    routes.get("/api/access", request -> Routes.answer(request, access));
+    routes.get(
+        "/api/access",
+        request ->
+            Routes.answer(
+                request,
+                new Access(
+                    access.node,
+                    access.readOnly || !AccessGuard.bearer(request).role().includes(Role.RUN))));
     serve(routes, "/", "index.html");
     FILES.forEach(file -> serve(routes, "/page/" + file, file));
   }

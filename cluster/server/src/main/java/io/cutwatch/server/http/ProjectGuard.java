@@ -20,7 +20,8 @@ public final class ProjectGuard implements Routes {
   }
 
   static String project(Context request) {
-    return Projects.check(Projects.noneIfNull(Routes.optionalText(request, "project")));
+    String asked = Projects.noneIfNull(Routes.optionalText(request, "project"));
+    return asked.isEmpty() ? AccessGuard.bearer(request).project() : Projects.check(asked);
   }
 
   @Override

@@ -46,7 +46,7 @@ public final class ClusterOptions {
   }
 
   public String project() {
-    return project.name();
+    return project.name(credential.load());
   }
 
   /** Whether something of this project is the command's own. With no project, others' are not. */

@@ -12,10 +12,16 @@ public final class CredentialOption {
       paramLabel = "FILE",
       defaultValue = "${env:CUTWATCH_CREDENTIAL}",
       description =
-          "The cluster's credential, needed beyond loopback. Default: CUTWATCH_CREDENTIAL.")
+          "A credential of the cluster, needed beyond loopback. Default: CUTWATCH_CREDENTIAL.")
   @Nullable Path file;
 
+  private @Nullable Credential loaded;
+
+  /** Reads the file only once, since it may be a pipe. */
   public @Nullable Credential load() {
-    return file == null ? null : Credential.load(file);
+    if (loaded == null && file != null) {
+      loaded = Credential.load(file);
+    }
+    return loaded;
   }
 }

@@ -34,6 +34,9 @@ public final class Agent implements AutoCloseable {
   private static ServerSocket listen(Address address, @Nullable Credential credential)
       throws IOException {
     Credential.requireBeyondLoopback(address, credential);
+    if (credential != null) {
+      credential.requireClustersOwn("an agent");
+    }
     ServerSocket listener =
         credential == null
             ? new ServerSocket()
