@@ -54,7 +54,9 @@ class RemoveIT {
         Outcome.of("cluster", "remove", leaver, "--accept-loss", "--cluster", cluster).expect(0);
     assertThat(accepted.out()).isEqualTo(shown.out());
     assertThat(gaps(cluster)).singleElement().asString().contains(leaver + " was removed");
-    assertThat(Outcome.of("status", "--json", "--cluster", cluster).json().get("nodes")).hasSize(1);
+    // Any node gives a status, and the one that left may not have heard so yet.
+    String stayer = nodes.get(1).get("address").asText();
+    assertThat(Outcome.of("status", "--json", "--cluster", stayer).json().get("nodes")).hasSize(1);
   }
 
   private static JsonNode gaps(String cluster) throws IOException {
