@@ -64,7 +64,7 @@ class AccessTest {
       Map.of(
           "GET /api/ready",
           "ship view run administer all-view all-administer",
-          "GET / /metrics /page/main.js /api/access /api/status /api/runs /api/acts /api/watches /api/report /api/detections /api/headlines /api/incidents /api/search /api/explain /api/stream /api/settled /api/timings /api/processes /api/seen-roster /api/histories /api/history /api/preludes /api/rechecks",
+          "GET / /metrics /page/main.js /api/access /api/status /api/runs /api/acts /api/watches /api/report /api/detections /api/headlines /api/incidents /api/search /api/explain /api/stream /api/settled /api/timings /api/processes /api/seen-roster /api/histories /api/history /api/preludes /api/rechecks /api/export",
           "view run administer all-view all-administer",
           "POST /api/runs /api/finish /api/watches /api/rearm",
           "run administer all-administer",

@@ -47,7 +47,7 @@ public final class AccessGuard implements Routes {
     allow(Role.VIEW, "GET /api/", "access", "status", "runs", "acts", "watches", "report");
     allow(Role.VIEW, "GET /api/", "detections", "headlines", "incidents", "search", "explain");
     allow(Role.VIEW, "GET /api/", "stream", "settled", "timings", "processes", "seen-roster");
-    allow(Role.VIEW, "GET /api/", "histories", "history", "preludes", "rechecks");
+    allow(Role.VIEW, "GET /api/", "histories", "history", "preludes", "rechecks", "export");
     allow(Role.RUN, "POST /api/", "runs", "finish", "watches", "rearm");
     allow(Role.ADMINISTER, "POST /api/", "abandon");
     allow(Role.ADMINISTER, "DELETE /api/", "runs", "watches", "hosts");
