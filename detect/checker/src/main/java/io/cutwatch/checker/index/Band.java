@@ -22,7 +22,10 @@ final class Band {
   int[] flags = {};
   long[] changes = {};
 
-  /** A timeline's place in its band. */
+  /** What this pass has for the index's scratch. Tasks that took its lock would queue for it. */
+final List<Runnable> scratchWrites = new ArrayList<>(0);
+
+/** A timeline's place in its band. */
   static int slotOf(int timeline) {
     return timeline & (TIMELINES - 1);
   }

@@ -46,13 +46,13 @@ final class Blocks {
     return new Lists(run.scratch(), Arena.INDEX, START_WORDS);
   }
 
-  void start(long offset, HistoryDecoder state) {
+  void start(Block.Start state) {
     Scratch scratch = run.scratch();
     synchronized (scratch) {
       starts = starts == NULL ? lists().create() : starts;
       long entry = lists().append(starts, state.time());
       scratch.set(entry + POSITION, state.position());
-      scratch.set(entry + OFFSET, offset);
+      scratch.set(entry + OFFSET, state.offset());
       scratch.set(entry + WALL, state.wall());
     }
   }

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -116,8 +117,10 @@ final class ChunkRing {
     }
   }
 
-  /** Returns the new chunk's number. */
-  private synchronized long addChunk() {
+  private synchronized long @Nullable [] takeSpare() { return spares.poll(); }
+
+/** Returns the new chunk's number. */
+  private synchronized long addChunk(long[] words) {
     long[][] all = chunks;
     if (end - oldest == all.length) {
       long[][] doubled = new long[2 * all.length][];
@@ -126,7 +129,7 @@ final class ChunkRing {
       }
       all = doubled;
     }
-    all[(int) end & (all.length - 1)] = spares.isEmpty() ? new long[CHUNK_WORDS] : spares.remove();
+    all[(int) end & (all.length - 1)] = words;
     chunks = all;
     return end++;
   }
@@ -147,8 +150,10 @@ final class ChunkRing {
     /** Copies some words into one chunk, and returns their place. */
     long put(long[] from, int start, int length, int shape) {
       if (next + length > words.length) {
-        number = addChunk();
-        words = chunk(number << (SHAPE_BITS + CHUNK_BITS));
+        // With no lock held, since making one may wait for the collector or the kernel.
+long[] spare = takeSpare();
+words = spare == null ? new long[CHUNK_WORDS] : spare;
+number = addChunk(words);
         next = 0;
       }
       long address = number << CHUNK_BITS | next;

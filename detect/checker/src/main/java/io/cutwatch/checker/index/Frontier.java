@@ -50,8 +50,10 @@ public final class Frontier {
    * Takes in receives: for each a {@link PackedPoint} word of its receiver, then one of its sender.
    * Call {@link #readThrough} first for all that was read with them, so that few seem to dangle.
    * Threads may call this at once, for different senders.
-   */
-  void heard(long[] pairs, int words) {
+ *
+ * @param newlyBehind gets the senders that the caller must pass to {@link #addBehind}
+ */
+void heard(long[] pairs, int words, IntArrayList newlyBehind) {
     for (int i = 0; i < words; i += 2) {
       int sender = PackedPoint.timeline(pairs[i + 1]);
       long sentAt = PackedPoint.time(pairs[i + 1]);
@@ -62,18 +64,13 @@ public final class Frontier {
       if (sentAt > known[sender]
           && (firstDangling[sender] == NOT_BEHIND
               || PackedPoint.time(pairs[i]) < firstDangling[sender])) {
-        dangle(sender, PackedPoint.time(pairs[i]));
+        if (firstDangling[sender] == NOT_BEHIND) { newlyBehind.addInt(sender); }
+firstDangling[sender] = PackedPoint.time(pairs[i]);
       }
     }
   }
 
-  private synchronized void dangle(int sender, long at) {
-    if (firstDangling[sender] == NOT_BEHIND) {
-      behind.addInt(sender);
-      firstDangling[sender] = at;
-    }
-    firstDangling[sender] = Math.min(firstDangling[sender], at);
-  }
+  synchronized void addBehind(IntArrayList senders) { behind.addAll(senders); }
 
   /** Forgets those that have caught up, and returns the least {@link #wholeThrough} of the rest. */
   long review() {
@@ -153,7 +150,8 @@ public final class Frontier {
     lastHearer[timeline] = in.nextLong();
     long dangling = in.nextLong();
     if (dangling != NOT_BEHIND) {
-      dangle(timeline, dangling);
+      behind.addInt(timeline);
+firstDangling[timeline] = dangling;
     }
   }
 }

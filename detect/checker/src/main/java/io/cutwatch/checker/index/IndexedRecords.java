@@ -67,21 +67,21 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
   /** A note stays with its event, and so do the entries of a vector clock. */
   void startBlockIfWhole(long offset, HistoryDecoder record) {
     if (!awaitsEvent()) {
-      startBlock(offset, record);
-      summaries.addIfDue(offset, known(), run.recordsRead());
+      Block.Start start = startBlock(offset, record);
+long[] summary = summaries.takeIfDue(offset, start.time(), run.recordsRead());
+run.tables().bandOf(number()).scratchWrites.add(() -> { blocks.start(start); summaries.add(start.time(), summary); });
     }
   }
 
-  private void startBlock(long offset, HistoryDecoder record) {
-    blocks.start(offset, record);
-    markBlock(offset);
-  }
+  private Block.Start startBlock(long offset, HistoryDecoder record) {
+markBlock(offset);
+return new Block.Start(offset, record.time(), record.position(), record.wall()); }
 
   /** Takes the OPEN record, which ends at this offset. */
   void startRecords(HistoryDecoder open, long endOffset) {
     openedWall = open.wall();
     markOpened(open.direct());
-    startBlock(endOffset, open);
+    blocks.start(startBlock(endOffset, open));
   }
 
   public long history() {

@@ -196,13 +196,13 @@ final class Intake {
     }
 
     Runnable logChanges = () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs());
-    run.slabs().finish(writers, records - recordsBefore, logChanges, tasks);
+    run.slabs().finish(writers, records - recordsBefore, List.of(logChanges, run.tables()::writeToScratch), tasks);
     run.changed();
   }
 
   void updateWatermark(long nowNanos) {
     watermark.update(
-        backlog.farBehind.stream().mapToObj(run::numbered).toList(), hasBacklog(), nowNanos);
+        backlog, hasBacklog(), nowNanos);
   }
 
   boolean hasBacklog() {

@@ -31,7 +31,15 @@ final class ReadTables {
     }
   }
 
-  Band bandOf(int timeline) {
+  /** Call after the decode tasks, and before anything reads blocks or summaries. */
+void writeToScratch() {
+for (Band band : bands) {
+if (band != null && !band.scratchWrites.isEmpty()) {
+band.scratchWrites.forEach(Runnable::run);
+band.scratchWrites.clear();
+} } }
+
+Band bandOf(int timeline) {
     return bands[timeline >> Band.SLOT_BITS];
   }
 }

@@ -121,7 +121,7 @@ final class Rereading {
     // All of its memory was set aside, so it may as well be used.
     slabs.ring.growFully();
     slabs.finish(
-        writers, chosen.stream().mapToLong(task -> task.recordsRead).sum(), () -> {}, runner);
+        writers, chosen.stream().mapToLong(task -> task.recordsRead).sum(), List.of(), runner);
     long bytes = chosen.stream().mapToLong(task -> task.bytesRead).sum();
     run.countReread(bytes);
     return bytes;

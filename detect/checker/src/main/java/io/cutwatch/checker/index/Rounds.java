@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import java.util.BitSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -47,15 +48,12 @@ final class Rounds {
   }
 
   /** As {@link Watermark#update}. */
-  void update(List<Timeline> backlog, boolean moreAtHand, long nowNanos) {
+  void update(BitSet backlog, boolean moreAtHand, long nowNanos) {
     Frontier frontier = run.frontier();
     long orderedBefore = orderedThrough;
     orderedThrough = moreAtHand ? Long.MAX_VALUE - 1 : Long.MAX_VALUE;
-    for (Timeline timeline : backlog) {
-      if (timeline.known() < orderedThrough && awaited.test(timeline.number())) {
-        orderedThrough = timeline.known();
-      }
-    }
+    for (int next = backlog.nextSetBit(0); next >= 0; next = backlog.nextSetBit(next + 1)) {
+if (frontier.known(next) < orderedThrough && awaited.test(next)) { orderedThrough = frontier.known(next); } }
     IntArrayList behind = frontier.behind();
     for (int i = 0; i < behind.size(); i++) {
       long whole = frontier.wholeThrough(behind.getInt(i));
@@ -82,7 +80,7 @@ final class Rounds {
     return run.frontier().known(timeline) < PackedPoint.time(point) && awaited.test(timeline);
   }
 
-  private void begin(List<Timeline> backlog, long nowNanos) {
+  private void begin(BitSet backlog, long nowNanos) {
     Frontier frontier = run.frontier();
     startNanos = nowNanos;
     long[] known = frontier.allKnown();
@@ -92,7 +90,7 @@ final class Rounds {
     readAtStart = spare;
     System.arraycopy(known, 0, spare, 0, run.all().size());
     // A backlog gets ready only in Lamport order, and holds back only those that refer to it.
-    backlog.forEach(timeline -> spare[timeline.number()] = readyThrough[timeline.number()]);
+    backlog.stream().forEach(timeline -> spare[timeline] = readyThrough[timeline]);
     frontier.behind().forEachInt(t -> wanted.addLong(PackedPoint.of(t, frontier.lastHeard(t))));
   }
 

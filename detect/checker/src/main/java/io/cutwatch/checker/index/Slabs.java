@@ -61,14 +61,14 @@ final class Slabs {
    *
    * @param meanwhile any other work that may run beside that
    */
-  void finish(List<SlabWriter> used, long newRecords, Runnable meanwhile, TaskRunner tasks) {
+  void finish(List<SlabWriter> used, long newRecords, List<Runnable> meanwhile, TaskRunner tasks) {
     used.forEach(SlabWriter::publishProgress);
     bySender.makeRoom(run.all().size());
     records += newRecords;
     long sample = used.get((int) (records % used.size())).bySender.sample(records);
     transposeTasks.forEach(task -> task.assign(writers, used.size(), run.all().size()));
     List<Runnable> all = new ArrayList<>(transposeTasks.subList(0, used.size()));
-    all.add(1, meanwhile);
+    all.addAll(1, meanwhile);
     all.add(1, () -> landmarks.update(newRecords, sample, run.liveCount(), run.all().size()));
     tasks.runAll(all);
     makeRoom();

@@ -61,31 +61,34 @@ public final class Summaries {
   }
 
   /** Call where a block starts, with how many records of all histories have been read. */
-  void addIfDue(long offset, long time, long runRecords) {
+  long @Nullable [] takeIfDue(long offset, long time, long runRecords) {
     long bytes = offset - newestOffset;
     boolean isHub = bytes * RUN_RECORDS_PER_HUB_BYTE > runRecords - newestRunRecords;
     long bytesPerEntry =
         isHub && declared.peerCount() >= MIN_HUB_PEERS
             ? HUB_BYTES_PER_ENTRY
             : HISTORY_BYTES_PER_ENTRY;
-    synchronized (scratch) {
-      savePeers();
-      int count = declared.peerCount();
-      if (bytes >= bytesPerEntry * count && time > vectorAfter) {
-        Lists entries = lists(ENTRY_WORDS);
-        words = list == NULL ? entries.create() : words;
-        list = list == NULL ? entries.create() : list;
-        long entry = entries.append(list, time);
-        scratch.set(entry + AFTER, vectorAfter);
-        scratch.set(entry + FIRST_WORD, wordLists().size(words));
-        scratch.set(entry + WORD_COUNT, count);
-        wordLists().appendAll(words, declared.copyPeers(), count);
-        newestTime = time;
-        newestOffset = offset;
-        newestRunRecords = runRecords;
-      }
-    }
-  }
+    if (bytes < bytesPerEntry * declared.peerCount() || time <= vectorAfter) { return null; }
+newestOffset = offset;
+newestRunRecords = runRecords;
+return declared.copyPeers();
+}
+
+/** Saves any new peers, and the summary that was taken at this time, if one was. */
+void add(long time, long @Nullable [] summary) {
+synchronized (scratch) {
+savePeers();
+if (summary != null) {
+Lists entries = lists(ENTRY_WORDS);
+words = list == NULL ? entries.create() : words;
+list = list == NULL ? entries.create() : list;
+long entry = entries.append(list, time);
+scratch.set(entry + AFTER, vectorAfter);
+scratch.set(entry + FIRST_WORD, wordLists().size(words));
+scratch.set(entry + WORD_COUNT, summary.length);
+wordLists().appendAll(words, summary, summary.length);
+newestTime = time;
+} } }
 
   boolean hasWholeVector() {
     return vectorAfter == 0;

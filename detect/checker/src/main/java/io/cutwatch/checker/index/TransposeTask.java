@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import org.agrona.collections.IntArrayList;
 import static io.cutwatch.checker.index.PackedReceive.AGE_BITS;
 import static io.cutwatch.checker.index.PackedReceive.MAX_ROW;
 import static io.cutwatch.checker.index.ReceivesBySender.SENDERS_PER_BIN;
@@ -27,7 +28,8 @@ final class TransposeTask implements Runnable {
 
   private final Directory.Entry previous = new Directory.Entry();
 
-  private long[] sorted = {};
+  private final IntArrayList newlyBehind = new IntArrayList();
+private long[] sorted = {};
   private long[] byAge = {};
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
@@ -54,15 +56,15 @@ final class TransposeTask implements Runnable {
       for (int i = 0; i < tasks; i++) {
         ReceivesBySender receives = writers.get(i).bySender;
         if (receives.size(bin) > 0) {
-          frontier.heard(receives.words(bin), receives.size(bin));
+          frontier.heard(receives.words(bin), receives.size(bin), newlyBehind);
           senders |= count(receives.words(bin), receives.size(bin));
         }
       }
       if (senders != 0) {
         sort(bin, senders);
-        addRows(bin, senders);
-      }
-    }
+        addRows(bin, senders); } }
+frontier.addBehind(newlyBehind);
+newlyBehind.clear();
   }
 
   /** Returns a bit for each sender that it met. */

@@ -47,7 +47,7 @@ public final class Watermark {
   private long lateMovedNanos;
   private long lateSinceNanos;
 
-  /** The last time at which most histories were in the backlog, which is then the checker's own. */
+  /** The last time at which the backlog was the checker's own. */
   private long swampedNanos;
 
   private boolean overdue;
@@ -62,21 +62,19 @@ public final class Watermark {
   /**
    * Looks again, after reading.
    *
-   * @param backlog the histories that are being read from the store
    * @param moreAtHand whether any confirmed bytes are unread
    */
-  void update(List<Timeline> backlog, boolean moreAtHand, long nowNanos) {
-    boolean swamped = 2 * backlog.size() > run.all().size();
+  void update(Backlog backlog, boolean moreAtHand, long nowNanos) {
+    boolean swamped = backlog.isSwamped();
     swampedNanos = swamped ? nowNanos : swampedNanos;
     long roundNanos = Math.max(0, Math.min(MOST_PATIENCE_NANOS, whole.ageNanos(nowNanos)));
-    whole.update(backlog, moreAtHand, nowNanos);
+    whole.update(backlog.farBehind, moreAtHand, nowNanos);
     if (whole.ageNanos(nowNanos) == 0) {
       usualRoundNanos += (roundNanos - usualRoundNanos) / 32;
     }
     patienceNanos = Math.min(MOST_PATIENCE_NANOS, LEAST_PATIENCE_NANOS + 2 * usualRoundNanos);
     if (!late.isEmpty()) {
-      reviewLate(nowNanos);
-      punctual.update(backlog, moreAtHand, nowNanos);
+      reviewLate(nowNanos); punctual.update(backlog.farBehind, moreAtHand, nowNanos);
     }
     boolean noneWasLate = late.isEmpty();
     punctual = noneWasLate ? whole : punctual;
@@ -85,10 +83,10 @@ public final class Watermark {
       lateSinceNanos = nowNanos;
     }
     if (punctual.ageNanos(nowNanos) >= (noneWasLate ? patienceNanos : OVERDUE_NANOS)) {
-      markLate(backlog, nowNanos);
+      markLate(backlog.farBehind, nowNanos);
       if (noneWasLate && !late.isEmpty()) {
         punctual = whole.waitingFor(timeline -> !late.get(timeline) && mayCome(timeline));
-        punctual.update(backlog, moreAtHand, nowNanos);
+        punctual.update(backlog.farBehind, moreAtHand, nowNanos);
       }
     }
     if (!moreAtHand) {
@@ -100,7 +98,7 @@ public final class Watermark {
     stalled =
         !late.isEmpty()
             && nowNanos - lateMovedNanos >= pauseNanos
-            && backlog.stream().noneMatch(this::isLate);
+            && !backlog.farBehind.intersects(late);
   }
 
   /** Whether more of the history may yet be read. */
@@ -111,11 +109,8 @@ public final class Watermark {
   }
 
   /** One whose bytes are here is late only if it is among a few that bring a backlog. */
-  private void markLate(List<Timeline> backlog, long nowNanos) {
-    var returning = new BitSet();
-    if (nowNanos - swampedNanos >= patienceNanos) {
-      backlog.forEach(timeline -> returning.set(timeline.number()));
-    }
+  private void markLate(BitSet backlog, long nowNanos) {
+    BitSet returning = nowNanos - swampedNanos >= patienceNanos ? backlog : new BitSet();
     if (heardAtReview.length < run.all().size()) {
       heardAtReview = Arrays.copyOf(heardAtReview, run.all().size());
     }
