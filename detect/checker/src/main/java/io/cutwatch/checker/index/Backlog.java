@@ -21,9 +21,9 @@ final class Backlog {
   private static final int MAX_READ_AHEAD_BYTES = 64 << 10;
 
   /** In a large run, more would make the heap grow just when the checker has no time for that. */
-private static final int AMPLE_READ_AHEAD_BYTES = 8 << 10;
+  private static final int AMPLE_READ_AHEAD_BYTES = 8 << 10;
 
-/** What each history of the run adds to the room for bytes that are read ahead. */
+  /** What each history of the run adds to the room for bytes that are read ahead. */
   private static final int READ_AHEAD_BYTES_PER_HISTORY = 512;
 
   /** A history whose next record is so many spans away is not about to be read. */
@@ -142,7 +142,7 @@ private static final int AMPLE_READ_AHEAD_BYTES = 8 << 10;
   /** The size of a new {@link ReadAhead}, if all may have so much memory. */
   int readAheadSize(long memoryBytes) {
     long fair = memoryBytes / Math.max(1, farBehind.cardinality());
-fair = Math.min(fair, Math.max(AMPLE_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES / run.stride()));
+    fair = Math.min(fair, Math.max(AMPLE_READ_AHEAD_BYTES, MAX_READ_AHEAD_BYTES / run.stride()));
     return (int) Math.max(SHORT_READ_BYTES, fair);
   }
 

@@ -1,5 +1,8 @@
 package io.cutwatch.checker.index;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The {@link Declarations} of some neighbouring timelines, in arrays that they share. Only one task
  * of a pass writes a band, so the arrays can grow with no lock.
@@ -23,9 +26,9 @@ final class Band {
   long[] changes = {};
 
   /** What this pass has for the index's scratch. Tasks that took its lock would queue for it. */
-final List<Runnable> scratchWrites = new ArrayList<>(0);
+  final List<Runnable> scratchWrites = new ArrayList<>(0);
 
-/** A timeline's place in its band. */
+  /** A timeline's place in its band. */
   static int slotOf(int timeline) {
     return timeline & (TIMELINES - 1);
   }

@@ -7,7 +7,6 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
-import io.cutwatch.history.HistoryDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**

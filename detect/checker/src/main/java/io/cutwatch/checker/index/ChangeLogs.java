@@ -53,12 +53,12 @@ public final class ChangeLogs {
             own.add(steps, entry, at, length);
           }
         };
-    return List.of(own.follow(wake, listen(interest, sink)));
+    return List.of(own.follow(wake, listen(interest, false, sink)));
   }
 
   /** For a share that reads the histories itself. Returns what ends the waking. */
   public Runnable wakeAt(Interest interest, Runnable wake) {
-    return listen(interest, (route, entry, at, length) -> wake.run());
+    return listen(interest, true, (route, entry, at, length) -> wake.run());
   }
 
   /** Takes a change of a keyed flag, while no shard runs. */
@@ -70,6 +70,7 @@ public final class ChangeLogs {
   public Runnable tell(Interest interest, KeyListener listener) {
     return listen(
         interest,
+        false,
         (route, entry, at, length) -> {
           long number = entry[at + ChangeLog.KEY_NUMBER];
           int keyEnd = at + length - ChangeLog.valueWords(entry[at + ChangeLog.TYPE_AND_TIME]);
@@ -82,12 +83,12 @@ public final class ChangeLogs {
         });
   }
 
-  private synchronized Runnable listen(Interest interest, Listeners.Sink sink) {
+  private synchronized Runnable listen(Interest interest, boolean wakes, Listeners.Sink sink) {
     int flag = interest.flag();
     listeners = flag < listeners.length ? listeners : Arrays.copyOf(listeners, 2 * flag + 1);
     Listeners all = Objects.requireNonNullElseGet(listeners[flag], () -> new Listeners(timelines));
     listeners[flag] = all;
-    var added = new Listeners.Listener(interest, sink);
+    var added = new Listeners.Listener(interest, sink, wakes);
     all.add(added);
     return () -> dismiss(all, added);
   }
@@ -95,7 +96,7 @@ public final class ChangeLogs {
   private synchronized void dismiss(Listeners all, Listeners.Listener one) {
     all.remove(one);
     if (all.isEmpty()) {
-      listeners[one.interest().flag()] = null;
+      listeners[one.interest.flag()] = null;
     }
   }
 
@@ -136,7 +137,7 @@ public final class ChangeLogs {
     }
     Listeners some = listenersOf(flag);
     if (some != null) {
-      some.tell(keyRoute, entry, at, length);
+      some.tell(steps, keyRoute, entry, at, length);
     }
   }
 

@@ -1,8 +1,8 @@
 package io.cutwatch.checker.index;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of some {@link Slabs}: chunks of words that are written once, and used again when they
@@ -117,9 +117,11 @@ final class ChunkRing {
     }
   }
 
-  private synchronized long @Nullable [] takeSpare() { return spares.poll(); }
+  private synchronized long @Nullable [] takeSpare() {
+    return spares.poll();
+  }
 
-/** Returns the new chunk's number. */
+  /** Returns the new chunk's number. */
   private synchronized long addChunk(long[] words) {
     long[][] all = chunks;
     if (end - oldest == all.length) {
@@ -151,9 +153,9 @@ final class ChunkRing {
     long put(long[] from, int start, int length, int shape) {
       if (next + length > words.length) {
         // With no lock held, since making one may wait for the collector or the kernel.
-long[] spare = takeSpare();
-words = spare == null ? new long[CHUNK_WORDS] : spare;
-number = addChunk(words);
+        long[] spare = takeSpare();
+        words = spare == null ? new long[CHUNK_WORDS] : spare;
+        number = addChunk(words);
         next = 0;
       }
       long address = number << CHUNK_BITS | next;

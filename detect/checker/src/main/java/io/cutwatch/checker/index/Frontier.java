@@ -50,10 +50,10 @@ public final class Frontier {
    * Takes in receives: for each a {@link PackedPoint} word of its receiver, then one of its sender.
    * Call {@link #readThrough} first for all that was read with them, so that few seem to dangle.
    * Threads may call this at once, for different senders.
- *
- * @param newlyBehind gets the senders that the caller must pass to {@link #addBehind}
- */
-void heard(long[] pairs, int words, IntArrayList newlyBehind) {
+   *
+   * @param newlyBehind gets the senders that the caller must pass to {@link #addBehind}
+   */
+  void heard(long[] pairs, int words, IntArrayList newlyBehind) {
     for (int i = 0; i < words; i += 2) {
       int sender = PackedPoint.timeline(pairs[i + 1]);
       long sentAt = PackedPoint.time(pairs[i + 1]);
@@ -64,13 +64,17 @@ void heard(long[] pairs, int words, IntArrayList newlyBehind) {
       if (sentAt > known[sender]
           && (firstDangling[sender] == NOT_BEHIND
               || PackedPoint.time(pairs[i]) < firstDangling[sender])) {
-        if (firstDangling[sender] == NOT_BEHIND) { newlyBehind.addInt(sender); }
-firstDangling[sender] = PackedPoint.time(pairs[i]);
+        if (firstDangling[sender] == NOT_BEHIND) {
+          newlyBehind.addInt(sender);
+        }
+        firstDangling[sender] = PackedPoint.time(pairs[i]);
       }
     }
   }
 
-  synchronized void addBehind(IntArrayList senders) { behind.addAll(senders); }
+  synchronized void addBehind(IntArrayList senders) {
+    behind.addAll(senders);
+  }
 
   /** Forgets those that have caught up, and returns the least {@link #wholeThrough} of the rest. */
   long review() {
@@ -151,7 +155,7 @@ firstDangling[sender] = PackedPoint.time(pairs[i]);
     long dangling = in.nextLong();
     if (dangling != NOT_BEHIND) {
       behind.addInt(timeline);
-firstDangling[timeline] = dangling;
+      firstDangling[timeline] = dangling;
     }
   }
 }

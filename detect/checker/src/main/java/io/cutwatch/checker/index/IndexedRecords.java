@@ -68,14 +68,22 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
   void startBlockIfWhole(long offset, HistoryDecoder record) {
     if (!awaitsEvent()) {
       Block.Start start = startBlock(offset, record);
-long[] summary = summaries.takeIfDue(offset, start.time(), run.recordsRead());
-run.tables().bandOf(number()).scratchWrites.add(() -> { blocks.start(start); summaries.add(start.time(), summary); });
+      long[] summary = summaries.takeIfDue(offset, start.time(), run.recordsRead());
+      run.tables()
+          .bandOf(number())
+          .scratchWrites
+          .add(
+              () -> {
+                blocks.start(start);
+                summaries.add(start.time(), summary);
+              });
     }
   }
 
   private Block.Start startBlock(long offset, HistoryDecoder record) {
-markBlock(offset);
-return new Block.Start(offset, record.time(), record.position(), record.wall()); }
+    markBlock(offset);
+    return new Block.Start(offset, record.time(), record.position(), record.wall());
+  }
 
   /** Takes the OPEN record, which ends at this offset. */
   void startRecords(HistoryDecoder open, long endOffset) {

@@ -196,13 +196,17 @@ final class Intake {
     }
 
     Runnable logChanges = () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs());
-    run.slabs().finish(writers, records - recordsBefore, List.of(logChanges, run.tables()::writeToScratch), tasks);
+    run.slabs()
+        .finish(
+            writers,
+            records - recordsBefore,
+            List.of(logChanges, run.tables()::writeToScratch),
+            tasks);
     run.changed();
   }
 
   void updateWatermark(long nowNanos) {
-    watermark.update(
-        backlog, hasBacklog(), nowNanos);
+    watermark.update(backlog, hasBacklog(), nowNanos);
   }
 
   boolean hasBacklog() {

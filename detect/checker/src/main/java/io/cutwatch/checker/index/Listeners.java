@@ -19,7 +19,19 @@ final class Listeners {
     void take(int keyRoute, long[] entry, int at, int length);
   }
 
-  record Listener(Interest interest, Sink sink) {}
+  /** One that only {@code wakes} needs no change of a step but the first. */
+  static final class Listener {
+    final Interest interest;
+    private final Sink sink;
+    private final boolean wakes;
+    private long wokenAtStep = -1;
+
+    Listener(Interest interest, Sink sink, boolean wakes) {
+      this.interest = interest;
+      this.sink = sink;
+      this.wakes = wakes;
+    }
+  }
 
   private final Int2ObjectHashMap<List<Listener>> byKey = new Int2ObjectHashMap<>();
   private final List<Listener> ofAnyKey = new ArrayList<>();
@@ -28,6 +40,11 @@ final class Listeners {
   private final Int2ObjectHashMap<Listener[]> byTimeline = new Int2ObjectHashMap<>();
 
   private final IntFunction<Timeline> timelines;
+
+  private long step = -1;
+
+  /** How many of those for any key have had all that they need of this step. */
+  private int woken;
 
   Listeners(IntFunction<Timeline> timelines) {
     this.timelines = timelines;
@@ -76,7 +93,9 @@ final class Listeners {
     return !ofAnyKey.isEmpty() || byKey.containsKey(keyRoute);
   }
 
-  void tell(int keyRoute, long[] entry, int at, int length) {
+  void tell(long stepNumber, int keyRoute, long[] entry, int at, int length) {
+    woken = step == stepNumber ? woken : 0;
+    step = stepNumber;
     int timeline = PackedPoint.timeline(entry[at + ChangeLog.PLACE]);
     List<Listener> ofKey = byKey.get(keyRoute);
     if (ofKey != null) {
@@ -86,9 +105,15 @@ final class Listeners {
         }
       }
     }
-    if (!ofAnyKey.isEmpty()) {
+    if (woken < ofAnyKey.size()) {
       for (Listener each : of(timeline)) {
-        each.sink.take(keyRoute, entry, at, length);
+        if (each.wokenAtStep != step) {
+          each.sink.take(keyRoute, entry, at, length);
+          if (each.wakes) {
+            each.wokenAtStep = step;
+            woken++;
+          }
+        }
       }
     }
   }

@@ -32,14 +32,16 @@ final class ReadTables {
   }
 
   /** Call after the decode tasks, and before anything reads blocks or summaries. */
-void writeToScratch() {
-for (Band band : bands) {
-if (band != null && !band.scratchWrites.isEmpty()) {
-band.scratchWrites.forEach(Runnable::run);
-band.scratchWrites.clear();
-} } }
+  void writeToScratch() {
+    for (Band band : bands) {
+      if (band != null && !band.scratchWrites.isEmpty()) {
+        band.scratchWrites.forEach(Runnable::run);
+        band.scratchWrites.clear();
+      }
+    }
+  }
 
-Band bandOf(int timeline) {
+  Band bandOf(int timeline) {
     return bands[timeline >> Band.SLOT_BITS];
   }
 }

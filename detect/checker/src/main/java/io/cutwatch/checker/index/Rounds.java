@@ -1,8 +1,7 @@
 package io.cutwatch.checker.index;
 
-import java.util.BitSet;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.agrona.collections.IntArrayList;
@@ -53,7 +52,10 @@ final class Rounds {
     long orderedBefore = orderedThrough;
     orderedThrough = moreAtHand ? Long.MAX_VALUE - 1 : Long.MAX_VALUE;
     for (int next = backlog.nextSetBit(0); next >= 0; next = backlog.nextSetBit(next + 1)) {
-if (frontier.known(next) < orderedThrough && awaited.test(next)) { orderedThrough = frontier.known(next); } }
+      if (frontier.known(next) < orderedThrough && awaited.test(next)) {
+        orderedThrough = frontier.known(next);
+      }
+    }
     IntArrayList behind = frontier.behind();
     for (int i = 0; i < behind.size(); i++) {
       long whole = frontier.wholeThrough(behind.getInt(i));

@@ -8,6 +8,7 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.checker.scratch.Scratch.Arena;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of one history's dependency vector, taken every so often. A search never scans behind the
@@ -68,27 +69,31 @@ public final class Summaries {
         isHub && declared.peerCount() >= MIN_HUB_PEERS
             ? HUB_BYTES_PER_ENTRY
             : HISTORY_BYTES_PER_ENTRY;
-    if (bytes < bytesPerEntry * declared.peerCount() || time <= vectorAfter) { return null; }
-newestOffset = offset;
-newestRunRecords = runRecords;
-return declared.copyPeers();
-}
+    if (bytes < bytesPerEntry * declared.peerCount() || time <= vectorAfter) {
+      return null;
+    }
+    newestOffset = offset;
+    newestRunRecords = runRecords;
+    return declared.copyPeers();
+  }
 
-/** Saves any new peers, and the summary that was taken at this time, if one was. */
-void add(long time, long @Nullable [] summary) {
-synchronized (scratch) {
-savePeers();
-if (summary != null) {
-Lists entries = lists(ENTRY_WORDS);
-words = list == NULL ? entries.create() : words;
-list = list == NULL ? entries.create() : list;
-long entry = entries.append(list, time);
-scratch.set(entry + AFTER, vectorAfter);
-scratch.set(entry + FIRST_WORD, wordLists().size(words));
-scratch.set(entry + WORD_COUNT, summary.length);
-wordLists().appendAll(words, summary, summary.length);
-newestTime = time;
-} } }
+  /** Saves any new peers, and the summary that was taken at this time, if one was. */
+  void add(long time, long @Nullable [] summary) {
+    synchronized (scratch) {
+      savePeers();
+      if (summary != null) {
+        Lists entries = lists(ENTRY_WORDS);
+        words = list == NULL ? entries.create() : words;
+        list = list == NULL ? entries.create() : list;
+        long entry = entries.append(list, time);
+        scratch.set(entry + AFTER, vectorAfter);
+        scratch.set(entry + FIRST_WORD, wordLists().size(words));
+        scratch.set(entry + WORD_COUNT, summary.length);
+        wordLists().appendAll(words, summary, summary.length);
+        newestTime = time;
+      }
+    }
+  }
 
   boolean hasWholeVector() {
     return vectorAfter == 0;

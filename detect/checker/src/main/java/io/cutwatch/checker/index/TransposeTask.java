@@ -1,11 +1,11 @@
 package io.cutwatch.checker.index;
 
-import org.agrona.collections.IntArrayList;
 import static io.cutwatch.checker.index.PackedReceive.AGE_BITS;
 import static io.cutwatch.checker.index.PackedReceive.MAX_ROW;
 import static io.cutwatch.checker.index.ReceivesBySender.SENDERS_PER_BIN;
 
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Writes some senders' rows of a slab: who heard from them in the pass. It takes a bin at a time,
@@ -29,7 +29,7 @@ final class TransposeTask implements Runnable {
   private final Directory.Entry previous = new Directory.Entry();
 
   private final IntArrayList newlyBehind = new IntArrayList();
-private long[] sorted = {};
+  private long[] sorted = {};
   private long[] byAge = {};
 
   @SuppressWarnings("UnusedVariable") // Written so that the compiler keeps the loads.
@@ -62,9 +62,11 @@ private long[] sorted = {};
       }
       if (senders != 0) {
         sort(bin, senders);
-        addRows(bin, senders); } }
-frontier.addBehind(newlyBehind);
-newlyBehind.clear();
+        addRows(bin, senders);
+      }
+    }
+    frontier.addBehind(newlyBehind);
+    newlyBehind.clear();
   }
 
   /** Returns a bit for each sender that it met. */

@@ -74,7 +74,8 @@ public final class Watermark {
     }
     patienceNanos = Math.min(MOST_PATIENCE_NANOS, LEAST_PATIENCE_NANOS + 2 * usualRoundNanos);
     if (!late.isEmpty()) {
-      reviewLate(nowNanos); punctual.update(backlog.farBehind, moreAtHand, nowNanos);
+      reviewLate(nowNanos);
+      punctual.update(backlog.farBehind, moreAtHand, nowNanos);
     }
     boolean noneWasLate = late.isEmpty();
     punctual = noneWasLate ? whole : punctual;
