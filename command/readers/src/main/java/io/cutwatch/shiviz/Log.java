@@ -98,6 +98,9 @@ public record Log(
       if (keyword != null && format.timeFormat() == null) {
         throw watch.refusal(keyword + " needs the log's times: give --time-format");
       }
+      if (watch.condition().hasGauges()) {
+        throw watch.refusal("a log has only flags; to check gauges, use a probe or a trace");
+      }
       for (Term term : watch.condition().terms()) {
         CompiledFlag flag = defined.get(term.flag());
         if (flag == null) {

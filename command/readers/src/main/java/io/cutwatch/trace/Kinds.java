@@ -3,6 +3,8 @@ package io.cutwatch.trace;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Names;
+import io.cutwatch.watch.Term;
+import io.cutwatch.watch.Watch;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,8 +31,18 @@ final class Kinds {
     }
   }
 
-  /** Refuses a name that the trace has as the other kind. */
-  void check(String name, boolean gauge) {
+  /** Refuses a watch that has a name as the other kind, and so could never see it change. */
+  void check(Watch watch) {
+    try {
+      for (Term term : watch.condition().terms()) {
+        term.sides().forEach(side -> check(side.flag(), term.comparison() != null));
+      }
+    } catch (BadInputException e) {
+      throw watch.refusal(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void check(String name, boolean gauge) {
     FirstUse first = byName.get(name);
     if (first != null && first.gauge != gauge) {
       String mismatch =

@@ -9,9 +9,10 @@ import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import io.cutwatch.watch.Watch;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Checks that a trace has the times that a watch compares. Each check needs a new instance. */
 final class NeededTimes {
@@ -22,7 +23,10 @@ final class NeededTimes {
   private static final class Timeline {
     final String process;
     final List<Term> terms;
-    final Set<Long> raised = new HashSet<>();
+
+    /** The holds that are open, and the gauges with their values. */
+    final Map<Long, Long> raised = new HashMap<>();
+
     boolean timed;
     int lastLine;
 
@@ -44,12 +48,17 @@ final class NeededTimes {
   NeededTimes(Trace trace, Watch watch) {
     this.trace = trace;
     this.watch = watch;
-    List<Term> terms = watch.condition().terms();
+    List<Term> terms = watch.condition().terms().stream().flatMap(NeededTimes::sidesOf).toList();
     for (String process : trace.roster()) {
       timelines.add(
           new Timeline(
               process, terms.stream().filter(t -> watch.condition().applies(t, process)).toList()));
     }
+  }
+
+  private static Stream<Term> sidesOf(Term term) {
+    return term.sides().stream()
+        .map(side -> new Term(term.negated(), side.flag(), side.key(), side.process()));
   }
 
   /**
@@ -88,7 +97,7 @@ final class NeededTimes {
       Timeline timeline = timelines.get(steps.process(step));
       timeline.timed |= steps.micros(step) != Steps.NO_TIME;
       timeline.lastLine = steps.line(step);
-      if (!timeline.timed && (steps.op(step) == Op.RAISE || steps.op(step) == Op.BEGIN_HOLD)) {
+      if (!timeline.timed && steps.op(step).begins()) {
         changesWatchedFlag(timeline, step);
       }
     }
@@ -103,15 +112,17 @@ final class NeededTimes {
     Steps steps = trace.steps();
     Op op = steps.op(step);
     boolean hasHolder = op == Op.BEGIN_HOLD || op == Op.END_HOLD;
-    if (!hasHolder && op != Op.RAISE && op != Op.LOWER) {
+    if (!hasHolder && !op.begins() && op != Op.LOWER && op != Op.CLEAR_GAUGE) {
       return false;
     }
-    boolean value = op == Op.RAISE || op == Op.BEGIN_HOLD;
+    Long value = op == Op.SET_GAUGE ? steps.value(step) : 0;
     long claim = (hasHolder ? steps.value(step) + 1 : 0) << Integer.SIZE | steps.subject(step);
     FlagName name = trace.flags().get(steps.subject(step));
     for (Term term : timeline.terms) {
       if (term.isAbout(name)) {
-        return value ? timeline.raised.add(claim) : timeline.raised.remove(claim);
+        return op.begins()
+            ? !value.equals(timeline.raised.put(claim, value))
+            : timeline.raised.remove(claim) != null;
       }
     }
     return false;

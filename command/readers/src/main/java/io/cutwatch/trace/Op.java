@@ -17,5 +17,9 @@ enum Op {
   BEGIN_GAP,
   END_GAP,
   /** Only gives a time at which the process lived. */
-  ALIVE
+  ALIVE;
+
+  boolean begins() {
+    return this == RAISE || this == BEGIN_HOLD || this == SET_GAUGE;
+  }
 }

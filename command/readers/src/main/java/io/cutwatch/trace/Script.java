@@ -65,7 +65,7 @@ public final class Script {
   }
 
   public Trace build() {
-    return new Trace(file, roster, List.copyOf(flags.keySet()), messageCount, steps);
+    return new Trace(file, roster, List.copyOf(flags.keySet()), messageCount, steps, new Kinds());
   }
 
   private void add(Op op, int subject, @Nullable String note) {

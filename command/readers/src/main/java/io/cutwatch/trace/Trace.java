@@ -19,8 +19,16 @@ public final class Trace {
   private final List<FlagName> flags;
   private final int messageCount;
   private final Steps steps;
+  private final Kinds kinds;
 
-  Trace(String file, List<String> roster, List<FlagName> flags, int messageCount, Steps steps) {
+  Trace(
+      String file,
+      List<String> roster,
+      List<FlagName> flags,
+      int messageCount,
+      Steps steps,
+      Kinds kinds) {
+    this.kinds = kinds;
     this.file = file;
     this.roster = roster;
     this.flags = flags;
@@ -63,6 +71,7 @@ public final class Trace {
     for (Watch watch : watches) {
       watch.checkRoster(members);
       watch.checkCounts(roster);
+      kinds.check(watch);
       String keyword = watch.condition().wallKeyword();
       if (keyword != null) {
         new NeededTimes(this, watch).checkFor(keyword);

@@ -71,7 +71,7 @@ final class TraceBuilder {
   }
 
   Trace build() {
-    return new Trace(file, processes.values(), flags.values(), messages.size(), steps);
+    return new Trace(file, processes.values(), flags.values(), messages.size(), steps, kinds);
   }
 
   private static Op op(Line line) {

@@ -81,7 +81,9 @@ public final class TracePlayer {
     }
     for (Watch watch : watches) {
       for (Term term : watch.condition().terms()) {
-        if (term.key() == null) {
+        if (term.comparison() != null) {
+          term.sides().forEach(side -> players.get(0).gauge(side.flag()));
+        } else if (term.key() == null) {
           players.get(0).flag(term.flag());
         } else {
           players.get(0).keyedFlag(term.flag());

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Gap;
+import java.util.Map;
 
 /** The JSON form of everything that users see: snake_case names, and no field for a null. */
 public final class Json {
@@ -42,11 +43,15 @@ public final class Json {
     String advice();
   }
 
-  /** Detections that were shown before this field existed must not change. */
+  /** Detections that were shown before these fields existed must not change. */
   private interface MarkedIfBound {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
     boolean intervalIsBound();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @SuppressWarnings("UnusedMethod")
+    Map<String, Long> values();
   }
 
   private Json() {}

@@ -1,6 +1,7 @@
 package io.cutwatch.model;
 
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     known to have been alive
  * @param note what the application attached to the starting event
  * @param unstamped how many messages had reached the process with no stamp
+ * @param values by gauge, as a watch spells it: its value in the interval or, in a comparison
+ *     within the process, when that came to hold
  */
 public record CutEntry(
     String process,
@@ -35,9 +38,14 @@ public record CutEntry(
     @Nullable Long startMicros,
     @Nullable Long endMicros,
     @Nullable String note,
-    long unstamped) {
+    long unstamped,
+    Map<String, Long> values) {
 
-  /** With an exact number. */
+  public CutEntry {
+    values = Objects.requireNonNullElse(values, Map.of()); // JSON leaves out an empty one.
+  }
+
+  /** With an exact number, and no gauge. */
   public CutEntry(
       String process,
       String history,
@@ -66,7 +74,8 @@ public record CutEntry(
         startMicros,
         endMicros,
         note,
-        unstamped);
+        unstamped,
+        Map.of());
   }
 
   /** Without the history, which a cut adds to a name that two of its processes share. */

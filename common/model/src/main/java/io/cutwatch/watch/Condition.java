@@ -69,6 +69,15 @@ public record Condition(
     return sides().anyMatch(term -> term.keyVariables().contains(variable));
   }
 
+  public boolean hasGauges() {
+    return terms.stream().anyMatch(term -> term.comparison() != null);
+  }
+
+  public Condition withTerms(List<Term> others) {
+    return new Condition(
+        others, differences, restrictions, exclusions, orders, withinMicros, forMicros, whileAlive);
+  }
+
   /** The terms, and the gauges that they are compared with. */
   public Stream<Term> sides() {
     return terms.stream().flatMap(term -> term.sides().stream());
@@ -115,7 +124,7 @@ public record Condition(
   /** At most how many of a roster of this size it can be about. */
   public int processesAmong(GlobIndex roster, int size) {
     long most = 0;
-    for (Operand process : terms.stream().map(Term::process).distinct().toList()) {
+    for (Operand process : sides().map(Term::process).distinct().toList()) {
       most +=
           globsOf(process).stream()
               .mapToInt(glob -> roster.matching(glob).size())

@@ -29,6 +29,7 @@ final class FormCheck {
               + " finding a match is NP-complete");
     }
     for (Term term : terms) {
+      checkGauges(term, terms);
       if (term.negated() && term.comparesProcesses()) {
         throw new BadInputException(
             term + ": a comparison between two processes takes no NOT; write the opposite one");
@@ -72,6 +73,23 @@ final class FormCheck {
     return KeyParts.partsOf(key).stream()
         .filter(Variable.class::isInstance)
         .collect(Collectors.toSet());
+  }
+
+  private static void checkGauges(Term term, List<Term> terms) {
+    if (term.comparesProcesses() && terms.stream().anyMatch(FormCheck::counts)) {
+      throw new BadInputException(
+          term
+              + ": a comparison between two processes does not go with AT LEAST, AT MOST or TWICE,"
+              + " since each pair of values would need a count of its own");
+    }
+    List<Variable> left = term.keyVariables();
+    List<Variable> right = term.sides().get(term.sides().size() - 1).keyVariables();
+    if (!term.comparesProcesses() && !left.containsAll(right) && !right.containsAll(left)) {
+      throw new BadInputException(
+          term
+              + ": of two gauges on one process, one must have all the other's key variables,"
+              + " or each change would be compared with every key");
+    }
   }
 
   private static boolean counts(Term term) {

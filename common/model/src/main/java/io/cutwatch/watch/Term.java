@@ -80,6 +80,14 @@ public record Term(
     return process instanceof Glob && roster != null && !roster.contains(name);
   }
 
+  /** Its flag or gauge, with any key. */
+  public String spellFlag() {
+    return Names.spell(flag)
+        + (key == null
+            ? ""
+            : "[" + (key instanceof Name name ? Names.spellKey(name.text()) : key) + "]");
+  }
+
   /** The term as a watch spells it. It parses back to an equal term. */
   @Override
   public String toString() {
@@ -87,10 +95,7 @@ public record Term(
         + (process instanceof AtLeast some ? some.quantifier() : "")
         + (process instanceof AllBut most ? "AT MOST " + most.count() + " " : "")
         + (negated != (process instanceof AllBut) ? "NOT " : "")
-        + Names.spell(flag)
-        + (key == null
-            ? ""
-            : "[" + (key instanceof Name name ? Names.spellKey(name.text()) : key) + "]")
+        + spellFlag()
         + "@"
         + process
         + (comparison == null ? "" : " " + comparison);

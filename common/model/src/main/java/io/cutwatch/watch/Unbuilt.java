@@ -9,7 +9,6 @@ final class Unbuilt {
 
   static void refuse(Condition condition) {
     for (Term term : condition.terms()) {
-      refuse(term.comparison() != null, "a gauge");
 
       refuse(term.process() instanceof AllBut, "AT MOST");
 

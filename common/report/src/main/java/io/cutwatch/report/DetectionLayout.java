@@ -72,11 +72,14 @@ final class DetectionLayout {
         detection.cut().stream()
             .sorted(Comparator.comparing(entry -> !chosen.contains(entry.process())))
             .toList();
-    Table table = new Table("process", "interval", "from", "to", "proof", "note");
+    Table table = new Table("process", "interval", "values", "from", "to", "proof", "note");
     for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
       table.add(
           entry.process(),
           (entry.intervalIsBound() ? "at least " : "") + entry.interval(),
+          entry.values().entrySet().stream()
+              .map(each -> each.getKey() + " = " + each.getValue())
+              .collect(joining(", ")),
           start(entry),
           end(entry),
           cut.size() > 1 ? proof(detection, entry) : "",

@@ -30,6 +30,9 @@ public final class DetectionCodec {
   /** Added for a detection that is {@link Detection#exitsCounted}. */
   private static final int EXITS_COUNTED = 4;
 
+  /** Added if some entry has {@link CutEntry#values}. Each then has that field. */
+  private static final int VALUES = 8;
+
   private static final int NEW_NAME = 0;
 
   private DetectionCodec() {}
@@ -40,11 +43,18 @@ public final class DetectionCodec {
     boolean bounds = detection.cut().stream().anyMatch(CutEntry::intervalIsBound);
     boolean allAlive = Boolean.TRUE.equals(detection.allAlive());
     int exits = Boolean.TRUE.equals(detection.exitsCounted()) ? EXITS_COUNTED : 0;
-    out.number(PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0) + exits);
+    int values = detection.cut().stream().allMatch(entry -> entry.values().isEmpty()) ? 0 : VALUES;
+    out.number(PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0) + exits + values);
     out.text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
     out.number(detection.cut().size());
-    detection.cut().forEach(entry -> writeEntry(out, names, entry, bounds));
+    for (CutEntry entry : detection.cut()) {
+      writeEntry(out, names, entry, bounds);
+      if (values != 0) {
+        out.number(entry.values().size());
+        entry.values().forEach((gauge, value) -> out.text(gauge).signed(value));
+      }
+    }
     Map<String, Long> join = detection.join();
     out.flag(join != null);
     if (join != null) {
@@ -68,7 +78,7 @@ public final class DetectionCodec {
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
     long added = in.number() - PLAIN;
-    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED) {
+    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED + VALUES) {
       throw new UncheckedIOException(
           new IOException("not a version of a detection's format that this program knows"));
     }
@@ -80,7 +90,7 @@ public final class DetectionCodec {
     }
     List<CutEntry> cut = new ArrayList<>();
     for (int left = count(in); left > 0; left--) {
-      cut.add(readEntry(in, names, (added & BOUND_NUMBERS) != 0));
+      cut.add(readEntry(in, names, added));
     }
     @Nullable Map<String, Long> join = in.flag() ? readClock(in, names) : null;
     @Nullable Boolean overlapped = in.flag() ? in.flag() : null;
@@ -122,12 +132,12 @@ public final class DetectionCodec {
     out.number(entry.unstamped());
   }
 
-  private static CutEntry readEntry(Decoder in, Axes names, boolean bounds) {
+  private static CutEntry readEntry(Decoder in, Axes names, long added) {
     return new CutEntry(
         names.name(readName(in, names)),
         text(in),
         in.number(),
-        bounds && in.flag(),
+        (added & BOUND_NUMBERS) != 0 && in.flag(),
         in.number(),
         in.number(),
         readClock(in, names),
@@ -137,7 +147,16 @@ public final class DetectionCodec {
         optionalNumber(in),
         optionalNumber(in),
         optionalText(in),
-        in.number());
+        in.number(),
+        (added & VALUES) == 0 ? Map.of() : readValues(in));
+  }
+
+  private static Map<String, Long> readValues(Decoder in) {
+    Map<String, Long> values = new LinkedHashMap<>();
+    for (int left = count(in); left > 0; left--) {
+      values.put(text(in), in.signed());
+    }
+    return values;
   }
 
   private static void writeClock(Encoder out, WrittenNames names, Map<String, Long> clock) {

@@ -2,6 +2,7 @@ package io.cutwatch.checker;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.KeptBases;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.index.ChangeLogs;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -316,7 +317,7 @@ final class Watches {
 
   private boolean mayUse(Assignment watch, List<Timeline> processes) {
     Condition condition = ConditionParser.parse(watch.spec().condition());
-    for (Term term : condition.terms()) {
+    for (Term term : FlagsOnly.recorded(condition).terms()) {
       int flag = run.flagNames().find(term.flag(), false);
       if (processes.stream()
           .filter(process -> condition.applies(term, process.process()))

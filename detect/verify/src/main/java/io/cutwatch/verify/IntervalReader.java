@@ -76,9 +76,10 @@ final class IntervalReader {
 
   private Followed follow(Set<Need> part) {
     Followed followed = new Followed(new PartState(part), new ArrayList<>());
-    for (Need need : part) {
-      partsByFlag.computeIfAbsent(need.flag(), flag -> new ArrayList<>()).add(followed);
-      flagNames.add(need.flag().name());
+    for (FlagId source :
+        part.stream().flatMap(need -> need.flag().sources().stream()).distinct().toList()) {
+      partsByFlag.computeIfAbsent(source, flag -> new ArrayList<>()).add(followed);
+      flagNames.add(source.name());
     }
     return followed;
   }
@@ -213,8 +214,8 @@ final class IntervalReader {
     if (flagNames.contains(cursor.flag())) {
       FlagId flag = new FlagId(cursor.flag(), keyed ? cursor.record.key() : null);
       for (Followed part : partsByFlag.getOrDefault(flag, List.of())) {
-        part.state.change(flag, value, cursor.record.position());
-        if (!part.state.holds()) {
+        part.state.change(flag, value, cursor.record);
+        if (!part.state.holds() || part.state.startedAt() == cursor.record.position()) {
           finish(part, cursor);
         }
       }

@@ -1,5 +1,6 @@
 package io.cutwatch.verify;
 
+import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.verify.Parts.FlagId;
 import io.cutwatch.verify.Parts.Need;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one local part through a history: whether it is known to hold, and in which interval. */
 final class PartState {
+  final GaugeState gauges;
   private final Set<Need> part;
 
   /** The part's flags that have changed since the last restart or gap. */
@@ -23,17 +25,22 @@ final class PartState {
 
   PartState(Set<Need> part) {
     this.part = part;
+    gauges = new GaugeState(part.stream().map(Need::flag));
     evaluate(0);
   }
 
-  void change(FlagId flag, boolean value, long position) {
+  void change(FlagId flag, boolean value, HistoryDecoder record) {
     values.put(flag, value);
-    evaluate(position);
+    if (gauges.change(flag, value, record, values::put)) {
+      holds = false;
+    }
+    evaluate(record.position());
   }
 
   /** After a restart every flag is false. After a gap every flag is unknown. */
   void forget(boolean allAreFalse, long position) {
     values.clear();
+    gauges.clear();
     othersAreFalse = allAreFalse;
     lacksKeys = false;
     holds = false;

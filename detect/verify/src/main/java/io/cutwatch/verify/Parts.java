@@ -2,10 +2,12 @@ package io.cutwatch.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.GaugeComparison;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
@@ -27,8 +29,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out, from a condition and a detection's bindings, what must hold on each process. */
 final class Parts {
-  /** A flag of some process. */
-  record FlagId(String name, @Nullable String key) {}
+  /** A flag of some process or, with a test, what a gauge of it must meet. */
+  record FlagId(String name, @Nullable String key, GaugeState.@Nullable Test test) {
+    FlagId(String name, @Nullable String key) {
+      this(name, key, null);
+    }
+
+    /** The history's own flags that decide it. */
+    List<FlagId> sources() {
+      var own = new FlagId(name, key);
+      return test instanceof GaugeState.Local local && local.other() != null
+          ? List.of(own, local.other())
+          : List.of(own);
+    }
+  }
 
   /** A flag, and the value that it must have. */
   record Need(FlagId flag, boolean value) {}
@@ -52,6 +66,12 @@ final class Parts {
     for (Term term : condition.terms()) {
       for (Operand process : processesOf(term, roster)) {
         roles.computeIfAbsent(process, role -> new HashSet<>()).add(needOf(term, detection));
+      }
+      if (term.comparesProcesses()) {
+        Term other = term.sides().get(1);
+        roles
+            .computeIfAbsent(other.process(), role -> new HashSet<>())
+            .add(new Need(gauge(other, GaugeState.Side.RIGHT, detection), true));
       }
     }
     List<CutEntry> cut = detection.cut();
@@ -87,8 +107,24 @@ final class Parts {
   }
 
   private static Need needOf(Term term, Detection detection) {
-    String key = term.key() == null ? null : valueOf(term.key(), detection);
-    return new Need(new FlagId(term.flag(), key), !term.negated());
+    GaugeComparison with = term.comparison();
+    if (with == null) {
+      return new Need(new FlagId(term.flag(), keyOf(term, detection)), !term.negated());
+    }
+    FlagId other = with.other() == null ? null : gauge(with.other(), null, detection);
+    GaugeState.Test test =
+        term.comparesProcesses()
+            ? GaugeState.Side.LEFT
+            : new GaugeState.Local(with.relation(), other, with.constant());
+    return new Need(gauge(term, test, detection), !term.negated());
+  }
+
+  private static FlagId gauge(Term side, GaugeState.@Nullable Test test, Detection detection) {
+    return new FlagId(HistoryFormat.gaugeFlag(side.flag()), keyOf(side, detection), test);
+  }
+
+  private static @Nullable String keyOf(Term term, Detection detection) {
+    return term.key() == null ? null : valueOf(term.key(), detection);
   }
 
   private static void checkConstraints(Condition condition, Detection detection) {

@@ -9,8 +9,10 @@ import io.cutwatch.verify.ClockCheck.Step;
 import io.cutwatch.verify.Parts.Need;
 import io.cutwatch.verify.Verification.Outcome;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +114,23 @@ final class StagedVerification {
   }
 
   private Optional<List<StoredInterval>> choose(Predicate<StoredInterval> usable) {
-    return readings.stream().flatMap(reading -> reading.choose(usable).stream()).findFirst();
+    return readings.stream()
+        .flatMap(reading -> reading.choose(usable).stream())
+        .min(Comparator.comparing(this::hasWrongValues));
+  }
+
+  /** Whether both sides of a comparison between processes have been read, and fail it. */
+  private boolean hasWrongValues(List<StoredInterval> cut) {
+    Map<GaugeState.Side, Long> sides = new HashMap<>();
+    cut.forEach(interval -> sides.putAll(interval.sides));
+    Long left = sides.get(GaugeState.Side.LEFT);
+    Long right = sides.get(GaugeState.Side.RIGHT);
+    return left != null
+        && right != null
+        && condition.terms().stream()
+            .filter(Term::comparesProcesses)
+            .map(term -> Objects.requireNonNull(term.comparison()))
+            .noneMatch(with -> with.relation().holds(left, right, with.constant()));
   }
 
   /** A reading that is only unproven may yet be the true one. */
@@ -151,6 +169,10 @@ final class StagedVerification {
         0,
         () -> {
           List<StoredInterval> cut = lastingCut(histories);
+          if (hasWrongValues(cut)) {
+            throw Objection.refuted(
+                "the values of the two gauges do not compare as the watch asks");
+          }
           ClockCheck clocks = new ClockCheck(histories, trimmed.histories(), cut);
           int singly = clocks.singly(detection.join());
           confirmed =

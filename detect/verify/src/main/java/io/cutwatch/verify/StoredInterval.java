@@ -11,6 +11,7 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.verify.Parts.Need;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,9 @@ final class StoredInterval {
   /** Under FOR, a part of NOT terms alone does. */
   final boolean holdsWhileDown;
 
+  /** The values that it has of a comparison between two processes. */
+  Map<GaugeState.Side, Long> sides = Map.of();
+
   private boolean startsAtDeath;
   private @Nullable Start start;
   private @Nullable End end;
@@ -110,10 +114,14 @@ final class StoredInterval {
     require(
         holdsWhileDown || Objects.equals(startMicros(), entry.startMicros()),
         "starts at another wall time");
+    sides = state.gauges.sides();
     // How many intervals a gap hides, and where the present one began, is unknown.
     if (!found.afterGap) {
       require(state.startedAt() == entry.from(), "starts at position " + state.startedAt());
       require(state.intervalNumber() == entry.interval(), "is number " + state.intervalNumber());
+      require(
+          state.gauges.shown().entrySet().containsAll(entry.values().entrySet()),
+          "has the values " + state.gauges.shown());
     }
   }
 

@@ -35,10 +35,12 @@ final class StoredLife {
   boolean over;
 
   private final Set<FlagId> raised = new HashSet<>();
+  private final GaugeState gauges;
   private boolean unknown;
   private @Nullable Long lastFallMicros;
 
-  private StoredLife(long history, HostClock clock, HistoryDecoder record) {
+  private StoredLife(long history, HostClock clock, HistoryDecoder record, Set<FlagId> flags) {
+    gauges = new GaugeState(flags.stream());
     this.history = history;
     this.clock = clock;
     birth = record.position();
@@ -65,7 +67,7 @@ final class StoredLife {
                   ? record.argument() != RESTART_UNBORN
                   : life == null && type == RESUME;
       if (begins) {
-        life = new StoredLife(history.tape.history, history.clock(), record);
+        life = new StoredLife(history.tape.history, history.clock(), record, flags);
         lives.add(life);
       } else if (type == RESTART) {
         life = null;
@@ -90,12 +92,20 @@ final class StoredLife {
       boolean keyed = flags.stream().anyMatch(flag -> flag.key() != null);
       unknown = type == GAP || (keyed && record.argument() == RESUME_KEYS_MISSING);
       lastFallMicros = record.wall();
-      raised.removeIf(any -> type == GAP);
+      if (type == GAP) {
+        raised.clear();
+        gauges.clear();
+      }
     } else if (!flags.isEmpty() && (type == RAISE || type == LOWER)) {
-      change(new FlagId(cursor.flag(), null), type == RAISE, flags);
+      change(new FlagId(cursor.flag(), null), type == RAISE, record, flags);
     } else if (!flags.isEmpty() && (type == RAISE_KEY || type == LOWER_KEY)) {
-      change(new FlagId(cursor.flag(), record.key()), type == RAISE_KEY, flags);
+      change(new FlagId(cursor.flag(), record.key()), type == RAISE_KEY, record, flags);
     }
+  }
+
+  private void change(FlagId flag, boolean value, HistoryDecoder record, Set<FlagId> flags) {
+    change(flag, value, flags);
+    gauges.change(flag, value, record, (tested, holds) -> change(tested, holds, flags));
   }
 
   private void change(FlagId flag, boolean value, Set<FlagId> flags) {

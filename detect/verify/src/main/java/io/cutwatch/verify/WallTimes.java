@@ -38,9 +38,8 @@ final class WallTimes {
    * @param times the one that matters most comes first
    */
   private record Deadline(List<WallTime> times, long laterByMicros, boolean anyWillDo) {
-    /** Where it may lie on the clock of the time that matters most. */
-    WallTime bound(ToLongBiFunction<HostClock, WallTime> onClock) {
-      HostClock clock = times.get(0).clock();
+    /** Where it may lie on one clock. */
+    WallTime bound(HostClock clock, ToLongBiFunction<HostClock, WallTime> onClock) {
       LongStream all = times.stream().mapToLong(time -> onClock.applyAsLong(clock, time));
       return new WallTime(clock, (anyWillDo ? all.min() : all.max()).orElseThrow());
     }
@@ -128,10 +127,20 @@ final class WallTimes {
     };
   }
 
-  /** Wherever the start lies among the hosts' clocks. */
+  /** By the clock of the time that matters most. If several tie, each gives a true bound. */
   private static long blackout(Downtime downtime, Deadline start, long lastingMicros) {
-    WallTime earliest = start.bound((clock, time) -> clock.earliest(time, 0));
-    WallTime latest = start.bound((clock, time) -> clock.latest(time, 0));
+    return start.times.stream()
+        .filter(time -> time.micros() == start.times.get(0).micros())
+        .mapToLong(time -> blackout(downtime, start, lastingMicros, time.clock()))
+        .min()
+        .orElseThrow();
+  }
+
+  /** Wherever the start lies among the hosts' clocks. */
+  private static long blackout(
+      Downtime downtime, Deadline start, long lastingMicros, HostClock own) {
+    WallTime earliest = start.bound(own, (clock, time) -> clock.earliest(time, 0));
+    WallTime latest = start.bound(own, (clock, time) -> clock.latest(time, 0));
     long counted = lastingMicros + latest.micros() - earliest.micros();
     LongUnaryOperator end =
         more -> earliest.micros() + counted + more + downtime.blackout(earliest, counted + more);
@@ -293,6 +302,7 @@ final class WallTimes {
         entry.startMicros(),
         aliveMicros(interval, end),
         entry.note(),
-        entry.unstamped());
+        entry.unstamped(),
+        entry.values());
   }
 }

@@ -72,7 +72,8 @@ class ArchitectureTest {
     "checker.match, changes,     elimination",
     "checker.match, keys,        pattern elimination retention changes variables",
     "checker.match, families,    pattern elimination retention changes keys",
-    "checker.match, variables,   pattern elimination results retention changes keys families quotas",
+    "checker.match, variables,   pattern elimination results retention changes keys families quotas gauges",
+    "checker.match, gauges,      pattern elimination results retention changes keys variables quotas",
     "checker.match, quotas,      pattern elimination results retention keys variables",
   })
   void aPackageFollowsOnlyItsArrows(String part, String name, @Nullable String allowed) {

@@ -22,16 +22,26 @@ public final class Answer {
   private final Execution execution;
   private final Watch watch;
   private final List<Match> matches;
+
+  /** Under a comparison between processes, an instance's further matches that no other precedes. */
+  private final Map<Set<Fact>, List<Match>> alternatives;
+
   private final boolean whole;
   private final Map<Map<String, String>, Match> byBinding = new HashMap<>();
 
   Answer(
-      Execution execution, Watch watch, List<Match> matches, boolean whole, Candidates candidates) {
+      Execution execution,
+      Watch watch,
+      List<Match> matches,
+      List<Match> alternatives,
+      boolean whole,
+      Candidates candidates) {
     this.candidates = candidates;
     this.execution = execution;
     this.watch = watch;
     this.matches = matches;
     this.whole = whole;
+    this.alternatives = alternatives.stream().collect(Collectors.groupingBy(Match::instance));
     matches.forEach(match -> match.bindings().forEach(binding -> byBinding.put(binding, match)));
   }
 
@@ -50,6 +60,14 @@ public final class Answer {
   /** The intervals that count on one process of a match's instance. */
   public List<Interval> candidates(Match match, String process) {
     return candidates.of(match.part(process), match.cut().keySet());
+  }
+
+  /** A match of the same instance that has one of each of these lists. */
+  public Optional<List<Interval>> matchAmong(Match like, List<List<Interval>> intervals) {
+    return Pairs.leastMatches(
+            execution, like.instance(), intervals, watch, new ClockSearch(execution))
+        .stream()
+        .findFirst();
   }
 
   /** The verdict once all of the scenario has been checked. */
@@ -74,12 +92,28 @@ public final class Answer {
   }
 
   /**
+   * The same, but of several that no other precedes, the one with these numbers if there is one.
+   */
+  public Match matchOf(Map<String, String> bindings, List<Claim> cut) {
+    Match first = matchOf(bindings);
+    Map<String, Long> numbers =
+        cut.stream().collect(Collectors.toMap(Claim::process, Claim::interval, Math::max));
+    return alternatives.getOrDefault(first.instance(), List.of()).stream()
+        .filter(
+            each ->
+                each.cut().values().stream()
+                    .allMatch(own -> numbers.getOrDefault(own.process(), 0L) == own.number()))
+        .findAny()
+        .orElse(first);
+  }
+
+  /**
    * Judges a detection, made at any moment of the run, and returns the match that it reports.
    *
    * @throws AssertionError unless it is the earliest match, with true clocks that prove it
    */
   public Match confirm(Map<String, String> bindings, List<Claim> cut) {
-    Match match = matchOf(bindings);
+    Match match = matchOf(bindings, cut);
     return confirm(match, cut, claim -> List.of(requireNonNull(match.cut().get(claim.process()))));
   }
 

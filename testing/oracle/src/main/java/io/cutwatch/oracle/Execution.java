@@ -50,6 +50,13 @@ public final class Execution {
     return timelines.get(column(part.iterator().next().process())).intervals(part);
   }
 
+  /** The value of a paired gauge in an interval. */
+  long valueIn(Interval interval, Fact side) {
+    return timelines
+        .get(column(side.process()))
+        .valueAt(GaugeTest.sourcesOf(side.flag()).get(0), interval.from());
+  }
+
   /** The position of the process's latest event in the past of the interval's start. */
   public int clock(Interval interval, String process) {
     return interval.startStep() < 0 ? 0 : clockAfterStep.get(interval.startStep())[column(process)];

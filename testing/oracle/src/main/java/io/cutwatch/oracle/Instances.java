@@ -65,7 +65,12 @@ final class Instances {
     Set<Fact> facts = factsSoFar();
     if (!watch.constraints().stream().allMatch(constraint -> constraint.allows(binding))
         || facts.stream()
-            .anyMatch(f -> f.value() && !execution.everRaised(f.process()).contains(f.flag()))) {
+            .anyMatch(
+                f ->
+                    f.value()
+                        && !execution
+                            .everRaised(f.process())
+                            .containsAll(GaugeTest.sourcesOf(f.flag())))) {
       return;
     }
     if (next == variables.size()) {

@@ -80,13 +80,21 @@ public final class Oracle {
                   interval -> duration.of(interval, processes),
                   downtime,
                   processes);
+      List<Match> alternatives = new ArrayList<>();
       Instances.of(execution, watch)
           .forEach(
-              (facts, bindings) ->
-                  search
-                      .earliest(ofEachPart(facts, candidates), watch)
-                      .ifPresent(cut -> matches.add(new Match(facts, bindings, byProcess(cut)))));
-      answers.put(watch.name(), new Answer(execution, watch, matches, whole, candidates));
+              (facts, bindings) -> {
+                List<Match> least =
+                    Pairs.leastMatches(
+                            execution, facts, ofEachPart(facts, candidates), watch, search)
+                        .stream()
+                        .map(cut -> new Match(facts, bindings, byProcess(cut)))
+                        .toList();
+                least.stream().limit(1).forEach(matches::add);
+                least.stream().skip(1).forEach(alternatives::add);
+              });
+      answers.put(
+          watch.name(), new Answer(execution, watch, matches, alternatives, whole, candidates));
     }
     return answers;
   }

@@ -11,6 +11,9 @@ public final class Scenarios {
   /** From this seed on, keys have parts, and watches have conjuncts on them. */
   public static final long WITH_TOKENS = 1_000_000_000_000L;
 
+  /** From this seed on, processes have gauges, and watches compare them. */
+  public static final long WITH_GAUGES = 9 * WITH_TOKENS;
+
   private Scenarios() {}
 
   /** Its watches have every form but AT LEAST. The last two have the less common ones. */
@@ -33,6 +36,10 @@ public final class Scenarios {
       long seed, Shape shape, BiFunction<WatchGenerator, Integer, Watch> watches) {
     // Random's first values barely differ between neighbouring seeds.
     Random random = new Random(new SplittableRandom(seed).nextLong());
+    if (seed >= WITH_GAUGES) {
+      long plainSeed = seed - WITH_GAUGES + (seed % 5 == 4 ? WITH_TOKENS : 0);
+      return new GaugeScenarios(random, generate(plainSeed, shape, watches)).generate();
+    }
     Vocabulary vocabulary = Vocabulary.draw(random, shape);
     List<Step> steps = new StepGenerator(random, vocabulary, shape).generate();
     Scenario unwatched = new Scenario(steps, List.of());

@@ -13,8 +13,12 @@ public record Step(String process, Op op, @Nullable Long wallMicros) {
   /** What the process does. */
   public sealed interface Op {}
 
-  /** Sets a flag, perhaps to the value that it has. */
-  public record SetFlag(FlagId flag, boolean value) implements Op {}
+  /** Sets a flag, perhaps to the value that it has. A gauge gets the number, or is cleared. */
+  public record SetFlag(FlagId flag, boolean value, long number) implements Op {
+    public SetFlag(FlagId flag, boolean value) {
+      this(flag, value, 0);
+    }
+  }
 
   /** Sends a message that anyone may receive, any number of times. */
   public record Send(String message) implements Op {}
@@ -32,7 +36,8 @@ public record Step(String process, Op op, @Nullable Long wallMicros) {
     StringJoiner json = new StringJoiner(",", "{", "}").add(Syntax.jsonField("p", process));
     if (op instanceof SetFlag set) {
       json.add("\"op\":\"set\"").add(Syntax.jsonField("flag", set.flag().toString()));
-      json.add("\"value\":" + set.value());
+      String number = set.value() ? Long.toString(set.number()) : "null";
+      json.add("\"value\":" + (set.flag().isGauge() ? number : set.value()));
     } else if (op instanceof Send send) {
       json.add("\"op\":\"send\"").add(Syntax.jsonField("msg", send.message()));
     } else if (op instanceof Receive receive) {

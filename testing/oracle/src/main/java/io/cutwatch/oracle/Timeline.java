@@ -1,6 +1,7 @@
 package io.cutwatch.oracle;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,7 @@ final class Timeline {
   private final List<Event> events = new ArrayList<>();
   private final Map<FlagId, List<Integer>> positionsByFlag = new HashMap<>();
   private final List<Integer> restartPositions = new ArrayList<>();
-  private final Set<FlagId> raised = new HashSet<>();
+  private final Map<FlagId, Step.SetFlag> raised = new HashMap<>();
   private final Map<Set<Fact>, List<Interval>> intervalsByPart = new HashMap<>();
   private @Nullable Long latestMicros;
   private @Nullable Long openedMicros;
@@ -39,7 +40,9 @@ final class Timeline {
       latestMicros = wall;
     }
     if (step.op() instanceof Step.SetFlag set) {
-      if (set.value() ? raised.add(set.flag()) : raised.remove(set.flag())) {
+      if (set.value()
+          ? !set.equals(raised.put(set.flag(), set))
+          : raised.remove(set.flag()) != null) {
         events.add(new Event(index, latestMicros, latestMicros, set));
         positionsByFlag.computeIfAbsent(set.flag(), flag -> new ArrayList<>()).add(position());
       }
@@ -58,6 +61,13 @@ final class Timeline {
     return position == 0 ? null : events.get(position - 1).wallMicros();
   }
 
+  long valueAt(FlagId gauge, int position) {
+    List<Integer> changes = positionsByFlag.getOrDefault(gauge, List.of());
+    int found = Collections.binarySearch(changes, position);
+    return ((Step.SetFlag) events.get(changes.get(found >= 0 ? found : -found - 2) - 1).op())
+        .number();
+  }
+
   Set<FlagId> everRaised() {
     return positionsByFlag.keySet();
   }
@@ -68,20 +78,27 @@ final class Timeline {
 
   private List<Interval> findIntervals(Set<Fact> part) {
     Set<Integer> positions = new TreeSet<>(restartPositions);
-    part.forEach(fact -> positions.addAll(positionsByFlag.getOrDefault(fact.flag(), List.of())));
+    Set<Integer> breaks = new HashSet<>(restartPositions);
+    for (Fact fact : part) {
+      for (FlagId source : GaugeTest.sourcesOf(fact.flag())) {
+        List<Integer> changes = positionsByFlag.getOrDefault(source, List.of());
+        positions.addAll(changes);
+        breaks.addAll(GaugeTest.isSide(fact.flag().name()) ? changes : List.of());
+      }
+    }
     List<Interval> intervals = new ArrayList<>();
-    Set<FlagId> up = new HashSet<>();
+    Map<FlagId, Step.SetFlag> up = new HashMap<>();
     int from = holds(part, up) ? 0 : -1;
     for (int position : positions) {
       Step.Op op = events.get(position - 1).op();
       if (!(op instanceof Step.SetFlag set)) {
         up.clear();
       } else if (set.value()) {
-        up.add(set.flag());
+        up.put(set.flag(), set);
       } else {
         up.remove(set.flag());
       }
-      if (from >= 0 && (op instanceof Step.Restart || !holds(part, up))) {
+      if (from >= 0 && (breaks.contains(position) || !holds(part, up))) {
         intervals.add(interval(intervals.size() + 1, from, position));
         from = -1;
       }
@@ -95,8 +112,8 @@ final class Timeline {
     return intervals;
   }
 
-  private static boolean holds(Set<Fact> part, Set<FlagId> up) {
-    return part.stream().allMatch(fact -> up.contains(fact.flag()) == fact.value());
+  private static boolean holds(Set<Fact> part, Map<FlagId, Step.SetFlag> up) {
+    return part.stream().allMatch(fact -> GaugeTest.isUp(fact.flag(), up) == fact.value());
   }
 
   private Interval interval(int number, int from, int until) {

@@ -95,6 +95,10 @@ public record Watch(
       return new Term(false, negated, flag, key, other);
     }
 
+    public Term withFlag(String other) {
+      return new Term(all, atLeast, negated, other, key, process);
+    }
+
     public Term withKey(@Nullable String other) {
       return new Term(all, atLeast, negated, flag, other, process);
     }
@@ -135,6 +139,15 @@ public record Watch(
     }
   }
 
+  /** If so, an instance can have several matches that no other precedes. */
+  public boolean comparesProcesses() {
+    return terms.stream().anyMatch(term -> GaugeTest.isSide(term.flag));
+  }
+
+  public boolean hasGauges() {
+    return terms.stream().anyMatch(term -> GaugeTest.named(term.flag) != null);
+  }
+
   public Watch withName(String other) {
     return new Watch(other, terms, constraints, withinMicros, forMicros, whileAlive, sinceMicros);
   }
@@ -164,7 +177,7 @@ public record Watch(
 
   /** The text of the condition. It has no place for {@link #sinceMicros}. */
   public String condition() {
-    return Stream.concat(terms.stream(), constraints.stream())
+    return Stream.concat(GaugeTest.spell(terms), constraints.stream())
             .map(Object::toString)
             .collect(Collectors.joining(" AND "))
         + (forMicros == null ? "" : " FOR " + forMicros + "us")
@@ -194,6 +207,6 @@ public record Watch(
         return false;
       }
     }
-    return !terms.isEmpty();
+    return !terms.isEmpty() && GaugeTest.allows(terms);
   }
 }

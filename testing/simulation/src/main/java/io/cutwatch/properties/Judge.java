@@ -98,7 +98,9 @@ public final class Judge {
 
   private @Nullable String noteAtStartOf(Interval interval) {
     Step start = interval.from() == 0 ? null : steps.get(interval.startStep());
-    return start != null && start.op() instanceof Step.SetFlag
+    return start != null
+            && start.op() instanceof Step.SetFlag set
+            && (set.value() || !set.flag().isGauge())
         ? Recording.noteFor(start.wallMicros())
         : null;
   }

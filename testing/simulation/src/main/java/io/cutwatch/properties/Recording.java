@@ -3,6 +3,8 @@ package io.cutwatch.properties;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.oracle.FlagId;
+import io.cutwatch.oracle.GaugeTest;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.probe.Probe;
@@ -97,7 +99,7 @@ public final class Recording {
           live
               ? ScriptedProbe.openLive(RUN, name, faults.hostOf(process), id, kind, opened)
               : ScriptedProbe.open(RUN, name, id, kind, opened);
-      flagNames.forEach(scripted.probe()::flag);
+      flagNames.forEach(each -> declare(scripted.probe(), each));
       recorders.put(process, new Recorder(scripted));
     }
     for (Step step : scenario.steps()) {
@@ -165,6 +167,28 @@ public final class Recording {
     return names;
   }
 
+  private static void declare(Probe probe, String name) {
+    if (GaugeTest.named(name) == null) {
+      probe.flag(name);
+    } else {
+      GaugeTest.sourcesOf(new FlagId(name, null)).forEach(gauge -> probe.gauge(gauge.name()));
+    }
+  }
+
+  private static void setGauge(Probe probe, Step.SetFlag set, @Nullable String note) {
+    String name = set.flag().name();
+    String key = set.flag().key();
+    if (key == null && set.value()) {
+      probe.gauge(name).set(set.number(), note);
+    } else if (key == null) {
+      probe.gauge(name).clear();
+    } else if (set.value()) {
+      probe.keyedGauge(name).set(key, set.number(), note);
+    } else {
+      probe.keyedGauge(name).clear(key);
+    }
+  }
+
   private void play(int index, Step step, Recorder recorder, Set<Fault> faults) {
     ScriptedProbe scripted = recorder.scripted;
     Probe probe = scripted.probe();
@@ -183,7 +207,9 @@ public final class Recording {
     }
 
     if (step.op() instanceof Step.SetFlag set) {
-      if (set.flag().key() == null) {
+      if (set.flag().isGauge()) {
+        setGauge(probe, set, noteFor(step.wallMicros()));
+      } else if (set.flag().key() == null) {
         probe.flag(set.flag().name()).set(set.value(), noteFor(step.wallMicros()));
       } else {
         probe

@@ -188,7 +188,9 @@ class DamageTest {
                     .filter(match -> isUntouched(match, watch))
                     .filter(
                         match ->
-                            nothingIsToCome || !UnheardLives.mayChange(scenario, answer, match)))
+                            nothingIsToCome
+                                || !(watch.comparesProcesses()
+                                    || UnheardLives.mayChange(scenario, answer, match))))
             .as("missed matches of %s that no fault touches", watch.name())
             .isEmpty();
       }

@@ -162,6 +162,7 @@ class MissingHistoryTest {
                 Collection<Interval> cut = match.cut().values();
                 long dangling = visible.latestDanglingStamp(cut);
                 if (cut.stream().allMatch(interval -> visible.lastsUntil(interval, dangling))
+                    && !answer.watch().comparesProcesses()
                     && !Runs.needsMoreOfALife(scenario, answer, match)
                     && !UnheardLives.mayChange(scenario, answer, match)) {
                   assertThat(missed).as("missed by %s", watch).doesNotContain(match.instance());

@@ -42,6 +42,9 @@ class ReportDetailsTest {
     host.buildUpBacklog();
     host.play(Judge.watches(scenario), Runs.facts(recording));
     for (Watch watch : scenario.watches()) {
+      if (watch.hasGauges()) {
+        continue; // Its counts are of changes.
+      }
       List<Watch.Term> terms = watch.terms().stream().distinct().toList();
       List<TermCount> counts = host.conclusion(watch.name()).terms();
       assertThat(counts).hasSameSizeAs(terms);
@@ -58,7 +61,10 @@ class ReportDetailsTest {
   }
 
   private static void requireRealEnds(Detection detection, Judge judge, Scenario scenario) {
-    Match match = judge.answer(detection.watch()).matchOf(detection.bindings());
+    Match match =
+        judge
+            .answer(detection.watch())
+            .matchOf(detection.bindings(), detection.cut().stream().map(Judge::claim).toList());
     for (CutEntry entry : detection.cut()) {
       Interval truth = match.cut().get(entry.process());
       boolean exited =

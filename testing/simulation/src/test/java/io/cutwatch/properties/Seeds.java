@@ -11,7 +11,8 @@ import java.util.stream.LongStream;
 /**
  * Runs a property over seeded scenarios, and shrinks the first that fails.
  *
- * <p>{@code -Dseed=N} replays one seed. {@code -Dscale=N} runs N times as many.
+ * <p>{@code -Dseed=N} replays one seed. {@code -Dscale=N} runs N times as many, and {@code
+ * -Dfirst=N} starts at that seed.
  */
 final class Seeds {
   /** Throws if the property does not hold. All else that is random comes from the seed. */
@@ -57,10 +58,15 @@ final class Seeds {
     }
   }
 
-  /** So many, and a sixth as many whose scenarios have keys with parts. */
+  /** So many, and a sixth as many each whose scenarios have keys with parts, and gauges. */
   private static LongStream seeds(long count) {
-    return LongStream.range(0, count + count / 6)
-        .map(i -> i < count ? i : Scenarios.WITH_TOKENS + i - count);
+    Long first = Long.getLong("first");
+    if (first != null) {
+      return LongStream.range(first, first + count);
+    }
+    long[] kinds = {Scenarios.WITH_TOKENS, Scenarios.WITH_GAUGES};
+    return LongStream.range(-count, kinds.length * (count / 6))
+        .map(i -> i < 0 ? i + count : kinds[(int) (i % kinds.length)] + i / kinds.length);
   }
 
   private static Throwable failure(Property property, Scenario scenario, long seed) {

@@ -4,7 +4,6 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.oracle.Answer;
-import io.cutwatch.oracle.ClockSearch;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Scenario;
@@ -51,7 +50,7 @@ final class Timed {
               .toList());
     }
     return candidates.size() == earliest.cut().size()
-        ? new ClockSearch(answer.execution()).earliest(candidates, answer.watch())
+        ? answer.matchAmong(earliest, candidates)
         : Optional.empty();
   }
 
@@ -60,6 +59,7 @@ final class Timed {
       return interval.startMicros() == null;
     }
     return (interval.startMicros() == null || interval.startMicros() <= micros)
-        && (interval.isOpen() || micros <= interval.endMicros());
+        && (interval.isOpen()
+            || micros < interval.endMicros() + (interval.endedByItself() ? 0 : 1));
   }
 }

@@ -6,7 +6,6 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.oracle.Answer;
-import io.cutwatch.oracle.ClockSearch;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Oracle;
@@ -58,9 +57,7 @@ class VerifierPropertiesTest {
         for (List<Interval> cut : List.of(List.copyOf(earliest.cut().values()), other)) {
           boolean matches =
               cut.stream().allMatch(interval -> interval.countsFor(answer.watch()))
-                  && new ClockSearch(answer.execution())
-                      .earliest(cut.stream().map(List::of).toList(), answer.watch())
-                      .isPresent();
+                  && answer.matchAmong(earliest, cut.stream().map(List::of).toList()).isPresent();
           Detection detection = detection(answer, earliest, cut, recording);
           assertThat(verifier.verify(Runs.spec(scenario, detection), detection).outcome())
               .as("%s", detection)

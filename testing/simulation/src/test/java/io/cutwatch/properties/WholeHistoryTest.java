@@ -206,10 +206,14 @@ class WholeHistoryTest {
       }
     }
 
-    /** Only an outage waits for the finish, and only a match with ALL for the roster. */
+    /**
+     * Only an outage or a comparison between processes waits for the finish, and only a match with
+     * ALL for the roster.
+     */
     private void requireAllMatches(boolean rosterKnown) {
       for (Watch watch : scenario.watches()) {
         if (!Runs.findsOutages(watch)
+            && !watch.comparesProcesses()
             && (rosterKnown || watch.terms().stream().noneMatch(Watch.Term::all))) {
           assertThat(judge.missed(watch.name())).as("missed by %s", watch.name()).isEmpty();
         }

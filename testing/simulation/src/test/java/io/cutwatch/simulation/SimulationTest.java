@@ -39,6 +39,12 @@ class SimulationTest {
     runSeeds(story, Scenarios.WITH_TOKENS, 80);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ANY_FAULT", "SPREADING"})
+  void watchesOnGaugesKeepThePromises(Story story) {
+    runSeeds(story, Scenarios.WITH_GAUGES, 80);
+  }
+
   @Test
   void catchesCopiesThatShareAZone() {
     assertThat(Campaign.shows(" zones", 500, Story.SILENT_HOLDERS, PlantedBug.ZONES_IGNORED))

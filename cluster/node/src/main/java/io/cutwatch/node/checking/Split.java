@@ -63,7 +63,7 @@ public final class Split {
   }
 
   private static LongFunction<@Nullable Long> bucketById(String condition) {
-    List<Term> terms = ConditionParser.parse(condition).terms();
+    List<Term> terms = ConditionParser.parse(condition).sides().toList();
     if (terms.stream().anyMatch(term -> !term.keyVariables().isEmpty())) {
       return id -> null;
     }

@@ -102,7 +102,7 @@ public final class WatchSizes {
 
   private static List<Term> termsOf(WatchSpec watch) {
     try {
-      return ConditionParser.parse(watch.condition()).terms();
+      return ConditionParser.parse(watch.condition()).sides().toList();
     } catch (BadInputException e) {
       return List.of(); // The ledger refuses it, and names the watch.
     }

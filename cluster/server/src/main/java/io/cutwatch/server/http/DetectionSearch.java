@@ -157,7 +157,8 @@ final class DetectionSearch {
 
   /** A key with parts is found by any of them too. */
   private static List<Operand> keysOf(RunWatch watch) {
-    return ConditionParser.parse(watch.spec().condition()).terms().stream()
+    return ConditionParser.parse(watch.spec().condition())
+        .sides()
         .map(Term::key)
         .filter(key -> key != null && !(key instanceof Glob))
         .flatMap(key -> Stream.concat(Stream.of(key), KeyParts.partsOf(key).stream()))

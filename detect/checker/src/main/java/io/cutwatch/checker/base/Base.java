@@ -1,6 +1,7 @@
 package io.cutwatch.checker.base;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.Detection;
@@ -255,7 +256,9 @@ public final class Base {
     // Format 1 did not count what it left out, and all that descend from it have untraced times.
     return !untraced().isEmpty()
         || !hasWholeCounts()
-        || condition.terms().stream().map(FlagKind::of).anyMatch(omittedAnywhere::contains);
+        || FlagsOnly.recorded(condition).terms().stream()
+            .map(FlagKind::of)
+            .anyMatch(omittedAnywhere::contains);
   }
 
   /** The flags of which the history's prelude lacks some changes. */
@@ -299,7 +302,7 @@ public final class Base {
 
   /** For each term: of the changes that make it hold, how many are in no prelude, nor omitted. */
   public long[] uncounted(Condition condition) {
-    long[] most = new long[condition.terms().size()];
+    long[] most = new long[FlagsOnly.recorded(condition).terms().size()];
     for (Contents.WatchEntry entry : entriesOf(condition)) {
       Arrays.setAll(most, term -> Math.max(most[term], entry.uncountedByTerm().get(term)));
     }

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.base;
 
+import io.cutwatch.checker.derived.LocalTest;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
@@ -62,7 +63,8 @@ public final class DetectionAdjuster {
         startMicros,
         entry.endMicros(),
         note,
-        entry.unstamped());
+        entry.unstamped(),
+        entry.values());
   }
 
   /**
@@ -90,13 +92,17 @@ public final class DetectionAdjuster {
                 base, HistoryIds.parse(entry.history()), PartShape.of(part)));
   }
 
-  /** Preludes that were made before the watch was added need not have a keyed flag's last fall. */
+  /**
+   * Preludes that were made before the watch was added need not have a keyed flag's last fall, or
+   * the last change of a comparison.
+   */
   private boolean mayHaveStartedLater(CutEntry entry, Set<GroundTerm> part) {
     Long blind = coverage.blindMicros();
     Long start = entry.startMicros();
     return blind != null
         && (start == null || start <= blind)
-        && part.stream().anyMatch(term -> term.negated() && term.keyed());
+        && part.stream()
+            .anyMatch(term -> (term.negated() && term.keyed()) || LocalTest.isNamed(term.flag()));
   }
 
   private Cutoff cutoffOf(CutEntry entry) {

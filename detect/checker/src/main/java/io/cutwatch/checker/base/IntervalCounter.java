@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,11 +32,14 @@ final class IntervalCounter {
    */
   private record Flag(FlagKind kind, List<PartShape> shapes, @Nullable LongHashSet numbers) {}
 
+  private record FlagChange(FlagKind flag, String key, boolean raised) {}
+
   private final Collection<PartShape> allShapes;
   private final Totals totals;
   private final Map<FlagKind, List<PartShape>> shapesByFlag = new HashMap<>();
   private final Map<FlagKind, RaisedKeys> up = new HashMap<>();
   private final ByKind<Flag> flags = new ByKind<>(this::flagOf);
+  private final GaugeReplay gauges;
   private boolean inGap;
   private boolean lacksKeys;
 
@@ -47,6 +51,7 @@ final class IntervalCounter {
         shapesByFlag.computeIfAbsent(flag, absent -> new ArrayList<>()).add(shape);
       }
     }
+    gauges = new GaugeReplay(shapesByFlag.keySet());
   }
 
   /** Takes the record that the replay has just read. */
@@ -58,6 +63,8 @@ final class IntervalCounter {
           type == HistoryFormat.RESUME
               && replay.record.argument() == HistoryFormat.RESUME_KEYS_MISSING;
       split(type, replay.record.argument());
+    } else if (replay.isChange() && gauges.follows(replay)) {
+      derive(gauges.take(replay));
     } else if (replay.isChange()) {
       Flag flag = flags.of(replay);
       long number = replay.keyNumber();
@@ -87,29 +94,55 @@ final class IntervalCounter {
     if (shapes.isEmpty() || !keysUp(flag).set(key, raised) || inGap) {
       return;
     }
-    for (PartShape shape : shapes) {
-      if (shape.isOneFlagUp()) {
-        if (raised) {
-          totals.add(shape, shape.variables().isEmpty() ? List.of() : List.of(key), 1);
-        }
-        continue;
+    List<FlagChange> only = List.of(new FlagChange(flag, key, raised));
+    shapes.forEach(shape -> countStarts(shape, only));
+  }
+
+  private void derive(List<GaugeReplay.Derived> derived) {
+    Map<PartShape, List<FlagChange>> byShape = new LinkedHashMap<>();
+    for (GaugeReplay.Derived each : derived) {
+      keysUp(each.flag()).set(each.key(), each.raised());
+      for (PartShape shape : shapesByFlag.getOrDefault(each.flag(), List.of())) {
+        byShape
+            .computeIfAbsent(shape, first -> new ArrayList<>())
+            .add(new FlagChange(each.flag(), each.key(), each.raised()));
       }
-      // A part comes to hold when one of its terms does, and the others hold too.
-      List<Slot> fulfilled = new ArrayList<>(1);
-      Set<List<String>> bindings = new HashSet<>();
-      for (Slot slot : shape.slots()) {
-        boolean fits = slot.flag().equals(flag) && (slot.variable() >= 0 || slot.key().equals(key));
-        if (fits && slot.negated() != raised) {
-          fulfilled.add(slot);
-          bind(shape, new ArrayList<>(), slot.variable(), key, bindings);
-        }
-      }
-      count(
-          shape,
-          bindings,
-          b -> fulfilled.stream().anyMatch(slot -> slot.keyIn(b).equals(key)),
-          totals);
     }
+    if (!inGap) {
+      byShape.forEach(this::countStarts);
+    }
+  }
+
+  /** For all that one event has changed of the shape's flags. */
+  private void countStarts(PartShape shape, List<FlagChange> changes) {
+    if (shape.isOneFlagUp()) {
+      for (FlagChange change : changes) {
+        if (change.raised) {
+          totals.add(shape, shape.variables().isEmpty() ? List.of() : List.of(change.key), 1);
+        }
+      }
+      return;
+    }
+    // A part comes to hold when one of its terms does, and the others hold too.
+    Set<List<String>> bindings = new HashSet<>();
+    for (FlagChange change : changes) {
+      for (Slot slot : shape.slots()) {
+        boolean fits =
+            slot.flag().equals(change.flag)
+                && (slot.variable() >= 0 || slot.key().equals(change.key));
+        if (fits && slot.negated() != change.raised) {
+          bind(shape, new ArrayList<>(), slot.variable(), change.key, bindings);
+        }
+      }
+    }
+    Set<FlagChange> made = Set.copyOf(changes);
+    count(
+        shape,
+        bindings,
+        b ->
+            shape.slots().stream()
+                .anyMatch(s -> made.contains(new FlagChange(s.flag(), s.keyIn(b), !s.negated()))),
+        totals);
   }
 
   /** A GAP, RESUME or RESTART, which ends every interval. */
@@ -119,6 +152,7 @@ final class IntervalCounter {
             || (type == HistoryFormat.RESTART && argument == HistoryFormat.RESTART_UNBORN);
     if (type != HistoryFormat.RESUME) {
       up.clear();
+      gauges.clear();
     }
     for (Flag flag : flags.all().toList()) {
       if (flag.numbers != null && type != HistoryFormat.RESUME) {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.base;
 
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.KeyParts;
 import java.util.List;
@@ -18,7 +19,7 @@ public final class IntervalNumbers {
 
   public IntervalNumbers(Base base, Condition condition) {
     this.base = base;
-    this.condition = condition;
+    this.condition = FlagsOnly.derived(condition);
     counted = base.hasCounted(condition);
   }
 

@@ -34,6 +34,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -43,18 +44,20 @@ import org.jspecify.annotations.Nullable;
  * ends it with the same tables, flags and numbers, and can go on with the rest of the history.
  *
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
- * its last fall; the last word of each process that has ended; the receives that brought news of
- * {@link LossesHeard}; and the rare records of deaths, restarts and gaps, and a doubt or two. A
- * SKIP with no GAP before it leads from each to the next.
+ * its last fall; the {@link KeptValues} of gauges; the last word of each process that has ended;
+ * the receives that brought news of {@link LossesHeard}; and the rare records of deaths, restarts
+ * and gaps, and a doubt or two. A SKIP with no GAP before it leads from each to the next.
  */
 final class Prelude {
   /**
    * What the watches need of a prelude.
    *
    * @param negated the keyed flags whose falls are kept
+   * @param tests the derived flags whose last changes must stay where they were
    * @param silent the histories whose last word is kept, since no later one will stand for it
    */
-  record Wanted(Set<FlagKind> watched, Set<FlagKind> negated, Set<Long> silent) {}
+  record Wanted(
+      Set<FlagKind> watched, Set<FlagKind> negated, Set<FlagKind> tests, Set<Long> silent) {}
 
   /** The last changes of one flag's keys. A key is a Long if it is a number, and else its text. */
   private static final class Changes {
@@ -88,7 +91,7 @@ final class Prelude {
   }
 
   /** A record, with the reader's numbers after it. {@code number} is a key, or a time heard. */
-  private record Kept(
+  record Kept(
       long offset,
       int type,
       long argument,
@@ -97,7 +100,29 @@ final class Prelude {
       @Nullable String note,
       long time,
       long position,
-      long wall) {}
+      long wall,
+      @Nullable Long value) {
+
+    /** For two changes of one gauge. */
+    boolean saysTheSameAs(Kept other) {
+      return type == other.type && Objects.equals(value, other.value);
+    }
+
+    /** In place of a gauge's change: its values are left out from here on. */
+    Kept asOmission() {
+      return new Kept(
+          offset,
+          type >= RAISE_KEY ? RAISE_KEY : RAISE,
+          argument,
+          number,
+          key,
+          null,
+          time,
+          position,
+          wall,
+          null);
+    }
+  }
 
   private final Replay replay;
   private final Wanted wanted;
@@ -105,6 +130,9 @@ final class Prelude {
   private final BitSet silentPeers = new BitSet();
   private final Map<Long, Kept> lastWords = new HashMap<>();
   private final ByKind<Changes> changes;
+  private final KeptValues values;
+  private final ByKind<Boolean> isGauge =
+      new ByKind<>(flag -> HistoryFormat.isGaugeFlag(flag.name()));
   private final List<Kept> rare = new ArrayList<>();
   private final Packing out = new Packing();
   private @Nullable String note;
@@ -126,6 +154,7 @@ final class Prelude {
     this.receives = receives;
     this.replay = replay;
     this.wanted = wanted;
+    values = new KeptValues(wanted);
     changes =
         new ByKind<>(
             flag ->
@@ -196,7 +225,9 @@ final class Prelude {
     Changes flag = changes.of(replay);
     Object key = replay.keyNumber() == HistoryDecoder.TEXT_KEY ? replay.key() : replay.keyNumber();
     lastEvent = flag.watched ? replay.record.time() : lastEvent;
-    if (replay.raises()) {
+    if (isGauge.of(replay)) {
+      values.take(replay, keep(type));
+    } else if (replay.raises()) {
       flag.inFormerLives.remove(key);
       if (flag.keepsFalls && flag.falls.remove(key) != null) {
         flag.rises.put(key, keep(type));
@@ -229,13 +260,15 @@ final class Prelude {
       long positionBefore = restart.position() - 1;
       long offset = replay.offset() - 1;
       rare.add(
-          new Kept(offset, MARK, endMark, 0, "", null, timeBefore, positionBefore, wallBefore));
+          new Kept(
+              offset, MARK, endMark, 0, "", null, timeBefore, positionBefore, wallBefore, null));
     }
     rare.add(keep(type));
     endMark = MARK_ALIVE;
     inHole = type == GAP;
     if (type != RESUME) {
       changes.all().forEach(flag -> flag.clear(type == RESTART));
+      values.clear();
     }
   }
 
@@ -256,7 +289,8 @@ final class Prelude {
         own,
         type == HEARD ? record.heardAt() - 1 : record.time(),
         record.position(),
-        record.wall());
+        record.wall(),
+        replay.raises() && record.hasValue() ? record.value() : null);
   }
 
   private static boolean isEvent(int type) {
@@ -277,6 +311,7 @@ final class Prelude {
     replay.flags.forEach(name -> head(FLAG, 0).text(name));
     List<Kept> all = new ArrayList<>(rare);
     changes.all().forEach(flag -> flag.addTo(all));
+    all.addAll(values.all());
     all.addAll(lastWords.values());
     if (lastDoubt != null) {
       all.add(lastDoubt);
@@ -312,6 +347,9 @@ final class Prelude {
     }
     if (kept.note() != null) {
       head(NOTE, 0).text(kept.note());
+    }
+    if (kept.value() != null) {
+      out.number(HistoryFormat.extendedHead(HistoryFormat.VALUE)).signed(kept.value());
     }
     if (kept.type() != SKIP) {
       head(kept.type(), kept.argument());

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.base;
 
+import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.history.HistoryDecoder;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +19,12 @@ final class PreludeIntervals {
   static boolean isExact(Base base, long history, PartShape shape) {
     return shape.slots().size() == 1
         && !shape.slots().get(0).flag().keyed()
+        && !hasGauges(shape)
         && base.firstHolds(history) != null;
+  }
+
+  private static boolean hasGauges(PartShape shape) {
+    return shape.slots().stream().anyMatch(slot -> DerivedFlag.isDerived(slot.flag().name()));
   }
 
   static void count(
@@ -33,7 +39,9 @@ final class PreludeIntervals {
             .filter(shape -> !isExact(base, history, shape))
             .filter(
                 shape ->
-                    shape.slots().stream().anyMatch(s -> s.negated() && omitted.contains(s.flag())))
+                    hasGauges(shape)
+                        || shape.slots().stream()
+                            .anyMatch(s -> s.negated() && omitted.contains(s.flag())))
             .collect(Collectors.toSet());
     List<PartShape> sure = shapes.stream().filter(shape -> !doubtful.contains(shape)).toList();
     var counter = new IntervalCounter(sure, totals);

@@ -3,6 +3,8 @@ package io.cutwatch.checker.base;
 import static io.cutwatch.history.HistoryDecoder.INCOMPLETE;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.derived.FlagsOnly;
+import io.cutwatch.checker.derived.LocalTest;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
@@ -52,20 +54,28 @@ final class PreludeMaker {
     this.source = source;
     this.conditions = oneForEachListOfTerms(conditions.stream());
     countedBefore = oneForEachListOfTerms(conditions.stream().filter(parent::hasCounted));
-    List<Term> terms = conditions.stream().flatMap(each -> each.terms().stream()).toList();
-    for (Condition condition : conditions) {
+    List<Condition> recorded = conditions.stream().map(FlagsOnly::recorded).toList();
+    List<Term> terms =
+        Stream.concat(recorded.stream(), this.conditions.stream())
+            .flatMap(each -> each.terms().stream())
+            .toList();
+    for (Condition condition : recorded) {
       Map<Term, long[]> own = uncounted.computeIfAbsent(condition, first -> new HashMap<>());
       condition.terms().stream().filter(Term::selectsKeys).forEach(t -> own.put(t, new long[1]));
     }
     wanted =
         new Prelude.Wanted(
-            flagsOf(terms.stream()), flagsOf(terms.stream().filter(Term::negated)), cut.silent());
+            flagsOf(terms.stream()),
+            flagsOf(terms.stream().filter(Term::negated)),
+            flagsOf(terms.stream().filter(term -> LocalTest.isNamed(term.flag()))),
+            cut.silent());
   }
 
   /** Parts follow from the terms and orders alone, and hundreds of watches may have the same. */
   private static List<Condition> oneForEachListOfTerms(Stream<Condition> conditions) {
     Set<List<?>> seen = new HashSet<>();
     return conditions
+        .map(FlagsOnly::derived)
         .filter(condition -> seen.add(List.of(condition.terms(), condition.orders())))
         .toList();
   }
@@ -75,7 +85,8 @@ final class PreludeMaker {
   }
 
   /** For each term, if it selects keys: how many more of its changes are now in no prelude. */
-  List<Long> uncounted(Condition condition) {
+  List<Long> uncounted(Condition given) {
+    Condition condition = FlagsOnly.recorded(given);
     Map<Term, long[]> own = uncounted.getOrDefault(condition, Map.of());
     return condition.terms().stream().map(term -> own.getOrDefault(term, new long[1])[0]).toList();
   }

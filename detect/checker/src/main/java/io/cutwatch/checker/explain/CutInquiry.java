@@ -101,6 +101,7 @@ public final class CutInquiry extends Inquiry {
     private final CutEntry entry;
     private final Timeline timeline;
     private final Part part;
+    private final Comparisons comparisons;
     private long eventsLeft = EVENTS_SEARCHED_FOR_ENDS / detection.cut().size() + 1;
     private @Nullable EventCursor cursor;
 
@@ -112,6 +113,7 @@ public final class CutInquiry extends Inquiry {
           condition == null || !entry.process().equals(timeline.process())
               ? new Part(List.of())
               : Part.of(condition, detection, timeline.process(), run.roster());
+      comparisons = new Comparisons(part, timeline, run.flagNames());
     }
 
     boolean advance() {
@@ -134,11 +136,15 @@ public final class CutInquiry extends Inquiry {
               KeptInterval.OPEN);
         }
         long time = cursor.time();
-        if (part.isEndedBy(cursor, run.flagNames())) {
+        Comparisons.Effect effect = comparisons.take(cursor);
+        if (effect == Comparisons.Effect.ENDS || part.isEndedBy(cursor, run.flagNames())) {
           boolean exited = timeline.breaks().isRestart(time);
           return add(
               changed(timeline.positionAt(time), false, exited, timeline.lastAliveBefore(time)),
               time);
+        }
+        if (effect == Comparisons.Effect.UNKNOWN) {
+          return add(entry, KeptInterval.OPEN);
         }
         if (--eventsLeft <= 0) {
           long until = timeline.positionAt(time) + 1;
@@ -163,7 +169,9 @@ public final class CutInquiry extends Inquiry {
       if (entry.until() > entry.from() + 1 || !last.hasNext() || last.splits()) {
         return false;
       }
-      return !Objects.equals(entry.startMicros(), last.wall()) || last.raises();
+      return !Objects.equals(entry.startMicros(), last.wall())
+          || (last.raises() && !last.hasValue())
+          || comparisons.take(last) == Comparisons.Effect.ENDS;
     }
 
     private CutEntry changed(long until, boolean open, boolean exited, long endWall) {
@@ -213,7 +221,8 @@ public final class CutInquiry extends Inquiry {
         entry.startMicros(),
         endMicros,
         entry.note(),
-        entry.unstamped());
+        entry.unstamped(),
+        entry.values());
   }
 
   private void plan() {

@@ -68,8 +68,16 @@ final class Events {
     if (event.flag() == FlagNames.NONE) {
       return "got a message without its stamp";
     }
-    return (event.raises() ? "raised " : "lowered ")
-        + Names.spell(flags.name(event.flag()))
-        + (FlagNames.isKeyed(event.flag()) ? "[" + Names.spell(event.key().text()) + "]" : "");
+    String name = flags.name(event.flag());
+    String changed =
+        Names.spell(HistoryFormat.shownName(name))
+            + (FlagNames.isKeyed(event.flag()) ? "[" + Names.spell(event.key().text()) + "]" : "");
+    if (event.hasValue()) {
+      return "set " + changed + " to " + event.value();
+    }
+    if (HistoryFormat.isGaugeFlag(name)) {
+      return (event.raises() ? "changed " : "cleared ") + changed;
+    }
+    return (event.raises() ? "raised " : "lowered ") + changed;
   }
 }

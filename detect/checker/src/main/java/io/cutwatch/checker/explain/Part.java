@@ -6,14 +6,18 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.GaugeComparison;
 import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
+import io.cutwatch.watch.Relation;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The terms that one instance of a watch puts on one process, with no variable left. */
@@ -26,6 +30,9 @@ record Part(List<Term> terms) {
     var name = new Name(process);
     List<Term> terms =
         condition.terms().stream()
+            .flatMap(
+                term ->
+                    term.comparesProcesses() ? valuesOf(term, detection, process) : Stream.of(term))
             .filter(
                 term ->
                     term.process() instanceof Variable
@@ -35,17 +42,46 @@ record Part(List<Term> terms) {
     if (terms.size() > 1 && terms.stream().anyMatch(term -> mayLeaveOut(term, cut))) {
       return new Part(List.of());
     }
-    return new Part(
-        terms.stream()
-            .map(
-                term ->
-                    new Term(
-                        term.negated(),
-                        term.flag(),
-                        term.key() == null ? null : bind(term.key(), bindings),
-                        name))
-            .distinct()
-            .toList());
+    return new Part(terms.stream().map(term -> ground(term, name, bindings)).distinct().toList());
+  }
+
+  /** Each side keeps the value that it has on this process. */
+  private static Stream<Term> valuesOf(Term paired, Detection detection, String process) {
+    Map<String, Long> values =
+        detection.cut().stream()
+            .filter(entry -> entry.process().equals(process))
+            .findAny()
+            .orElseThrow()
+            .values();
+    List<Term> sides = new ArrayList<>();
+    for (Term side : paired.sides()) {
+      Long value = values.get(ground(side, new Name(process), detection.bindings()).spellFlag());
+      if (value != null) {
+        sides.add(
+            new Term(
+                false,
+                side.flag(),
+                side.key(),
+                side.process(),
+                new GaugeComparison(Relation.EQUAL, null, value)));
+      }
+    }
+    return sides.stream();
+  }
+
+  private static Term ground(Term term, Name process, Map<String, String> bindings) {
+    GaugeComparison with = term.comparison();
+    if (with != null && with.other() != null) {
+      with =
+          new GaugeComparison(
+              with.relation(), ground(with.other(), process, bindings), with.constant());
+    }
+    return new Term(
+        term.negated(),
+        term.flag(),
+        term.key() == null ? null : bind(term.key(), bindings),
+        process,
+        with);
   }
 
   /** Whether the cut has more processes that fit the term than it counts. */
@@ -60,10 +96,13 @@ record Part(List<Term> terms) {
         : operand;
   }
 
-  /** Whether this event ends an interval in which the terms hold. */
+  /**
+   * Whether this event ends an interval in which the terms hold, but for their {@link Comparisons}.
+   */
   boolean isEndedBy(EventCursor event, FlagNames flags) {
     for (Term term : terms) {
-      if (event.flag() == flags.find(term.flag(), term.key() != null)
+      if (term.comparison() == null
+          && event.flag() == flags.find(term.flag(), term.key() != null)
           && event.raises() == term.negated()
           && (!(term.key() instanceof Name key) || key.text().equals(event.key().text()))) {
         return true;

@@ -1,7 +1,11 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.derived.DerivedFlag;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +37,14 @@ public final class FlagNames {
 
   public List<String> all() {
     return names;
+  }
+
+  /** Numbers the flags that a watch derives from gauges. A new one needs that no shard runs. */
+  public void declareDerived(Condition condition) {
+    FlagsOnly.derived(condition).terms().stream()
+        .map(Term::flag)
+        .filter(name -> DerivedFlag.isDerived(name) && find(name, false) == NONE)
+        .forEach(this::declare);
   }
 
   synchronized int declare(String name) {

@@ -4,6 +4,7 @@ import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.WatchCoverage;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -129,6 +130,7 @@ public final class WatchChecker {
     effort = shard.effort();
     this.assignment = assignment;
     this.condition = condition;
+    run.flagNames().declareDerived(condition);
     origin = new Origin(run, shard.handoffs(), assignment.arming(), condition, base);
     Long given = assignment.spec().sinceMicros();
     Long since = members == null ? origin.since(given) : given;
@@ -140,12 +142,13 @@ public final class WatchChecker {
     context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming's first part does for all.
     boolean counts = assignment.arming().untilMicros() == null && assignment.part() == 0;
-    List<Term> counted = counts ? condition.terms() : List.of();
+    Condition recorded = FlagsOnly.recorded(condition);
+    List<Term> counted = counts ? recorded.terms() : List.of();
     long[] uncounted = origin.uncounted();
-    keyCounts = new KeyCounts(shard, condition, counted);
+    keyCounts = new KeyCounts(shard, recorded, counted);
     tallies =
         IntStream.range(0, counted.size())
-            .mapToObj(i -> new Tally(run, keyCounts, condition, counted.get(i), uncounted[i]))
+            .mapToObj(i -> new Tally(run, keyCounts, recorded, counted.get(i), uncounted[i]))
             .toList();
   }
 
@@ -404,7 +407,7 @@ public final class WatchChecker {
     if (fellows != null && first && !pattern.hasQuotas()) {
       return new Member(memberId, context, pattern, fellows, this::hasMatchedLatecomers);
     }
-    return pattern.variables().isEmpty() && !pattern.hasQuotas()
+    return pattern.variables().isEmpty() && !pattern.hasQuotas() && !pattern.hasGauges()
         ? new FixedMatcher(context, pattern)
         : new VariableMatcher(context, pattern);
   }

@@ -58,6 +58,18 @@ class FreeingTest implements Findings {
     play(condition, "order,", "again,0");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n[$k]@a = n[$k]@b",
+        "n[$k]@a >= n[$j]@b AND $k IN again",
+        "n[$k]@a > limit@a AND n[$k]@b > 0"
+      })
+  void soTheyDoWithGauges(String condition) {
+    a.probe().gauge("limit").set(0);
+    play(condition, "order-", "again");
+  }
+
   private void play(String condition, String prefix, String again) {
     checker.factsChanged(
         new RunFacts(1, List.of("a", "b"), false, List.of(), List.of(), List.of()));
@@ -77,8 +89,8 @@ class FreeingTest implements Findings {
     assertThat(found).isEmpty();
 
     b.probe().flag("open").set(true);
-    a.probe().keyedFlag("lock").set(again, true);
-    b.probe().keyedFlag("lock").set(again, true);
+    lock(a, again, true);
+    lock(b, again, true);
     b.probe().keyedFlag("idle").set(again, true);
     finish();
     assertThat(found).hasSize(1);
@@ -89,14 +101,24 @@ class FreeingTest implements Findings {
   private void takeTurns(String key) {
     b.probe().keyedFlag("idle").set(key, true);
     a.probe().accept(b.probe().stamp());
-    a.probe().keyedFlag("lock").set(key, true);
-    a.probe().keyedFlag("lock").set(key, false);
+    lock(a, key, true);
+    lock(a, key, false);
     b.probe().accept(a.probe().stamp());
     b.probe().keyedFlag("idle").set(key, false);
-    b.probe().keyedFlag("lock").set(key, true);
-    b.probe().keyedFlag("lock").set(key, false);
+    lock(b, key, true);
+    lock(b, key, false);
     a.probe().accept(b.probe().stamp());
     b.probe().accept(a.probe().stamp());
+  }
+
+  /** A gauge has a value for as long. */
+  private static void lock(ScriptedProbe process, String key, boolean held) {
+    process.probe().keyedFlag("lock").set(key, held);
+    if (held) {
+      process.probe().keyedGauge("n").set(key, 1);
+    } else {
+      process.probe().keyedGauge("n").clear(key);
+    }
   }
 
   private void check() {

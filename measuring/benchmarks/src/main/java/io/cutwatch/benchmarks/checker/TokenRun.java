@@ -14,7 +14,7 @@ import java.util.Map;
 
 /**
  * Simulates 600 processes that make 100,000 changes a second, under a lock watch or one on keys
- * with parts, and records that for {@link ReplayRun}. Forty matches a second are planted.
+ * with parts or gauges, and records that for {@link ReplayRun}. Forty matches a second are planted.
  * Arguments: directory, form, seconds, and how many other messages each process sends a second.
  */
 public final class TokenRun {
@@ -24,17 +24,27 @@ public final class TokenRun {
   private static final int CHANGES_PER_TICK = (int) (100_000 * World.TICK_MICROS / 1_000_000);
   private static final int TICKS_PER_PLANT = 100;
 
-  private enum Form {
+  enum Form {
     LOCK("lock[$k]@$a AND lock[$k]@$b", 2),
     /** No token repeats, and both flags are lowered after each write. */
     TOKENS(FENCING, 4),
     /** The same, but {@code wrote} stays raised. */
     RAISED(FENCING, 3),
     /** Five replicas commit each index, and never lower the flag. */
-    LOG("committed[$k,$x]@$a AND committed[$k,$y]@$b AND $x != $y", 5);
+    LOG("committed[$k,$x]@$a AND committed[$k,$y]@$b AND $x != $y", 5),
+    /** Each process has ten quotas, which it raises before it uses them. */
+    LIMIT("used[$k]@$a > quota[$k]@$a", 2),
+    /** Each process has ten feeds, and a collector follows the slowest of all. */
+    FEEDS("safepoint@$a > checkpoint[$k]@$b", 2),
+    /** Each of 6,000 shards has a leader, which commits what its follower has stored. */
+    SHARDS("committed[$k]@$a > stored[$k]@$b", 2);
 
     final String condition;
     final int changes;
+
+    boolean hasGauges() {
+      return condition.contains(" > ");
+    }
 
     Form(String condition, int changes) {
       this.condition = condition;
@@ -44,6 +54,7 @@ public final class TokenRun {
 
   private final World world = new World(PROCESSES, 1);
   private final Form form;
+  private final GaugeLoad gauges;
   private final int[] holders = new int[ACCOUNTS];
   private final BitSet busy = new BitSet();
   private final List<String> expected = new ArrayList<>();
@@ -51,6 +62,7 @@ public final class TokenRun {
 
   private TokenRun(Form form) {
     this.form = form;
+    gauges = new GaugeLoad(world, form, PROCESSES);
     Arrays.setAll(holders, account -> account % PROCESSES);
   }
 
@@ -74,6 +86,8 @@ public final class TokenRun {
       for (changesDue += CHANGES_PER_TICK; changesDue > 0; changesDue -= form.changes) {
         if (form == Form.LOG) {
           replicate(world.random.nextInt(PROCESSES), next++, form.changes);
+        } else if (form.hasGauges()) {
+          gauges.advance();
         } else {
           handOver();
         }
@@ -110,6 +124,12 @@ public final class TokenRun {
   }
 
   private void plant(int process, long key) {
+    if (form.hasGauges()) {
+      gauges
+          .plant(process, peerOf(process), key)
+          .ifPresent(numbers -> expected.add("watch " + key + " " + numbers));
+      return;
+    }
     use(process, key, 1, () -> {});
     use(peerOf(process), key, 2, () -> {});
     expected.add("watch " + key + " [1, 1]");

@@ -90,7 +90,8 @@ class ScorecardTest {
             null,
             null,
             null,
-            0);
+            0,
+            Map.of());
     var bounded =
         new Reported(
             2,

@@ -178,6 +178,11 @@ public final class Elimination {
     return starved;
   }
 
+  /** After UNDECIDED: the reason. */
+  public Obstacle obstacle() {
+    return Objects.requireNonNull(obstacle);
+  }
+
   /** After UNDECIDED: a history that would help. */
   public @Nullable Timeline awaited() {
     return awaited;

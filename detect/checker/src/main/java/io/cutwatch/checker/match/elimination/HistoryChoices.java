@@ -1,9 +1,11 @@
 package io.cutwatch.checker.match.elimination;
 
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.results.RunGaps;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Gap;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
@@ -48,7 +50,7 @@ public final class HistoryChoices {
     processCount = run.opened().size();
     flagCount = run.flagNames().all().size();
     factsVersion = run.facts().version();
-    List<Term> terms = condition.terms();
+    List<Term> terms = FlagsOnly.recorded(condition).terms();
     List<String> names =
         terms.stream().flatMap(t -> run.namedBy(t.process()).stream()).distinct().sorted().toList();
     List<String> undeclared =
@@ -77,7 +79,7 @@ public final class HistoryChoices {
     absent = names.stream().filter(name -> run.named(name).isEmpty()).toList();
     awaitsProcess = undeclared.isEmpty() && !absent.isEmpty();
     if (!undeclared.isEmpty()) {
-      waitingFor = "a process to declare the flag " + undeclared.get(0);
+      waitingFor = "a process to declare " + describe(undeclared.get(0));
     } else if (awaitsProcess) {
       waitingFor = "a process to appear";
     } else if (!unmatched.isEmpty()) {
@@ -86,6 +88,11 @@ public final class HistoryChoices {
       waitingFor = "";
       combine(names, terms.stream().anyMatch(term -> term.process() instanceof AtLeast));
     }
+  }
+
+  private static String describe(String flag) {
+    return (HistoryFormat.isGaugeFlag(flag) ? "the gauge " : "the flag ")
+        + HistoryFormat.shownName(flag);
   }
 
   private boolean matchesNobody(Term term) {
@@ -110,7 +117,9 @@ public final class HistoryChoices {
 
   private void combine(List<String> names, boolean counts) {
     long count = countCasts(run, names);
-    if (counts || count > MAX_CASTS) {
+    if (count > MAX_CASTS && condition.terms().stream().anyMatch(Term::comparesProcesses)) {
+      gaps.add(WatchContext.UNREPORTED_NAMESAKES);
+    } else if (counts || count > MAX_CASTS) {
       casts.add(List.of());
       return;
     }
@@ -193,7 +202,7 @@ public final class HistoryChoices {
                 .map(
                     flag ->
                         Gap.late(
-                            Gap.WHOLE_RUN, "no process has declared the flag " + flag + doubt)),
+                            Gap.WHOLE_RUN, "no process has declared " + describe(flag) + doubt)),
             gaps.stream())
         .toList();
   }

@@ -5,6 +5,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.history.Death;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The intervals of one local part, oldest first. The first not yet dropped is the head. */
@@ -55,6 +56,11 @@ public interface Intervals {
   /** Whether {@link #number} counts only the intervals that start after the watch's floor. */
   default boolean isNumberedFromFloor() {
     return false;
+  }
+
+  /** The head's {@link io.cutwatch.model.CutEntry#values}. */
+  default Map<String, Long> values() {
+    return Map.of();
   }
 
   /** Drops a head that is not open. */

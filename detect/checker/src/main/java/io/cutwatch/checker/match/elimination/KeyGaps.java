@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.elimination;
 
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
 
+import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.results.Gaps;
@@ -54,7 +55,9 @@ public final class KeyGaps {
     List<Gap> gaps = new ArrayList<>();
     named.forEach(
         (raised, wall) -> {
-          var flag = new FlagName(watch.run().flagNames().name(raised.flag), raised.key);
+          var flag =
+              new FlagName(
+                  DerivedFlag.shownName(watch.run().flagNames().name(raised.flag)), raised.key);
           gaps.add(Gap.ofKey(raised.process.process(), flag.toString(), Gaps.wall(wall)));
         });
     if (hasFurther) {

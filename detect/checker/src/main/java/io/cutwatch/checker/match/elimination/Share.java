@@ -42,10 +42,12 @@ public final class Share {
     variable = sharedBy(pattern);
     peers = pattern.symmetry().peersOf(Symmetry.bit(variable));
     if (variable != NO_VARIABLE) {
-      pattern.allAtoms().forEach(atom -> sharedOut.set(atom.flag()));
-      pattern
+      Pattern recorded = pattern.recorded();
+      int recordedVariable = recorded.variables().indexOf(pattern.variables().get(variable));
+      recorded.allAtoms().forEach(atom -> sharedOut.set(atom.flag()));
+      recorded
           .allAtoms()
-          .filter(atom -> atom.keyVariable() != variable)
+          .filter(atom -> atom.keyVariable() != recordedVariable)
           .forEach(atom -> sharedOut.clear(atom.flag()));
       pattern
           .allAtoms()

@@ -10,6 +10,7 @@ import io.cutwatch.checker.match.elimination.Outages;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.JoinPlan;
+import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
@@ -17,6 +18,8 @@ import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.SemiSpaces;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -52,6 +55,7 @@ public final class KeyIndex {
   private final Numbering numbering;
   private List<Change> prefetched = List.of();
   private int nextPrefetched;
+  private BiFunction<List<Literal>, Long, Map<String, Long>> values = (part, start) -> Map.of();
   private Backlog backlog = (process, flag, key) -> {};
 
   /** The flags whose holders are looked up by key. */
@@ -390,6 +394,16 @@ public final class KeyIndex {
   /** Intervals that had ended by this time may have been freed. */
   long floor(Timeline timeline) {
     return origin.floor(timeline);
+  }
+
+  /** For a pattern with gauges. */
+  public void showValuesBy(BiFunction<List<Literal>, Long, Map<String, Long>> finder) {
+    values = finder;
+  }
+
+  /** Those of the gauges in the interval of a part that has this start. */
+  public Map<String, Long> valuesOf(List<Literal> part, long start) {
+    return values.apply(part, start);
   }
 
   public KeyCollector collector() {

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.keys;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Key;
@@ -15,6 +16,7 @@ import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
@@ -132,6 +134,17 @@ public final class LastMiss {
             : literal(run.numbered(holder), false, groups.flag(group), groups.key(group));
     Timeline process = run.numbered(riser);
     var event = new EventCursor(process, process.positionAt(riseTime) - 1);
+    if (event.flag() != FlagNames.NONE
+        && HistoryFormat.isGaugeFlag(run.flagNames().name(event.flag()))) {
+      return pattern
+          .allAtoms()
+          .filter(atom -> pattern.applies(atom, process) && isDerivedFrom(event.flag(), atom))
+          .findFirst()
+          .map(
+              atom ->
+                  List.of(held, literal(process, atom.negated(), atom.flag(), event.key().text())))
+          .orElse(List.of());
+    }
     if (event.flag() != FlagNames.NONE) {
       return List.of(held, literal(process, !event.raises(), event.flag(), event.key().text()));
     }
@@ -146,6 +159,13 @@ public final class LastMiss {
                 List.of(
                     held, literal(process, true, atom.flag(), keyOf(pattern.termOf(atom), held))))
         .orElse(List.of());
+  }
+
+  private boolean isDerivedFrom(int gauge, Atom atom) {
+    return DerivedFlag.isDerived(atom.flagName())
+        && FlagNames.isKeyed(gauge) == FlagNames.isKeyed(atom.flag())
+        && HistoryFormat.gaugeFlag(DerivedFlag.shownName(atom.flagName()))
+            .equals(run.flagNames().name(gauge));
   }
 
   private static String keyOf(Term term, Literal held) {

@@ -87,7 +87,7 @@ public final class Newcomer {
   }
 
   /** As {@link Handoffs#plainlyFollows}. */
-  boolean plainlyFollows(long point) {
+  public boolean plainlyFollows(long point) {
     Timeline other = run.numbered(PackedPoint.timeline(point));
     return isHidden(point)
         || handoffs.plainlyFollows(process(), start, other, PackedPoint.time(point));
@@ -96,6 +96,11 @@ public final class Newcomer {
   /** Whether no interval that ends with this event, or before, can be in a match with it. */
   public boolean excludes(Timeline timeline, long time) {
     return limits.excludesEnd(timeline, time, wall) || follows(timeline, time);
+  }
+
+  /** The same for an interval that began at this time, and has no known end. */
+  public boolean excludesOpen(Timeline timeline, long time) {
+    return isPast(limits.deadlineOfLife(timeline, time)) || mayHaveHeardEndOf(timeline);
   }
 
   /** False only if none of the track's intervals so far can be in a match with it. */

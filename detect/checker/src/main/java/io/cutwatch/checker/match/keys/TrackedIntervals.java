@@ -7,6 +7,7 @@ import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -191,6 +192,11 @@ public final class TrackedIntervals implements Intervals {
   @Override
   public List<Literal> literals() {
     return literals;
+  }
+
+  @Override
+  public Map<String, Long> values() {
+    return index.valuesOf(literals, start);
   }
 
   @Override

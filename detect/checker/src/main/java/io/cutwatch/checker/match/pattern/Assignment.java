@@ -70,7 +70,7 @@ public record Assignment(Arming arming, int share, int shares, int part, int par
 
   /** Whether each of its parts would have only some of its flags' changes to take. */
   public boolean dividesByKey() {
-    List<Term> terms = ConditionParser.parse(spec().condition()).terms();
+    List<Term> terms = ConditionParser.parse(spec().condition()).sides().toList();
     // With two key variables, the bindings of one instance could fall into different parts.
     // Changes are routed by their whole keys, which say nothing of a variable within one.
     return terms.stream().noneMatch(term -> term.key() instanceof KeyParts)

@@ -128,13 +128,13 @@ public final class JoinPlan {
   /** Whether some lookup may have to choose among a process's keys. */
   public boolean choosesKeys() {
     return triggers.stream().map(Atom::keyVariable).distinct().count() > 1
-        || (pattern.hasQuotas() && pattern.allAtoms().anyMatch(Atom::negated));
+        || (pattern.sweepsStarts() && pattern.allAtoms().anyMatch(Atom::negated));
   }
 
   /** The flags among whose keys' holders some lookup may have to choose. */
   public BitSet contestedFlags() {
     BitSet flags = new BitSet();
-    if (pattern.hasQuotas()
+    if (pattern.sweepsStarts()
         || triggers.stream().map(Atom::processVariable).distinct().count() > 1) {
       triggers.stream()
           .filter(atom -> atom.flag() != Atom.EXISTS && atom.processVariable() != NO_VARIABLE)

@@ -33,6 +33,7 @@ public record Kinship(List<Term> terms, Set<Condition.Difference> differences, b
     List<Term> terms = condition.terms();
     if (terms.size() > MAX_TERMS
         || condition.findsOutages()
+        || condition.hasGauges()
         || condition.looksIntoKeys()
         || terms.stream()
             .anyMatch(t -> t.process() instanceof Glob || t.process() instanceof AtLeast)

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.pattern;
 
+import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.Timeline;
@@ -47,7 +48,12 @@ public record Literal(Timeline process, boolean negated, int flag, String flagNa
     return literals.stream().map(literal -> literal.term().toString()).toList();
   }
 
-  private Term term() {
+  public Term term() {
+    DerivedFlag derived = DerivedFlag.named(flagName);
+    if (derived != null) {
+      return derived.term(
+          negated, FlagNames.isKeyed(flag) ? key : null, new Name(process.process()));
+    }
     Name keyName = FlagNames.isKeyed(flag) ? new Name(key) : null;
     return new Term(negated, flagName, keyName, new Name(process.process()));
   }

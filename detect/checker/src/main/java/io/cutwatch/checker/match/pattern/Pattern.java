@@ -3,6 +3,9 @@ package io.cutwatch.checker.match.pattern;
 import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.checker.derived.DerivedFlag;
+import io.cutwatch.checker.derived.FlagsOnly;
+import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Timeline;
@@ -43,10 +46,14 @@ public final class Pattern {
   private final Symmetry symmetry;
   private final FlagNames flags;
   private final @Nullable Atom anyStart;
+  private final Pattern recorded;
+  private final @Nullable Term pairedTerm;
 
   /** An empty cast leaves every name open. */
-  public Pattern(Condition condition, Map<String, Timeline> cast, FlagNames flags) {
-    this.condition = condition;
+  public Pattern(Condition given, Map<String, Timeline> cast, FlagNames flags) {
+    condition = FlagsOnly.derived(given);
+    recorded = given.hasGauges() ? new Pattern(FlagsOnly.recorded(given), cast, flags) : this;
+    pairedTerm = given.terms().stream().filter(Term::comparesProcesses).findAny().orElse(null);
     this.flags = flags;
     List<Term> terms = condition.terms();
     variables =
@@ -72,7 +79,20 @@ public final class Pattern {
         triggers.add(exists(terms.size() + i, i));
       }
     }
-    anyStart = hasQuotas() ? exists(terms.size() + variables.size(), loosen(Glob.ANY, 1)) : null;
+    if (hasGauges() && triggers.isEmpty() && !hasQuotas()) {
+      // The only instance must be proposed once, and then waits for falls.
+      triggers.add(
+          new Atom(
+              terms.size(),
+              false,
+              Atom.EXISTS,
+              "",
+              "",
+              NO_VARIABLE,
+              atoms.get(0).process(),
+              NO_VARIABLE));
+    }
+    anyStart = sweepsStarts() ? exists(terms.size() + variables.size(), loosen(Glob.ANY, 1)) : null;
   }
 
   private static Atom exists(int term, int variable) {
@@ -134,12 +154,37 @@ public final class Pattern {
 
   /** One for each of its flags. */
   public List<Interest> interests() {
-    return Interests.of(condition, condition.terms(), flags);
+    return Interests.of(recorded.condition, recorded.condition.terms(), flags);
   }
 
   /** In the restarts and gaps of its processes. */
   public Interest interestInSplits() {
     return new Interest(FlagNames.NONE, Interests.processesOf(condition, condition.terms()), null);
+  }
+
+  /** If so, its atoms have {@link DerivedFlag}s in place of the comparisons. */
+  public boolean hasGauges() {
+    return recorded != this;
+  }
+
+  /** As {@link FlagsOnly#recorded}. */
+  public Pattern recorded() {
+    return recorded;
+  }
+
+  /** The term that compares the gauges of two processes, if there is one. */
+  public @Nullable Term pairedTerm() {
+    return pairedTerm;
+  }
+
+  /** The left and the right side of the {@link #pairedTerm}. */
+  public List<Atom> pairedAtoms() {
+    return atoms.stream().filter(atom -> PairedGauge.isNamed(atom.flagName())).toList();
+  }
+
+  /** Whether no match need be the earliest, so that every start must propose its instances. */
+  public boolean sweepsStarts() {
+    return hasQuotas() || pairedTerm != null;
   }
 
   public Constraints constraints() {
@@ -239,7 +284,10 @@ public final class Pattern {
     return triggers;
   }
 
-  /** With quotas: a loose atom that stands for the start of any interval on a process. */
+  /**
+   * If it {@link #sweepsStarts}: a loose atom that stands for the start of any interval on a
+   * process.
+   */
   public Atom anyStart() {
     return requireNonNull(anyStart);
   }

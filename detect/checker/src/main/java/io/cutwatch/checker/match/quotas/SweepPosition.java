@@ -6,26 +6,26 @@ import io.cutwatch.history.HistoryFormat;
 import org.jspecify.annotations.Nullable;
 
 /** A place in the order in which a {@link Sweep} takes starts: by wall time, then Lamport time. */
-record SweepPosition(long wall, long time) implements Comparable<SweepPosition> {
-  static final SweepPosition FIRST = new SweepPosition(HistoryFormat.NO_WALL, 0);
+public record SweepPosition(long wall, long time) implements Comparable<SweepPosition> {
+  public static final SweepPosition FIRST = new SweepPosition(HistoryFormat.NO_WALL, 0);
 
-  static SweepPosition of(Timeline timeline, long time) {
+  public static SweepPosition of(Timeline timeline, long time) {
     return time == 0 ? FIRST : new SweepPosition(timeline.wallAt(time), time);
   }
 
-  static SweepPosition of(Intervals head) {
+  public static SweepPosition of(Intervals head) {
     return head.startsAtDeath()
         ? new SweepPosition(head.startWall(), head.start() + 1)
         : of(head.timeline(), head.start());
   }
 
   /** Where null is later than any. */
-  static @Nullable SweepPosition earlier(
+  public static @Nullable SweepPosition earlier(
       @Nullable SweepPosition one, @Nullable SweepPosition other) {
     return one == null || (other != null && other.isBefore(one)) ? other : one;
   }
 
-  boolean isBefore(SweepPosition other) {
+  public boolean isBefore(SweepPosition other) {
     return compareTo(other) < 0;
   }
 

@@ -56,6 +56,7 @@ public final class Notes {
         entry.startMicros(),
         entry.endMicros(),
         note,
-        entry.unstamped());
+        entry.unstamped(),
+        entry.values());
   }
 }

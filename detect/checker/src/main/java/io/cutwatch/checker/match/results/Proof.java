@@ -203,6 +203,7 @@ public final class Proof {
         member.label,
         HistoryIds.format(timeline.history()),
         requireNonNull(numbers.get(timeline)),
+        false,
         timeline.positionAt(head.start()),
         member.until,
         clock,
@@ -212,7 +213,8 @@ public final class Proof {
         Gaps.wall(outages.startMicros(head, heads)),
         Gaps.wall(endWall(head)),
         started ? timeline.noteAt(head.start()) : null,
-        timeline.unstamped());
+        timeline.unstamped(),
+        head.values());
   }
 
   private long endWall(Intervals head) {

@@ -1,7 +1,9 @@
 package io.cutwatch.checker.match.results;
 
+import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import io.cutwatch.watch.Term;
@@ -31,9 +33,15 @@ public final class Suggestions {
     String name = term.flag();
     boolean keyed = term.key() != null;
     if (run.wasRaised(name, !keyed)) {
-      return Names.spell(name) + (keyed ? "" : "[KEY]");
+      return Names.spell(HistoryFormat.shownName(name)) + (keyed ? "" : "[KEY]");
     }
-    List<String> declared = run.flagNames().all();
+    boolean gauge = HistoryFormat.isGaugeFlag(name);
+    String namesake = gauge ? HistoryFormat.shownName(name) : HistoryFormat.gaugeFlag(name);
+    if (run.wasRaised(namesake, keyed)) {
+      return Names.spell(HistoryFormat.shownName(name)) + (gauge ? ", as a flag" : ", as a gauge");
+    }
+    List<String> declared =
+        run.flagNames().all().stream().filter(each -> !DerivedFlag.isDerived(each)).toList();
     comparisons += declared.size();
     String raised =
         NearestName.of(
@@ -45,6 +53,6 @@ public final class Suggestions {
         raised != null || run.flagNames().find(name, keyed) != FlagNames.NONE
             ? raised
             : NearestName.of(name, declared);
-    return nearest == null ? null : Names.spell(nearest);
+    return nearest == null ? null : Names.spell(HistoryFormat.shownName(nearest));
   }
 }

@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
@@ -45,8 +46,18 @@ public final class Tally {
       held += term.negated() ? process.breaks().freshStarts() : 0;
       raisedTwice += process.raisedTwice(name);
     }
-    return new TermCount(
-        term.toString(), held, blind && term.selectsKeys(), suggestion, raisedTwice);
+    return new TermCount(spelled(), held, blind && term.selectsKeys(), suggestion, raisedTwice);
+  }
+
+  /** The index counts a gauge's changes, and not how they compared. */
+  private String spelled() {
+    if (!HistoryFormat.isGaugeFlag(term.flag())) {
+      return term.toString();
+    }
+    String gauge =
+        new Term(false, HistoryFormat.shownName(term.flag()), term.key(), term.process())
+            .spellFlag();
+    return gauge + "@" + term.process() + (term.negated() ? " has no value" : " has a new value");
   }
 
   /** It compares the name with every other, so it is made again only when there are more. */

@@ -43,7 +43,7 @@ public final class CommonPast {
   private final WatchContext watch;
   private final RunIndex run;
   private final Pattern pattern;
-  private final BitSet flags;
+  private final BitSet flags = new BitSet();
   private final TrimBounds bounds;
   private final Cone past;
   private final List<Timeline> parties;
@@ -75,14 +75,10 @@ public final class CommonPast {
   private int turns;
 
   public CommonPast(
-      WatchContext watch,
-      Pattern pattern,
-      BitSet flags,
-      ToLongFunction<Timeline> seen,
-      TrimBounds bounds) {
+      WatchContext watch, Pattern pattern, ToLongFunction<Timeline> seen, TrimBounds bounds) {
     this.watch = watch;
-    this.pattern = pattern;
-    this.flags = flags;
+    this.pattern = pattern.recorded();
+    this.pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
     this.bounds = bounds;
     run = watch.run();
     past = watch.handoffs().cones().create();

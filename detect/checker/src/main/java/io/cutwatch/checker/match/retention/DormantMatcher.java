@@ -12,7 +12,6 @@ import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -80,12 +79,8 @@ public final class DormantMatcher implements Matcher {
   @Override
   public boolean need(TrimBounds bounds) {
     if (!isWoken()) {
-      var flags = new BitSet();
-      pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
       bounds.searchLater(
-          pattern.atoms(),
-          Timeline::known,
-          seen -> new CommonPast(watch, pattern, flags, seen, bounds));
+          pattern.atoms(), Timeline::known, seen -> new CommonPast(watch, pattern, seen, bounds));
     }
     return !woken;
   }

@@ -80,6 +80,7 @@ public final class Latecomers {
 
   private static boolean isPlainPair(Condition condition) {
     return condition.terms().size() == 2
+        && !condition.hasGauges()
         && condition.slackMicros() == null
         && !condition.whileAlive()
         && condition.terms().stream()

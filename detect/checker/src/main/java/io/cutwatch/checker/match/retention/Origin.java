@@ -6,6 +6,7 @@ import io.cutwatch.checker.base.GroundTerm;
 import io.cutwatch.checker.base.IntervalNumbers;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.causality.Handoffs;
+import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -61,7 +62,7 @@ public final class Origin {
     this.handoffs = handoffs;
     this.arming = arming;
     this.condition = condition;
-    participants = new Participants(run, condition);
+    participants = new Participants(run, FlagsOnly.recorded(condition));
     moveTo(base);
   }
 
@@ -102,9 +103,9 @@ public final class Origin {
   }
 
   /**
-   * The watch's {@code since}. For a watch that was added after a trim, when a keyed flag fell may
-   * be unknown. That cannot break a limit on the wall clock if every end is later than all that was
-   * trimmed, and by as much as FOR asks.
+   * The watch's {@code since}. For a watch that was added after a trim, when a keyed flag fell, or
+   * a comparison came to hold, may be unknown. That cannot break a limit on the wall clock if every
+   * end is later than all that was trimmed, and by as much as FOR asks.
    */
   public @Nullable Long since(@Nullable Long given) {
     Long least = leastEnd();
@@ -123,7 +124,9 @@ public final class Origin {
   public @Nullable Long unknownFallsUntil() {
     boolean matters =
         condition.wallKeyword() != null
-            && condition.terms().stream().anyMatch(term -> term.negated() && term.key() != null);
+            && (condition.hasGauges()
+                || condition.terms().stream()
+                    .anyMatch(term -> term.negated() && term.key() != null));
     return matters ? coverage.blindMicros() : null;
   }
 

@@ -17,6 +17,7 @@ import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.JoinPlan;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.pattern.Site;
 import io.cutwatch.checker.match.pattern.Symmetry;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -116,14 +117,23 @@ public final class Join {
    * atom. Then call {@link #advance} until it is true.
    *
    * @param gate one that does not have the trigger, if there is any
+   * @param rival a further atom that is bound from the start, if any
    */
-  void begin(Atom trigger, Timeline process, String key, long track, @Nullable Gate gate) {
+  void begin(
+      Atom trigger,
+      Timeline process,
+      String key,
+      long track,
+      @Nullable Gate gate,
+      @Nullable Site rival) {
     newcomerKey = track << TERM_BITS | trigger.term();
     doneCount = 0;
     allDone = true;
     binding.undo(0);
     effort.spend(plan.isLong() ? 1 : 0);
-    if (plan.standsForItsPeers(trigger) && binding.bind(trigger, process, key)) {
+    if (plan.standsForItsPeers(trigger)
+        && binding.bind(trigger, process, key)
+        && (rival == null || rival.bind(binding))) {
       order = plan.after(trigger);
       if (settledTracks.isStill(newcomerKey, order)) {
         return;

@@ -31,6 +31,9 @@ final class Lookups {
         .forEach(atom -> flags.set(atom.flag()));
     for (Atom atom : flags.isEmpty() ? List.<Atom>of() : starts()) {
       List<Atom> given = new ArrayList<>(List.of(atom));
+      if (pattern.pairedAtoms().contains(atom)) {
+        all.addAll(Lookup.along(pattern, pattern.pairedAtoms(), plan.after(atom)));
+      }
       // The overlaps of the last gate that lacks the atom bind that gate's variables.
       gated.stream()
           .filter(gate -> !gate.contains(atom))
@@ -53,7 +56,8 @@ final class Lookups {
   /** An atom of each term with which a join can begin. */
   private List<Atom> starts() {
     List<Atom> starts = new ArrayList<>(pattern.triggers());
-    if (pattern.hasQuotas() && starts.addAll(pattern.allAtoms().filter(Atom::negated).toList())) {
+    if (pattern.sweepsStarts()
+        && starts.addAll(pattern.allAtoms().filter(Atom::negated).toList())) {
       starts.add(pattern.anyStart());
     }
     Map<Integer, Atom> byTerm = new LinkedHashMap<>();

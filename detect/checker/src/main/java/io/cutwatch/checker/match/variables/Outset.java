@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.variables;
 
 import io.cutwatch.checker.causality.Absentees;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.scratch.Loader;
@@ -56,7 +57,7 @@ public final class Outset {
     return places;
   }
 
-  public long timeOf(TrackedIntervals part) {
+  public long timeOf(Intervals part) {
     int timeline = part.timeline().number();
     return timeline < through.length ? through[timeline] : 0;
   }

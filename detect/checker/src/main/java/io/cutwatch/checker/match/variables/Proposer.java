@@ -6,16 +6,20 @@ import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.JoinPlan;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.pattern.Site;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each newcomer through the gates and the join, as every trigger that it can be. */
 final class Proposer {
-  /** What a newcomer is. Only a pattern with quotas asks about the last two. */
+  /** What a newcomer is. Only a pattern that sweeps its starts asks about the last two. */
   enum Kind {
     RISE,
     /** A history has appeared. */
@@ -25,7 +29,11 @@ final class Proposer {
     SPLIT
   }
 
+  /** One event can change several flags that are derived from its gauge. */
+  private record Task(Kind kind, int flag, String key, long track, @Nullable Site rival) {}
+
   private final RunIndex run;
+  private final List<Atom> pairedAtoms;
   private final KeyIndex index;
   private final Join join;
   private final List<Gate> gates;
@@ -34,10 +42,7 @@ final class Proposer {
   private final List<Atom> bySplit;
   // The newcomer, until it has been through every join.
   private @Nullable Timeline process;
-  private Kind kind = Kind.RISE;
-  private int flag;
-  private String key = "";
-  private long track;
+  private final Queue<Task> tasks = new ArrayDeque<>();
   private List<Atom> atoms = List.of();
 
   /** Counts through the atoms once for each gate, and then for the whole pattern. */
@@ -51,8 +56,9 @@ final class Proposer {
     join = new Join(context, plan, proposals);
     gates = gated.stream().map(own -> new Gate(context, own)).toList();
     Pattern pattern = context.pattern();
+    pairedAtoms = pattern.pairedAtoms();
     pattern.triggers().forEach(atom -> add(byRise, atom));
-    if (pattern.hasQuotas()) {
+    if (pattern.sweepsStarts()) {
       pattern.allAtoms().filter(Atom::negated).forEach(atom -> add(byFall, atom));
     }
     bySplit = byFall.isEmpty() ? List.of() : List.of(pattern.anyStart());
@@ -81,12 +87,36 @@ final class Proposer {
   }
 
   /** For the index's newcomer. Then call {@link #advance} until it is true. */
-  void begin(Kind newKind, int newFlag, String newKey, long newTrack) {
-    process = index.newcomer().process();
-    kind = newKind;
-    flag = newFlag;
-    key = newKey;
-    track = newTrack;
+  void begin(Kind kind, int flag, String key, long track) {
+    queue(new Task(kind, flag, key, track, null));
+  }
+
+  /** The same for a new value, which may match one of this rival's. */
+  void begin(Site value, Site rival) {
+    queue(new Task(Kind.RISE, value.atom().flag(), value.key(), Scratch.NULL, rival));
+  }
+
+  private void queue(Task task) {
+    tasks.add(task);
+    if (process == null) {
+      process = index.newcomer().process();
+      start(task.kind, task.flag);
+    }
+  }
+
+  private void finishTask() {
+    long track = tasks.remove().track;
+    if (track != Scratch.NULL) {
+      index.succession().advance(track);
+    }
+    if (tasks.isEmpty()) {
+      process = null;
+    } else {
+      start(tasks.element().kind, tasks.element().flag);
+    }
+  }
+
+  private void start(Kind kind, int flag) {
     atoms =
         kind == Kind.SPLIT
             ? bySplit
@@ -114,22 +144,20 @@ final class Proposer {
         running = beginJoin(step / atoms.size(), atoms.get(step % atoms.size()), process);
         step++;
       } else {
-        process = null;
-        if (kind == Kind.RISE) {
-          index.succession().advance(track);
-        }
+        finishTask();
       }
     }
     return true;
   }
 
   private @Nullable Join beginJoin(int stage, Atom atom, Timeline newcomer) {
+    Task task = tasks.element();
     if (stage < gates.size()) {
       Gate gate = gates.get(stage);
       if (!gate.has(atom)) {
         return null;
       }
-      gate.join().begin(atom, newcomer, key, track, null);
+      gate.join().begin(atom, newcomer, task.key, task.track, null, null);
       return gate.join();
     }
     Gate other = null;
@@ -139,7 +167,7 @@ final class Proposer {
       }
       other = gate.has(atom) ? other : gate;
     }
-    join.begin(atom, newcomer, key, track, other);
+    join.begin(atom, newcomer, task.key, task.track, other, task.rival);
     return join;
   }
 
@@ -149,7 +177,14 @@ final class Proposer {
     out.put(process != null);
     if (process != null) {
       out.put(process.number()).put(index.newcomer().start());
-      out.put(kind.name()).put(flag).put(key).put(track);
+      out.put(tasks.size());
+      for (Task task : tasks) {
+        Site rival = task.rival;
+        out.put(task.kind.name()).put(task.flag).put(task.key).put(task.track).put(rival != null);
+        if (rival != null) {
+          out.put(pairedAtoms.indexOf(rival.atom())).put(rival.process().number()).put(rival.key());
+        }
+      }
     }
   }
 
@@ -157,7 +192,21 @@ final class Proposer {
     gates.forEach(gate -> gate.load(in));
     if (in.nextBoolean()) {
       index.newcomer().arrive(run.numbered(in.nextInt()), in.nextLong());
-      begin(Kind.valueOf(in.nextText()), in.nextInt(), in.nextText(), in.nextLong());
+      for (int left = in.nextInt(); left > 0; left--) {
+        queue(
+            new Task(
+                Kind.valueOf(in.nextText()),
+                in.nextInt(),
+                in.nextText(),
+                in.nextLong(),
+                loadRival(in)));
+      }
     }
+  }
+
+  private @Nullable Site loadRival(Loader in) {
+    return in.nextBoolean()
+        ? new Site(pairedAtoms.get(in.nextInt()), run.numbered(in.nextInt()), in.nextText())
+        : null;
   }
 }

@@ -19,6 +19,7 @@ import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.families.Families;
 import io.cutwatch.checker.match.families.Screening;
+import io.cutwatch.checker.match.gauges.Gauges;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.match.pattern.Atom;
@@ -26,6 +27,7 @@ import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.JoinPlan;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.pattern.Site;
 import io.cutwatch.checker.match.quotas.QuotaDecider;
 import io.cutwatch.checker.match.retention.CommonPast;
 import io.cutwatch.checker.match.retention.DormantMatcher;
@@ -67,6 +69,7 @@ public final class VariableMatcher implements Matcher {
   private final KeyIndex index;
   private final Families families;
   private final Screening screening;
+  private final @Nullable Gauges gauges;
   private final LongConsumer fell;
   private final Decisions decider;
   private final @Nullable PooledDecisions pooled;
@@ -131,8 +134,11 @@ public final class VariableMatcher implements Matcher {
         new Join.Context(watch, pattern, index, families, changes::through, this::isKnown);
     outset = new Outset(watch);
     pooled = members == null ? null : new PooledDecisions(context, members, outset);
+    gauges = pattern.hasGauges() ? new Gauges(context, new DerivedChanges()) : null;
     if (pooled != null) {
       decider = pooled;
+    } else if (gauges != null && pattern.pairedTerm() != null) {
+      decider = gauges.decider(context, outset);
     } else if (pattern.hasQuotas()) {
       decider = new QuotaDecider(context, outset);
     } else {
@@ -222,6 +228,7 @@ public final class VariableMatcher implements Matcher {
       decider.forgetUnfinished();
     }
     collecting |= families.collectSome(most);
+    collecting |= gauges != null && gauges.collectSome(most);
     for (Gate gate : proposer.gates()) {
       gate.collectSome(most);
     }
@@ -336,7 +343,7 @@ public final class VariableMatcher implements Matcher {
           return false;
         }
       } else if (changes.draw()) {
-        screening.prefetch(changes.batch());
+        screening.prefetch(gauges == null ? changes.batch() : gauges.prefetch(changes.batch()));
       } else {
         break;
       }
@@ -346,6 +353,9 @@ public final class VariableMatcher implements Matcher {
 
   private void take(Change change) {
     effort.spend(CHANGE_EFFORT);
+    if (gauges != null && gauges.take(change)) {
+      return;
+    }
     if (change.clearsFlags()) {
       flags.stream().forEach(cleared -> index.lowerAll(change, cleared, fell));
     } else if (change.raises()) {
@@ -361,16 +371,35 @@ public final class VariableMatcher implements Matcher {
     if (index.expectsTurns(rise.flag())) {
       order.countRise(track == NULL);
     }
-    if (track != NULL) {
+    if (track != NULL && !mayComplete(rise)) {
+      index.succession().advance(track);
+    } else if (track != NULL) {
       proposer.begin(Proposer.Kind.RISE, rise.flag(), rise.key().text(), track);
     }
   }
 
   private void lower(Change fall) {
     screening.lower(fall, fell);
-    if (proposer.wantsFalls(fall.flag())) {
+    if (proposer.wantsFalls(fall.flag()) && mayComplete(fall)) {
       index.newcomer().arrive(fall);
       proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
+    }
+  }
+
+  private boolean mayComplete(Change change) {
+    return gauges == null || gauges.mayComplete(change.flag());
+  }
+
+  /** All that one event changes is in the index before any of it is proposed. */
+  private final class DerivedChanges implements Gauges.Listener {
+    @Override
+    public void changed(Change derived) {
+      take(derived);
+    }
+
+    @Override
+    public void suspected(Site newcomer, Site rival) {
+      proposer.begin(newcomer, rival);
     }
   }
 
@@ -426,7 +455,7 @@ public final class VariableMatcher implements Matcher {
     ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? pending.need(bounds) : null;
     if (decidedThrough != null) {
       bounds.searchLater(
-          own.atoms(), decidedThrough, seen -> new CommonPast(owner, own, flags, seen, bounds));
+          own.atoms(), decidedThrough, seen -> new CommonPast(owner, own, seen, bounds));
     }
     return decidedThrough != null;
   }
@@ -434,6 +463,9 @@ public final class VariableMatcher implements Matcher {
   @Override
   public void rebased() {
     index.collector().floorMoved();
+    if (gauges != null) {
+      gauges.floorMoved();
+    }
     families.floorMoved();
     proposer.gates().forEach(gate -> gate.overlaps().floorMoved());
     index.numbering().clear();
@@ -461,7 +493,8 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public List<KeptInterval> recentIntervals() {
-    return index.lastMiss().intervals(pattern, index, changes::through);
+    List<KeptInterval> values = gauges == null ? List.of() : gauges.lastMiss();
+    return values.isEmpty() ? index.lastMiss().intervals(pattern, index, changes::through) : values;
   }
 
   @Override
@@ -474,6 +507,9 @@ public final class VariableMatcher implements Matcher {
   public void save(Saver out) {
     changes.save(out.put(processesSeen));
     index.save(out);
+    if (gauges != null) {
+      gauges.save(out);
+    }
     families.save(out);
     decider.save(out);
     outset.save(out);
@@ -485,6 +521,9 @@ public final class VariableMatcher implements Matcher {
     processesSeen = in.nextInt();
     changes.load(in);
     index.load(in);
+    if (gauges != null) {
+      gauges.load(in);
+    }
     families.load(in);
     decider.load(in);
     outset.load(in, changes::through);

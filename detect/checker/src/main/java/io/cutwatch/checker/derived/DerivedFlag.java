@@ -1,0 +1,48 @@
+package io.cutwatch.checker.derived;
+
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Term;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A flag that no history has, but that follows from a process's gauges. Its name defines it. */
+public sealed interface DerivedFlag permits LocalTest, PairedGauge {
+  /** Starts the names. No name in a history has a lone surrogate. */
+  String MARK = "\ud801";
+
+  /** It is in instance ids and in bases, so it must never change. */
+  String name();
+
+  /** The names of the history's flags that it follows from. */
+  List<String> sources();
+
+  /** As a watch would have it. */
+  Term term(boolean negated, @Nullable String key, Name process);
+
+  static boolean isDerived(String name) {
+    return name.startsWith(MARK);
+  }
+
+  /** For a derived flag, the name of the gauge whose keys it has. Any other keeps its own. */
+  static String shownName(String name) {
+    DerivedFlag derived = named(name);
+    if (derived instanceof LocalTest test) {
+      return test.subject().flag();
+    }
+    return derived instanceof PairedGauge side ? side.gauge() : name;
+  }
+
+  /** Null for the name of a history's own flag. */
+  static @Nullable DerivedFlag named(String name) {
+    if (!isDerived(name)) {
+      return null;
+    }
+    String rest = name.substring(2);
+    return switch (name.charAt(1)) {
+      case 'L' -> new PairedGauge(true, rest);
+      case 'R' -> new PairedGauge(false, rest);
+      default -> new LocalTest(ConditionParser.parse(rest).terms().get(0));
+    };
+  }
+}

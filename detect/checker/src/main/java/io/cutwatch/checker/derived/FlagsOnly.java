@@ -1,0 +1,54 @@
+package io.cutwatch.checker.derived;
+
+import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Term;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Rewrites a condition so that it has no comparison of gauges. Any other stays as it is. */
+public final class FlagsOnly {
+  private FlagsOnly() {}
+
+  /**
+   * In terms of {@link DerivedFlag}s. It has the same local parts and intervals, but does not
+   * compare the values of two processes.
+   */
+  public static Condition derived(Condition condition) {
+    return rewrite(condition, FlagsOnly::derive);
+  }
+
+  /**
+   * In terms of the histories' flags, which say only whether a gauge has a value. It tells which
+   * changes and processes the condition is about, and nothing of its matches.
+   */
+  public static Condition recorded(Condition condition) {
+    return rewrite(
+        condition,
+        term ->
+            term.sides().stream()
+                .map(side -> as(term.negated(), HistoryFormat.gaugeFlag(side.flag()), side)));
+  }
+
+  private static Stream<Term> derive(Term term) {
+    if (!term.comparesProcesses()) {
+      return Stream.of(as(term.negated(), new LocalTest(term).name(), LocalTest.subjectOf(term)));
+    }
+    return term.sides().stream()
+        .map(side -> as(false, new PairedGauge(side.equals(term), side.flag()).name(), side));
+  }
+
+  private static Term as(boolean negated, String flag, Term side) {
+    return new Term(negated, flag, side.key(), side.process());
+  }
+
+  private static Condition rewrite(Condition condition, Function<Term, Stream<Term>> ofGauges) {
+    return condition.hasGauges()
+        ? condition.withTerms(
+            condition.terms().stream()
+                .flatMap(term -> term.comparison() == null ? Stream.of(term) : ofGauges.apply(term))
+                .distinct()
+                .toList())
+        : condition;
+  }
+}

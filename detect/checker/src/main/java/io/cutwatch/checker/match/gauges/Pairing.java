@@ -1,0 +1,324 @@
+package io.cutwatch.checker.match.gauges;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.derived.Sought;
+import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Hashes;
+import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Binding;
+import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.pattern.Site;
+import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.checker.scratch.HashIndex;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Prefetch;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.watch.GaugeComparison;
+import io.cutwatch.watch.Relation;
+import io.cutwatch.watch.Term;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.LongHashSet;
+
+/**
+ * Follows the two sides of a comparison between processes. A new value is set against one value of
+ * each rival: the last that would make the comparison hold. If that had ended before the new one
+ * began, so had all earlier ones, and nothing is proposed. Otherwise both are <em>suspects</em>.
+ */
+final class Pairing implements ValueTracks.Holder {
+  static final int LEFT = 0;
+  static final int RIGHT = 1;
+
+  /** In a track: how many entries it had up to its last suspect, or 0. */
+  private static final int SUSPECTS = Rivals.TRACK_END;
+
+  private static final int MAX_SETTLED = 1 << 16;
+  private static final int BINDING_EFFORT = 60;
+
+  /** A {@link HashIndex} has its own uses for the values below this. */
+  private static final int INDEX_OFFSET = 2;
+
+  private final WatchContext watch;
+  private final Pattern pattern;
+  private final Scratch scratch;
+  private final Newcomer newcomer;
+  private final ValueTracks tracks;
+  private final Gauges.Listener listener;
+  private final GaugeComparison comparison;
+  private final List<Atom> atoms;
+  private final int[] sources;
+  private final int[] sharedVariables;
+  private final boolean mayShareAProcess;
+  private final boolean bindsAll;
+  private final Binding binding;
+  private final Rivals rivals;
+  private final PairMiss miss;
+  private final Prefetch prefetch;
+
+  /** Under =, where ranges say little: each track's last entry with each value. */
+  private final HashIndex byValue;
+
+  /** Hashes of pairs of tracks that give no instance, or one that was detected. */
+  private final LongHashSet settled = new LongHashSet();
+
+  private boolean hasSuspects;
+
+  Pairing(Join.Context context, Term term, ValueTracks tracks, Gauges.Listener listener) {
+    watch = context.watch();
+    pattern = context.pattern();
+    newcomer = context.index().newcomer();
+    this.tracks = tracks;
+    this.listener = listener;
+    scratch = watch.shard().scratch();
+    comparison = Objects.requireNonNull(term.comparison());
+    atoms = pattern.pairedAtoms();
+    sources = term.sides().stream().mapToInt(side -> Gauges.flagOf(watch.run(), side)).toArray();
+    long left = pattern.variablesOf(atoms.get(LEFT));
+    long right = pattern.variablesOf(atoms.get(RIGHT));
+    sharedVariables = BitSet.valueOf(new long[] {left & right}).stream().toArray();
+    bindsAll = Long.bitCount(left | right) == pattern.variables().size();
+    mayShareAProcess = atoms.stream().anyMatch(atom -> atom.process() != null);
+    binding = new Binding(pattern);
+    rivals = new Rivals(watch.shard(), tracks, this::compare);
+    miss = new PairMiss(tracks, term);
+    prefetch = new Prefetch(scratch);
+    byValue = new HashIndex(scratch);
+  }
+
+  void prefetch(List<Change> changes) {
+    for (int side = LEFT; side <= RIGHT; side++) {
+      tracks.prefetch(prefetch, changes, sources[side], side);
+      rivals.prefetch(prefetch, side);
+      tracks.prefetchLatest(prefetch);
+    }
+  }
+
+  /** Takes a change of any gauge. One gauge can be on both sides. */
+  void take(Change change) {
+    long left = record(change, LEFT);
+    long right = record(change, RIGHT);
+    if (left != NULL) {
+      newcomer.arrive(change);
+      rivals.visit(left, sought(RIGHT, change.value()));
+    }
+    if (right != NULL) {
+      newcomer.arrive(change);
+      rivals.visit(right, sought(LEFT, change.value()));
+    }
+  }
+
+  Sought sought(int side, long otherValue) {
+    return new Sought(comparison, side == LEFT, otherValue);
+  }
+
+  /** Returns the track if it has a new value, or else NULL. */
+  private long record(Change change, int side) {
+    if (change.flag() != sources[side]) {
+      return NULL;
+    }
+    long track = tracks.find(change.timeline(), side, change.key());
+    track = track == NULL && change.hasValue() ? create(change, side) : track;
+    boolean wasSet = track != NULL && tracks.isSet(track);
+    if (track == NULL
+        || (wasSet
+            && change.hasValue()
+            && change.value() == tracks.value(track, tracks.count(track) - 1))) {
+      return NULL;
+    }
+    if (change.hasValue()) {
+      set(track, side, change);
+    } else if (wasSet) {
+      tracks.clear(track, change.time());
+    }
+    if (wasSet != change.hasValue()) {
+      listener.changed(change.derive(atoms.get(side).flag(), change.key(), !wasSet));
+    }
+    return change.hasValue() ? track : NULL;
+  }
+
+  /** NULL if no instance has this process and key on the side. */
+  private long create(Change change, int side) {
+    binding.undo(0);
+    if (!binding.bind(atoms.get(side), change.process(), change.key().text())) {
+      return NULL;
+    }
+    long hash = 0;
+    for (int variable : sharedVariables) {
+      hash = Hashes.of(hash, Objects.requireNonNull(binding.text(variable)));
+    }
+    long track = tracks.create(change.timeline(), side, change.key());
+    rivals.add(track, hash);
+    return track;
+  }
+
+  private void set(long track, int side, Change change) {
+    long value = change.value();
+    tracks.set(track, change.time(), value);
+    Relation relation = side == LEFT ? comparison.relation() : comparison.relation().mirrored();
+    // An end of the range that no search looks at is left open, so that it never has to grow.
+    switch (relation) {
+      case LESS, LESS_OR_EQUAL -> rivals.widen(track, value, Long.MAX_VALUE);
+      case GREATER, GREATER_OR_EQUAL -> rivals.widen(track, Long.MIN_VALUE, value);
+      case EQUAL, UNEQUAL -> rivals.widen(track, value, value);
+    }
+    if (relation == Relation.EQUAL) {
+      long earlier = lastWith(track, value);
+      if (earlier != ValueLists.NONE) {
+        entryGoes(track, earlier);
+      }
+      byValue.add(hash(track, value), tracks.count(track) - 1 + INDEX_OFFSET);
+    }
+  }
+
+  private static long hash(long track, long other) {
+    return Hashes.mix(Hashes.mix(track) + other);
+  }
+
+  private long lastWith(long track, long value) {
+    long found =
+        byValue.find(
+            hash(track, value),
+            each ->
+                each - INDEX_OFFSET >= tracks.first(track)
+                    && each - INDEX_OFFSET < tracks.count(track)
+                    && tracks.value(track, each - INDEX_OFFSET) == value);
+    return found == NULL ? ValueLists.NONE : found - INDEX_OFFSET;
+  }
+
+  /** The track's last entry with a sought value, or NONE. */
+  long last(long track, Sought sought) {
+    if (comparison.relation() != Relation.EQUAL) {
+      return tracks.last(track, tracks.first(track), tracks.count(track), sought);
+    }
+    return sought.has(sought.equalValue()) ? lastWith(track, sought.equalValue()) : ValueLists.NONE;
+  }
+
+  private long compare(long track, long rival, Sought sought, boolean remembered) {
+    if ((!mayShareAProcess && tracks.timeline(track) == tracks.timeline(rival))
+        || (!settled.isEmpty() && settled.contains(hash(track, rival)))) {
+      return tracks.count(rival);
+    }
+    long index = last(rival, sought);
+    if (index == ValueLists.NONE) {
+      // Under =, a range can have the value though no entry does.
+      return remembered && comparison.relation() == Relation.EQUAL
+          ? tracks.countWhile(
+                  rival,
+                  time -> newcomer.plainlyFollows(PackedPoint.of(tracks.timeline(rival), time)))
+              - 1
+          : 0;
+    }
+    if (isExcluded(rival, index)) {
+      miss.note(track, rival, index);
+      return index + 1;
+    }
+    if (needsNoProposal(track, rival)) {
+      if (settled.size() >= MAX_SETTLED) {
+        settled.clear();
+      }
+      settled.add(hash(track, rival));
+      return tracks.count(rival);
+    }
+    hasSuspects = true;
+    scratch.set(track + SUSPECTS, tracks.count(track));
+    scratch.set(rival + SUSPECTS, Math.max(index + 1, scratch.get(rival + SUSPECTS)));
+    listener.suspected(siteOf(track), siteOf(rival));
+    return 0;
+  }
+
+  private boolean isExcluded(long track, long index) {
+    long end = tracks.end(track, index);
+    return end == Breaks.NEVER
+        ? newcomer.excludesOpen(tracks.process(track), tracks.time(track, index))
+        : newcomer.excludes(tracks.process(track), end);
+  }
+
+  private boolean needsNoProposal(long track, long rival) {
+    watch.shard().effort().spend(BINDING_EFFORT);
+    binding.undo(0);
+    return !siteOf(track).bind(binding)
+        || !siteOf(rival).bind(binding)
+        || (bindsAll && watch.isDetected(new Instance(pattern, binding)));
+  }
+
+  private Site siteOf(long track) {
+    return new Site(atoms.get(tracks.slot(track)), tracks.process(track), tracks.key(track).text());
+  }
+
+  boolean isSide(int flag) {
+    return atoms.get(LEFT).flag() == flag || atoms.get(RIGHT).flag() == flag;
+  }
+
+  /** NULL if the literal is no side, or has had no value. */
+  long trackOf(Literal literal) {
+    int side = literal.flag() == atoms.get(LEFT).flag() ? LEFT : RIGHT;
+    return isSide(literal.flag())
+        ? tracks.find(literal.process().number(), side, Key.of(literal.key()))
+        : NULL;
+  }
+
+  boolean hasSuspects() {
+    return hasSuspects;
+  }
+
+  /** Whether each side has a suspect that may be in a match with the newcomer. */
+  boolean hasSuspects(Binding complete) {
+    for (Atom atom : atoms) {
+      long track = trackOf(complete.ground(atom));
+      long suspects = track == NULL ? 0 : scratch.get(track + SUSPECTS);
+      if (suspects == 0 || suspects <= tracks.first(track) || isExcluded(track, suspects - 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  ValueTracks tracks() {
+    return tracks;
+  }
+
+  List<KeptInterval> lastMiss() {
+    return miss.intervals();
+  }
+
+  @Override
+  public void entryGoes(long track, long index) {
+    if (comparison.relation() == Relation.EQUAL
+        && lastWith(track, tracks.value(track, index)) == index) {
+      byValue.remove(hash(track, tracks.value(track, index)), index + INDEX_OFFSET);
+    }
+  }
+
+  @Override
+  public void trackGoes(long track) {
+    if (tracks.slot(track) <= RIGHT) {
+      rivals.remove(track);
+      miss.forget(track);
+      settled.clear(); // Another track may get its address.
+    }
+  }
+
+  void save(Saver out) {
+    rivals.save(out.put(hasSuspects));
+    byValue.save(out);
+    miss.save(out);
+  }
+
+  void load(Loader in) {
+    hasSuspects = in.nextBoolean();
+    rivals.load(in);
+    byValue.load(in);
+    miss.load(in);
+  }
+}

@@ -1,0 +1,55 @@
+# Gauges
+
+## The problem
+
+Users fear that one number passes another: a collector's safe point passes a feed's checkpoint, or a queue passes its limit. With flags alone they had to compare in the program, which
+cannot be done across processes. A watch on numbers had to hold 100,000 changes a second, with values that never repeat, at 1.5 times the cost of the lock watch at most.
+
+## In the history
+
+| option | why not |
+| --- | --- |
+| new types of record for a set and a clear | each of a dozen readers has to learn them, and one that does not miscounts positions |
+| a key for each value, as in `checkpoint[orders,140]` | two events for a change, with a moment of no value between, and a row in the index for each value |
+| **a raise that carries a value**, on a flag that is true while there is one | chosen. The decoder returns the raise, so every reader stayed right |
+
+The flag's name ends in ` (gauge)`. With one name for both, `depth@p > 100` on a program that has only the flag `depth` would end `never-held`. Now it ends `incomplete`, and names the gauge.
+
+In Java a gauge always takes the probe's lock. Racing calls replace a word that never has the same value twice, and a gauge's value can come again.
+
+## Within a process
+
+A comparison becomes a derived flag, so counts, outages, scouts and the bases' counts needed no second version. Three things were not plain.
+
+- **One event changes several flags.** From 0 to 20, `n > 5` and `n > 10` both rise. If the first were proposed before the second was in the index, `n@a > 5 AND NOT n@a > 10` would match. So proposals queue until the event is done.
+- **One reference has many subjects**, as in `applied[$s]@p > commit@p`. Its row keeps the ranges of the values that pass and that fail. Only a change that crosses one visits the subjects.
+- **A prelude cannot keep a subset of the values.** An interval's start must stay where it was, or `FOR` is misjudged. But when one gauge chases another, any two values that never stood together may fail the comparison.
+  Keeping the extremes fails for the same reason. So a prelude marks where values are left out, and a comparison keeps its state until both gauges are known again.
+
+`a[$x]@p > b[$y]@p` is refused. It would need a flag for each pair of keys.
+
+## Between two processes
+
+Each value is an interval, and the matches no longer have a least one. Trying the pairs is quadratic if the processes seldom talk.
+
+Changes are taken in causal order, so a new value need only look back. Among a rival's values that would match, the last ends last: if that precedes the new value, all do.
+A Fenwick tree of ranges over blocks of 16 values finds it, or under `=` a hash table. A correct program thus costs one search and at most one question of causality for each rival.
+
+A collector has thousands of rivals. It keeps a tree with the range that each has left, so that a change visits only the feeds that it has passed. Where both sides are many and their ranges overlap, as in `n@$a > n@$b` over a thousand processes, a change still visits each.
+
+Which match to report cannot be decided without waiting. With the matches (1, 2) and (2, 1), one checker may have read only the first, and another only the second. Lamport time would wait for ever for an idle process.
+So, as for `AT LEAST`, the first by the wall clock is taken, and a shipper's sighting ends the wait.
+
+## Figures
+
+`measuring/benchmarks/tokens 15 1500 3 "limit feeds shards"` replays 600 processes with 100,000 changes and about a million messages a second. These figures are from three cores of a busy, shared machine.
+
+| step | effect |
+| --- | --- |
+| ruling out a leaf's old values whenever it had no sought one | wrong guess. `=` needs it, and there it cut counted work from 6.7M to 1.3M in the test with 400 feeds. But done with full searches, for every relation, it asked many questions whose answer is no: `feeds` had an effort of 250 a message. Now only `=` does it, by quick searches, and `feeds` has 8.1 |
+| fetching a batch's tracks, groups and last blocks together | `shards` went from about 1.6 to about 1.1 times the lock's CPU time, in single runs |
+
+## Left to do
+
+Values that overlap and match, while another term is false, cost a proposal each: 6 to 50 times a lock's change in counted work, though still linear.
+The interval numbers of a part with flags beside a paired gauge are counted in one turn.
