@@ -26,6 +26,24 @@ The filter is a bitmap with one hash and at most 32 MiB. A wrong yes only keeps 
 
 `ForgettingTest` holds each number to be exact or a marked bound, and only a rest to make it one. `BaseGrowthTest` was expected to fail, and now passes with no allowance and a clock that moves.
 
+## Writing each count once
+
+`long-run` on the fleet shape, with fresh keys and a retention of a minute, on a shared machine. Samples are the profiler's, over three minutes of load.
+
+| | before | after |
+| --- | --- | --- |
+| MiB of bases in each of the first three minutes | 151, 203, 433 | 116, 117, 236 |
+| samples in merges | 691 | 218 |
+| samples in surveys | 946 | 232 |
+| samples in the search for a consistent cut | 416 | 0 |
+| samples in all trimming | 4,309 | 3,057 |
+
+- Young layers were merged as they came, and again at the forgetting, which keeps all of them. Now a large merge waits for six bases, and a forgetting writes only what survives of the old layers.
+- A survey searched one cone from each of 2,000 processes. Now it asks from both ends whether the process follows the point so far, and few do not. With that, the cut by Lamport time was also good enough each time.
+- The third minute has the first forgetting, which once lists every key in use.
+- Of a base of 60 MB, 14 are preludes, which a longer retention makes negligible. The rest is counts. Keys in binary would save perhaps a third, and were not tried, since stored layers spell them in digits.
+- The floor is one pass that decodes the receives, which was an eighth of the samples.
+
 ## What is left
 
 Preludes still grow with the processes that a run has had, and with keys under `NOT`.

@@ -3,6 +3,7 @@ package io.cutwatch.checker.causality;
 import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
 
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Landmarks;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
@@ -17,6 +18,8 @@ import io.cutwatch.checker.index.Timeline;
  */
 public final class Handoffs {
   private static final int QUICK_TURNS = 12;
+
+  private static final int MAX_HEARERS = 3;
   private static final int ANSWER_BITS = 12;
 
   private final RunIndex run;
@@ -69,7 +72,7 @@ public final class Handoffs {
     if (from == target || least >= time) {
       return from == target && least <= time;
     }
-    if (isKnown(from, time, target, least)) {
+    if (isKnown(from, time, target, least) || followsLastHearer(from, time, target, least)) {
       return true;
     }
     boolean direct = run.frontier().isDirect(from);
@@ -81,6 +84,26 @@ public final class Handoffs {
       learn(from, time, target, found);
     }
     return found > 0;
+  }
+
+  /** A process that ended long ago is in no landmark, but whoever last heard from it may be. */
+  private boolean followsLastHearer(int from, long time, int target, long least) {
+    Frontier frontier = run.frontier();
+    long point = PackedPoint.of(target, least);
+    for (int hop = 0;
+        hop < MAX_HEARERS
+            && frontier.lastHeard(PackedPoint.timeline(point)) >= PackedPoint.time(point);
+        hop++) {
+      point = frontier.lastHearer(PackedPoint.timeline(point));
+      int hearer = PackedPoint.timeline(point);
+      if (PackedPoint.time(point) >= time || !frontier.isDirect(hearer)) {
+        return false;
+      }
+      if (hearer == from || isKnown(from, time, hearer, PackedPoint.time(point))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long searchCone(Timeline from, long time, Timeline target, long least) {
