@@ -24,6 +24,19 @@ The choice within that range depends on the ledger alone. A node that takes over
 A plain limit for each watch would let Friday's flood use up Saturday's share. A plain limit for each trim would make an endless flood cost a pass of the verifier over all history, for ever.
 Hence both: a watch in a flood stops after 1,000, and has evidence again once it is quiet.
 
+## What it costs
+
+The verifier reads the stretch about once, on one node. It now takes receives in runs. These are nanoseconds of CPU for each message of the standard load, on a shared machine.
+
+| detections verified, of 1,202 | one record at a time | in runs |
+| --- | --- | --- |
+| 13 | 18 | 11 |
+| 121 | 33 | 20 |
+| all | 73 | 51 |
+
+In a run that was held back, the verifier had half of a node's samples: bases went on, each freed almost nothing, and each trim read all history again.
+So a trim with detections waits until it frees an eighth of what is kept.
+
 ## A trim must not wait for ever
 
 Evidence needs a checker, and a checker needs disk, which the trim may be about to free. So a trim goes ahead after two minutes of failures.

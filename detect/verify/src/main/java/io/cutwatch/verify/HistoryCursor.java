@@ -24,8 +24,18 @@ final class HistoryCursor {
       int flags,
       boolean ended) {}
 
+  private static final int RECEIVES_AT_ONCE = 32;
+
+  /** Takes a receive from the sender with this place in {@link HistoryBytes#peers}. */
+  interface Receiver {
+    void heard(int peer, long sentAt);
+  }
+
   final HistoryDecoder record = new HistoryDecoder();
+  private final int[] senders = new int[RECEIVES_AT_ONCE];
+  private final long[] times = new long[2 * RECEIVES_AT_ONCE];
   private final HistoryBytes tape;
+  private byte[] bytes = {};
   private long windowOffset;
   private long windowEnd;
   private int peers;
@@ -96,12 +106,32 @@ final class HistoryCursor {
     }
   }
 
+  /**
+   * On a receive: goes over most of those that follow it by this time, faster than {@link #next}.
+   */
+  void skipReceives(long time, Receiver receiver) {
+    for (int count = RECEIVES_AT_ONCE; count == RECEIVES_AT_ONCE; ) {
+      int from = record.offset();
+      long timeAtFirst = record.time();
+      count = record.nextReceives(0, peers, senders, times, 0, RECEIVES_AT_ONCE, time);
+      if (count > 0 && times[2 * count - 2] > time) {
+        record.resume(record.direct(), timeAtFirst, record.position(), record.wall());
+        record.feed(bytes, from, bytes.length);
+        count = record.nextReceives(peers, senders, times, 0, count - 1);
+      }
+      for (int i = 0; i < count; i++) {
+        receiver.heard(tape.peerPlaces.getInt(senders[i]), times[2 * i + 1]);
+      }
+    }
+  }
+
   private void refill() {
     long offset = offset();
     HistoryBytes.Window window = tape.windowAt(offset);
     windowOffset = window.offset();
     windowEnd = window.end();
-    record.feed(window.bytes(), (int) (offset - windowOffset), window.bytes().length);
+    bytes = window.bytes();
+    record.feed(bytes, (int) (offset - windowOffset), bytes.length);
   }
 
   /** Whether the records are used up, and there will never be more. */

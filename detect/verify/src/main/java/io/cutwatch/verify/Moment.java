@@ -64,7 +64,7 @@ final class Moment {
     return copy;
   }
 
-  /** Takes in the cursor's record, unless it comes after this time. */
+  /** Takes in the cursor's record, or a run of receives, unless that comes after this time. */
   boolean include(HistoryCursor cursor, long time) {
     HistoryDecoder record = cursor.record;
     int type = cursor.type();
@@ -74,11 +74,8 @@ final class Moment {
       return false;
     }
     if (type == HEARD) {
-      int peer = cursor.peer();
-      if (peer >= heard.length) {
-        heard = Arrays.copyOf(heard, peer + 1 + peer / 8);
-      }
-      heard[peer] = Math.max(heard[peer], record.sentAt());
+      hear(cursor.peer(), record.sentAt());
+      cursor.skipReceives(time, this::hear);
     } else if (type == DAMAGE) {
       doubtAt = record.time();
       doubtWall = record.wall();
@@ -98,6 +95,13 @@ final class Moment {
     wall = type == OPEN || record.position() > leastPosition ? record.wall() : wall;
     leastPosition = record.position();
     return true;
+  }
+
+  private void hear(int peer, long sentAt) {
+    if (peer >= heard.length) {
+      heard = Arrays.copyOf(heard, peer + 1 + peer / 8);
+    }
+    heard[peer] = Math.max(heard[peer], sentAt);
   }
 
   /** Allows for what is missing between the last record taken in and this time. */

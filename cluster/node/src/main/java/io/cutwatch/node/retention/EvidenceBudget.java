@@ -30,16 +30,28 @@ final class EvidenceBudget {
 
   private EvidenceBudget() {}
 
-  /** Takes one from each watch in turn, the earliest first, and at least one from each. */
+  /**
+   * Takes one from each watch in turn, the earliest first, and at least one from each.
+   *
+   * @param bases how many the trim passes. Each has a budget
+   */
   static List<Choice> choose(
-      LedgerView ledger, Run run, long retainMillis, long afterSequence, long lastSequence) {
-    long allowed = Math.max(LEAST_PER_TRIM, Math.min(MOST_PER_TRIM, retainMillis / 1_000));
+      LedgerView ledger,
+      Run run,
+      long retainMillis,
+      int bases,
+      long afterSequence,
+      long lastSequence) {
+    long allowed = bases * Math.max(LEAST_PER_TRIM, Math.min(MOST_PER_TRIM, retainMillis / 1_000));
     List<Stretch> left = new ArrayList<>();
     for (RunWatch watch : run.watches()) {
       long from = ledger.detectionsUpTo(run.name(), watch, afterSequence);
       long to = ledger.detectionsUpTo(run.name(), watch, lastSequence);
       left.add(
-          new Stretch(watch, from, to - from > FLOOD_PER_TRIM ? Math.min(to, FLOOD_AFTER) : to));
+          new Stretch(
+              watch,
+              from,
+              to - from > (long) bases * FLOOD_PER_TRIM ? Math.min(to, FLOOD_AFTER) : to));
     }
     List<Choice> chosen = new ArrayList<>();
     for (int round = 0; !left.isEmpty() && chosen.size() < allowed; round++) {

@@ -2,6 +2,8 @@ package io.cutwatch.node.retention;
 
 import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.StoredHistory;
+import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Evidence;
@@ -11,6 +13,7 @@ import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.retention.EvidenceBudget.Choice;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.verify.StoredRun;
@@ -38,6 +41,11 @@ final class EvidenceTaker {
 
   private static final int HEAP_DIVISOR = 8;
 
+  /** Verifying so much history takes about a second. */
+  private static final long SLIGHT_BYTES = 128L << 20;
+
+  private static final int READ_PER_FREED = 8;
+
   private final Retainer.Parts parts;
   private final LedgerView ledger;
   private final Run run;
@@ -56,17 +64,27 @@ final class EvidenceTaker {
    * Goes on from what any node has committed.
    *
    * @param turn held while it reads history
+   * @return false if the trim should be left to a later base
    */
-  void takeBefore(StoredBase trimmedTo, Lock turn) {
-    List<Choice> batch = new ArrayList<>();
-    long bytes = 0;
-    for (Choice choice :
+  boolean takeBefore(StoredBase trimmedTo, Lock turn) {
+    List<StoredBase> dropped =
+        retention.bases().stream().filter(base -> base.number() < trimmedTo.number()).toList();
+    List<Choice> chosen =
         EvidenceBudget.choose(
             ledger,
             run,
             retention.retainMillis(),
+            dropped.size(),
             retention.oldest().detections(),
-            trimmedTo.detections())) {
+            trimmedTo.detections());
+    if (!chosen.isEmpty()
+        && trimmedTo.number() < retention.newest().number()
+        && !freesEnough(dropped, trimmedTo)) {
+      return false;
+    }
+    List<Choice> batch = new ArrayList<>();
+    long bytes = 0;
+    for (Choice choice : chosen) {
       if (isDue(choice)) {
         batch.add(choice);
         bytes += choice.detection().bytes().length;
@@ -80,6 +98,28 @@ final class EvidenceTaker {
     if (!batch.isEmpty()) {
       take(batch, turn);
     }
+    return true;
+  }
+
+  private boolean freesEnough(List<StoredBase> dropped, StoredBase trimmedTo) {
+    long trimmed = bytesInCut(retention.oldest());
+    long confirmed =
+        parts.debugger().histories(run.name()).stream().mapToLong(StoredHistory::length).sum();
+    return isWorthAPass(
+        bytesInCut(trimmedTo) - trimmed + dropped.stream().mapToLong(StoredBase::bytes).sum(),
+        confirmed - trimmed);
+  }
+
+  private long bytesInCut(StoredBase base) {
+    return Bases.open(ledger, run.name(), base).cutoffs().stream().mapToLong(Cutoff::offset).sum();
+  }
+
+  /**
+   * The verifier reads from the oldest base, so a run that is held back would be read again and
+   * again.
+   */
+  static boolean isWorthAPass(long freedBytes, long keptBytes) {
+    return keptBytes <= Math.max(SLIGHT_BYTES, READ_PER_FREED * freedBytes);
   }
 
   private boolean isDue(Choice choice) {

@@ -58,6 +58,7 @@ final class RunRetainer {
   private volatile boolean making;
   private volatile boolean hostWasAway;
   private volatile boolean takingEvidence;
+  private volatile long passedOver;
   private volatile @Nullable Failure evidenceFailure;
   private volatile Held held = Held.NOTHING;
 
@@ -117,7 +118,7 @@ final class RunRetainer {
         dated.expiredBy(nowMicros - waitMicros).detections() > oldest.detections();
     long longer = hasDetections && waitMicros > 0 ? EVIDENCE_WAIT_MICROS : 0;
     StoredBase expired = dated.expiredBy(nowMicros - waitMicros - longer);
-    if (takingEvidence || expired.number() <= oldest.number()) {
+    if (takingEvidence || expired.number() <= Math.max(oldest.number(), passedOver)) {
       return;
     }
     if (expired.detections() <= oldest.detections()) {
@@ -128,8 +129,11 @@ final class RunRetainer {
     background.execute(
         () -> {
           try {
-            takeEvidence(run, retention, expired, nowMicros);
-            commitTrim(run, expired);
+            if (takeEvidence(run, retention, expired, nowMicros)) {
+              commitTrim(run, expired);
+            } else {
+              passedOver = expired.number();
+            }
           } finally {
             takingEvidence = false;
           }
@@ -140,9 +144,10 @@ final class RunRetainer {
     Threads.await(parts.ledger().submit(new Command.Trim(run.name(), expired.number())), PATIENCE);
   }
 
-  private void takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros) {
+  /** Returns whether to trim. */
+  private boolean takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros) {
     try {
-      new EvidenceTaker(parts, run, retention).takeBefore(expired, turn);
+      return new EvidenceTaker(parts, run, retention).takeBefore(expired, turn);
     } catch (RuntimeException e) {
       Failure before = failureAfter(retention.oldest());
       long sinceMicros = before == null ? nowMicros : before.sinceMicros();
@@ -159,6 +164,7 @@ final class RunRetainer {
         throw e;
       }
       LOG.log(Level.WARNING, "Run {0} is trimmed, though {1}", run.name(), reason);
+      return true;
     }
   }
 

@@ -68,6 +68,13 @@ class EvidenceBudgetTest {
   }
 
   @Test
+  void aLargeRunThatIsHeldBackIsNotReadForEachTrim() {
+    assertThat(EvidenceTaker.isWorthAPass(10 << 20, 40L << 30)).isFalse();
+    assertThat(EvidenceTaker.isWorthAPass(10L << 30, 40L << 30)).isTrue();
+    assertThat(EvidenceTaker.isWorthAPass(0, 1 << 20)).isTrue();
+  }
+
+  @Test
   void whatTwoNodesTakeCountsOnce() {
     record("rare", 1);
     ledger.submit(new Command.KeepEvidence("r", 1, new byte[10])).join();
@@ -93,7 +100,7 @@ class EvidenceBudgetTest {
 
   private List<Choice> choices(long after, long retainMillis) {
     return EvidenceBudget.choose(
-        ledger.view(), ledger.view().run("r"), retainMillis, after, recorded);
+        ledger.view(), ledger.view().run("r"), retainMillis, 1, after, recorded);
   }
 
   private List<Long> chosen(long after, long retainMillis) {
