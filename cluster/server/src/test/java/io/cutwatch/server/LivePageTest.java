@@ -316,7 +316,7 @@ class LivePageTest {
     assertThat(browser.count(".overview rect")).isEqualTo(WORKERS);
     assertThat(browser.count(".diagram rect.interval")).isGreaterThanOrEqualTo(3);
     browser.screenshot("wide");
-    browser.activate(".overview a[href$='worker-123']");
+    browser.activate(".overview a[href*='worker-123']");
     browser.await(".names", "worker-123");
   }
 

@@ -46,7 +46,8 @@ public final class RestoredCluster {
                               0L,
                               null,
                               List.of(),
-                              Clocks.EXACT));
+                              Clocks.EXACT,
+                              null));
                   case "watches" -> List.of();
                   case "awaitVerdicts" -> true;
                   case "report" -> new Report("r", true, true, 0, List.of(), List.of());

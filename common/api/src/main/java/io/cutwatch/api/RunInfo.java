@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     and checked, and in a run with a retention or a gap
  * @param awaitedHosts those whose lists of histories it needs and lacks so far
  * @param clocks its tolerance for the difference between clocks, and the breaches found so far
+ * @param verdict the most pressing of its watches'. Null while it is live, or has no watch
  */
 public record RunInfo(
     String name,
@@ -27,7 +28,8 @@ public record RunInfo(
     @Nullable Long finishedMicros,
     @Nullable Long historyBytes,
     List<String> awaitedHosts,
-    Clocks clocks) {
+    Clocks clocks,
+    @Nullable Verdict verdict) {
   public RunInfo withHistoryBytes(long bytes) {
     return with(roster, bytes);
   }
@@ -49,6 +51,7 @@ public record RunInfo(
         finishedMicros,
         bytes,
         awaitedHosts,
-        clocks);
+        clocks,
+        verdict);
   }
 }

@@ -1,12 +1,14 @@
 package io.cutwatch.node.requests;
 
 import io.cutwatch.api.RunInfo;
+import io.cutwatch.api.Verdict;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HostId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,15 @@ final class RunList {
         run.finishedMicros(),
         listedBytes(run),
         awaitedHosts,
-        run.facts().clocks());
+        run.facts().clocks(),
+        run.facts().finished() ? verdictOf(run) : null);
+  }
+
+  private static @Nullable Verdict verdictOf(Run run) {
+    return run.watches().stream()
+        .map(watch -> Verdict.valueOf(watch.verdict().name()))
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   /** Null unless the hosts' lists are known to cover all that is stored. */

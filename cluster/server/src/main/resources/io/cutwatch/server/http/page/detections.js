@@ -24,6 +24,7 @@ export async function showDetections(report, edition, here) {
   if (running?.subject === subject) {
     return;
   }
+  markOutdated(shown.subject !== subject);
   const mine = { subject };
   running = mine;
   // Rows must not move under a pointer that is about to click one.
@@ -37,6 +38,7 @@ export async function showDetections(report, edition, here) {
     (found) => {
       if (!isStill() || top <= shown.top) {
         shown = { subject, top, hasRows: found.matches.length > 0 };
+        markOutdated(false);
         show(found, total, here);
       }
     },
@@ -45,9 +47,12 @@ export async function showDetections(report, edition, here) {
   });
 }
 
+const markOutdated = (is) => document.getElementById("found").setAttribute("aria-busy", is);
+
 export function withdrawDetections(why) {
   shown = {};
   running = undefined;
+  markOutdated(false);
   update("paging");
   update("found", html("p", { class: "empty" }, why));
 }

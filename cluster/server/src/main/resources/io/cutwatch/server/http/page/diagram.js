@@ -10,11 +10,14 @@ const MARGIN = 30;
 const NAME_LETTERS = 28;
 const LEAST_COLUMN = 18;
 const BAR_HEIGHT = 20;
-const LETTER_WIDTH = 7;
 const LABEL_LETTERS = 36;
 
 // The order of things that share a lane and a Lamport time.
 const RANK = { receive: 0, event: 1, send: 2 };
+
+const ruler = document.createElement("canvas").getContext("2d");
+ruler.font = "600 12px system-ui, sans-serif";
+const widthOf = (text) => Math.ceil(ruler.measureText(text).width);
 
 export function diagram(excerpt, room) {
   const rows = arrangeRows(excerpt);
@@ -28,7 +31,7 @@ export function diagram(excerpt, room) {
     lanes.map((row) => row.lane.process),
     NAME_LETTERS,
   );
-  const namesWidth = 24 + Math.max(...names.map((text) => [...text].length)) * LETTER_WIDTH * 1.15;
+  const namesWidth = 24 + Math.max(...names.map(widthOf));
   const width = spread(lanes, messages, Math.floor(room - namesWidth));
   const height = lanes.at(-1).y + MARGIN + 8;
   const hasCut = lanes[0].lane.cut !== undefined;
@@ -226,7 +229,7 @@ function drawEvents(row, width, { lanes, heard }) {
   const taken = { above: [], below: [] };
   const label = (event, sides, kind, lean = 0) => {
     const text = shorten(describe(event), LABEL_LETTERS);
-    const half = ([...text].length * LETTER_WIDTH) / 2 + 5;
+    const half = widthOf(text) / 2 + 5;
     const x = Math.min(width - half, Math.max(half, xOf(row, event) + lean * (half - 14)));
     const side = sides.find((each) => taken[each].every(([a, b]) => x + half < a || x - half > b));
     taken[side]?.push([x - half, x + half]);

@@ -47,13 +47,23 @@ const cell = (content) => html("td", { class: content.length > 30 && "long" }, c
 
 export const badge = (kind, text) => html("span", { class: `badge ${kind}` }, text);
 
-// Commands stand between backquotes.
-export const advice = (text) => text.split("`").map((piece, i) => (i % 2 === 1 ? html("code", {}, piece) : piece));
+// Commands stand between backquotes. A user's name may have one too, which must stay.
+export const advice = (text) =>
+  text.split(/(?<=^|[ (])`([^`]+)`/).map((piece, i) => (i % 2 === 1 ? html("code", {}, piece) : piece));
+
+let pointer;
+for (const type of ["pointerdown", "pointermove"]) {
+  document.addEventListener(type, (event) => {
+    pointer = event.pointerType;
+  });
+}
 
 // Whether the user is about to choose something in it, by pointer or by keyboard.
 export function isHeld(id) {
   const element = document.getElementById(id);
-  return element.matches(":hover") || element.querySelector(":focus-visible") !== null;
+  // A finger leaves the hover where it last tapped.
+  const isPointedAt = pointer !== "touch" && element.matches(":hover");
+  return isPointedAt || element.querySelector(":focus-visible") !== null;
 }
 
 const orders = new Map();

@@ -2,12 +2,15 @@
 
 import { address, get } from "./api.js";
 import { diagram } from "./diagram.js";
-import { html, table, update } from "./dom.js";
+import { advice, html, table, update } from "./dom.js";
 import { overview } from "./overview.js";
 import { linkWith } from "./place.js";
 import { removedDetections } from "./watches.js";
 
+const RETRY_MS = 5000;
+
 let shownKey;
+let failedAt;
 
 // While a re-armed watch shows a near miss for want of a new detection: how many it had.
 let shownMissAt;
@@ -42,17 +45,22 @@ export async function showExplanation(report, edition, here) {
     here.process,
   ]);
   const isOutdated = shownMissAt !== undefined && shownMissAt !== watch?.detection_count;
-  if (key === shownKey && !isOutdated) {
+  const isRetryDue = failedAt !== undefined && Date.now() - failedAt > RETRY_MS;
+  if (key === shownKey && !isOutdated && !isRetryDue) {
     return;
   }
   shownMissAt = undefined;
   shownKey = key;
+  failedAt = undefined;
   const card = document.getElementById("explanation");
   card.setAttribute("aria-busy", true);
-  const content = await explain(report, watch, detected, here, card.clientWidth - 32).catch((error) => [
-    html("p", { class: "error", role: "alert" }, error.message),
-    html("button", { "data-action": "refresh" }, "Try again"),
-  ]);
+  const content = await explain(report, watch, detected, here, card.clientWidth - 32).catch((error) => {
+    failedAt = key === shownKey ? Date.now() : failedAt;
+    return [
+      html("p", { class: "error", role: "alert" }, error.message),
+      html("button", { "data-action": "refresh" }, "Try again"),
+    ];
+  });
   if (key === shownKey) {
     update("explanation", content);
     card.setAttribute("aria-busy", false);
@@ -144,5 +152,5 @@ function block(words) {
   if (words.table) {
     return table(words.table);
   }
-  return words.heading ? html("h3", {}, words.heading) : html("p", {}, words.sentence);
+  return words.heading ? html("h3", {}, words.heading) : html("p", {}, advice(words.sentence));
 }

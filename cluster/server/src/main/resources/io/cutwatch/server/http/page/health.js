@@ -17,7 +17,8 @@ export const NO_ROSTER = "roster not known";
 
 // ALL is decided only once the roster is known, even while it holds for every process so far.
 export const awaitsRoster = ({ condition, gaps }) =>
-  /(^|\s)all(\s+[^\s@[]|")/i.test(condition) && gaps.some((gap) => gap.reason === NO_ROSTER);
+  /(^|\s)all(\s+[^\s@[]|")/i.test(condition.replace(/"(\\.|[^"\\])*"/g, '""')) &&
+  gaps.some((gap) => gap.reason === NO_ROSTER);
 
 export const isBlind = ([worst]) => !["good", "warn"].includes(worst.level);
 

@@ -20,13 +20,17 @@ const SILENCE_MS = 5000;
 // An older status, as after the tab was hidden, says nothing about now.
 const STATUS_LIFE_MS = 10000;
 
+// A second press within this time is taken for a slip.
+const REPEAT_MS = 1000;
+
 const known = { access: undefined, status: undefined, statusAt: 0, runs: [], report: undefined };
 const failures = new Map();
 const askedAt = new Map();
 let answeredAt = Date.now();
 let latestRefresh = 0;
 let drawnPlace;
-let isRearming = false;
+let rearming;
+let shownRun;
 
 async function attempt(task, ...args) {
   try {
@@ -138,10 +142,10 @@ async function addWatch(event) {
 
 async function act({ action, watch }) {
   if (action === "rearm") {
-    if (isRearming) {
+    if (rearming === watch) {
       return;
     }
-    isRearming = true;
+    rearming = watch;
     const { run } = place();
     try {
       await post("rearm", { run, watch });
@@ -150,7 +154,9 @@ async function act({ action, watch }) {
     } catch (error) {
       update("add-error", error.message);
     }
-    isRearming = false;
+    setTimeout(() => {
+      rearming = undefined;
+    }, REPEAT_MS);
   }
   forgetExplanation();
   await attempt(refreshRun);
@@ -160,7 +166,7 @@ const filter = document.getElementById("filter");
 
 function applyFilter(event) {
   event.preventDefault();
-  const value = (name) => filter.elements[name].value || undefined;
+  const value = (name) => filter.elements[name].value.trim() || undefined;
   const chosen = { key: value("key"), with: value("with"), through: undefined };
   location.hash =
     event.target.name === "watch" ? linkTo({ ...chosen, run: place().run, watch: value("watch") }) : linkWith(chosen);
@@ -168,18 +174,22 @@ function applyFilter(event) {
 
 function followAddress() {
   const here = place();
+  if (here.run !== shownRun) {
+    shownRun = here.run;
+    update("add-error");
+  }
   filter.elements.key.value = here.key ?? "";
   filter.elements.with.value = here.with ?? "";
   return attempt(refreshRun);
 }
 
 document.getElementById("add-watch").addEventListener("submit", addWatch);
+document.getElementById("run-search").addEventListener("input", () => showRuns(known.runs, place()));
 filter.addEventListener("change", applyFilter);
 filter.addEventListener("submit", applyFilter);
 document.addEventListener("click", (event) => {
   const button = event.target.closest("button[data-action]");
-  // The second click of a double one may come after the first has been answered.
-  if (button && event.detail <= 1) {
+  if (button) {
     act({ ...button.dataset });
   }
 });

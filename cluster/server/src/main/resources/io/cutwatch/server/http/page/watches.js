@@ -16,7 +16,11 @@ const COLOURS = { passed: "never-held", incomplete: "incomplete", failed: "detec
 export const removedDetections = (report) =>
   report.watches.reduce((rest, watch) => rest - watch.detection_count, report.last_sequence);
 
+const stateOf = (run) => run.verdict ?? (run.finished ? "finished" : "live");
+
 export function showRuns(runs, here) {
+  const sought = document.getElementById("run-search").value.trim().normalize().toLowerCase();
+  const fits = (run) => [run.name, run.project ?? "", stateOf(run)].some((text) => text.toLowerCase().includes(sought));
   const row = (run) =>
     html(
       "a",
@@ -25,7 +29,7 @@ export function showRuns(runs, here) {
         "div",
         { class: "line" },
         html("bdi", { class: "name" }, run.name),
-        run.finished ? badge("quiet", "finished") : badge("live", "live"),
+        badge(run.verdict ?? stateOf(run), stateOf(run)),
       ),
       html(
         "div",
@@ -37,7 +41,7 @@ export function showRuns(runs, here) {
   update(
     "runs",
     runs.length > 0
-      ? steady("runs", runs.toReversed()).map(row)
+      ? steady("runs", runs.filter(fits).toReversed()).map(row)
       : html("p", { class: "empty" }, "No run yet. ", html("code", {}, "cutwatch start"), " starts one."),
   );
 }
@@ -83,7 +87,7 @@ function watchRow(report, watch, progress, isBlind, here) {
     { class: "row watch", "aria-current": chosen },
     html(
       "a",
-      { href: linkTo({ run: report.run, watch: watch.name }) },
+      { href: linkTo({ run: report.run, watch: watch.name, key: here.key, with: here.with }) },
       html(
         "div",
         { class: "line" },
