@@ -1,7 +1,6 @@
 package io.cutwatch.trace;
 
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
@@ -39,7 +38,7 @@ final class NeededTimes {
       List<Term> certain =
           terms.stream()
               .filter(t -> !(t.process() instanceof Variable))
-              .filter(t -> t.negated() || !(t.process() instanceof AtLeast))
+              .filter(t -> t.negated() || !t.counts())
               .toList();
       return !certain.isEmpty() && certain.stream().allMatch(Term::negated);
     }

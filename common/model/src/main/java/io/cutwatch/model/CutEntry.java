@@ -39,7 +39,16 @@ public record CutEntry(
     @Nullable Long endMicros,
     @Nullable String note,
     long unstamped,
-    Map<String, Long> values) {
+    Map<String, Long> values,
+    @Nullable Hold hold) {
+
+  /**
+   * The entry is a hold, and its process may have further entries.
+   *
+   * @param flag as a watch spells it, with its key
+   * @param endless under TWICE, it is taken never to end
+   */
+  public record Hold(String flag, boolean endless) {}
 
   public CutEntry {
     values = Objects.requireNonNullElse(values, Map.of()); // JSON leaves out an empty one.
@@ -75,7 +84,12 @@ public record CutEntry(
         endMicros,
         note,
         unstamped,
-        Map.of());
+        Map.of(),
+        null);
+  }
+
+  public boolean neverEnds() {
+    return hold != null && hold.endless;
   }
 
   /** Without the history, which a cut adds to a name that two of its processes share. */

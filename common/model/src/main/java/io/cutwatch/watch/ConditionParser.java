@@ -84,7 +84,6 @@ public final class ConditionParser {
     var parser = new ConditionParser(text);
     Condition condition = parser.checked(text);
     parser.repeated.forEach(term -> RepeatedTerms.check(term, condition));
-    Unbuilt.refuse(condition);
     return condition;
   }
 

@@ -16,8 +16,11 @@ final class FormCheck {
 
   static void check(Condition condition) {
     List<Term> terms = condition.terms();
+    if (terms.stream().anyMatch(Term::countsHolds)) {
+      checkHolds(terms);
+    }
     checkKeys(condition);
-    if (terms.stream().filter(FormCheck::counts).count() > ConditionParser.MAX_AT_LEAST) {
+    if (terms.stream().filter(Term::counts).count() > ConditionParser.MAX_AT_LEAST) {
       throw new BadInputException(
           "the condition has more than "
               + ConditionParser.MAX_AT_LEAST
@@ -76,7 +79,7 @@ final class FormCheck {
   }
 
   private static void checkGauges(Term term, List<Term> terms) {
-    if (term.comparesProcesses() && terms.stream().anyMatch(FormCheck::counts)) {
+    if (term.comparesProcesses() && terms.stream().anyMatch(Term::counts)) {
       throw new BadInputException(
           term
               + ": a comparison between two processes does not go with AT LEAST, AT MOST or TWICE,"
@@ -92,7 +95,24 @@ final class FormCheck {
     }
   }
 
-  private static boolean counts(Term term) {
-    return term.process() instanceof AtLeast || term.process() instanceof AllBut;
+  /** Instances are sought among the keys that have enough holds. */
+  private static void checkHolds(List<Term> terms) {
+    List<Variable> variables =
+        terms.stream()
+            .flatMap(term -> term.sides().stream())
+            .flatMap(term -> term.keyVariables().stream())
+            .toList();
+    if (terms.stream().anyMatch(term -> term.process() instanceof Variable)) {
+      throw new BadInputException(
+          "a watch with HOLDS or TWICE takes no process variable: for any process, write AT LEAST 1 flag@*");
+    }
+    if (terms.stream()
+        .noneMatch(term -> term.countsHolds() && term.keyVariables().containsAll(variables))) {
+      throw new BadInputException(
+          "in a watch with HOLDS or TWICE, the key of one such term must have every variable");
+    }
+    if (terms.stream().anyMatch(term -> term.countsHolds() && term.comparison() != null)) {
+      throw new BadInputException("a gauge has no holds");
+    }
   }
 }

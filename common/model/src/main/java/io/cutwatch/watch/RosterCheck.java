@@ -47,6 +47,11 @@ public final class RosterCheck {
         check(some.glob());
       } else if (term.process() instanceof AllBut most) {
         check(most.glob());
+        alwaysHolds(term, members)
+            .ifPresent(
+                reason -> {
+                  throw new BadInputException(reason);
+                });
       }
     }
     condition.globsOfProcessVariables().forEach(this::check);
@@ -70,6 +75,15 @@ public final class RosterCheck {
                   + (found == 1 ? " process" : " processes"));
         }
       }
+    }
+    return Optional.empty();
+  }
+
+  /** Why a term with AT MOST says nothing on this roster. */
+  public static Optional<String> alwaysHolds(Term term, Collection<String> roster) {
+    if (term.process() instanceof AllBut most && most.needs(roster) <= 0) {
+      return Optional.of(
+          term + " always holds: the glob matches no more than " + most.count() + " of the roster");
     }
     return Optional.empty();
   }

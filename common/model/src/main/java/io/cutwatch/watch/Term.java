@@ -46,6 +46,20 @@ public record Term(
         || (operand instanceof AllBut most && most.glob().matches(value));
   }
 
+  /** Whether it has HOLDS or TWICE. */
+  public boolean countsHolds() {
+    return process instanceof AtLeast some && some.counted() != AtLeast.Counted.PROCESSES;
+  }
+
+  public boolean isTwice() {
+    return process instanceof AtLeast some && some.counted() == AtLeast.Counted.HOLDS_BEGUN;
+  }
+
+  /** Whether a match chooses where it holds: it has AT LEAST, AT MOST or TWICE. */
+  public boolean counts() {
+    return process instanceof AtLeast || process instanceof AllBut;
+  }
+
   /** The variables that stand for its key, or for parts of it. */
   public List<Variable> keyVariables() {
     if (key instanceof KeyParts divided) {

@@ -50,7 +50,9 @@ final class DetectionLayout {
             + (nameTheWatch ? " of " + detection.watch() : "")
             + (bindings.isEmpty() ? "" : ": " + bindings));
     intervals(detection);
-    if (detection.cut().size() > 1) {
+    if (detection.cut().stream().allMatch(CutEntry::neverEnds)) {
+      page.sentence("Each of these holds began in the run.");
+    } else if (detection.cut().size() > 1) {
       page.sentence("These could have held at once: none ended before another began.");
       if (detection.overlappedOnWallClock() != null) {
         page.sentence(
@@ -76,17 +78,23 @@ final class DetectionLayout {
     for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
       table.add(
           entry.process(),
-          (entry.intervalIsBound() ? "at least " : "") + entry.interval(),
+          number(entry),
           entry.values().entrySet().stream()
               .map(each -> each.getKey() + " = " + each.getValue())
               .collect(joining(", ")),
           start(entry),
           end(entry),
-          cut.size() > 1 ? proof(detection, entry) : "",
+          cut.size() > 1 && !entry.neverEnds() ? proof(detection, entry) : "",
           entry.note() == null ? "" : entry.note());
     }
     page.table(table);
     Layout.more(page, cut.size() - maxRows);
+  }
+
+  private static String number(CutEntry entry) {
+    String number = (entry.intervalIsBound() ? "at least " : "") + entry.interval();
+    CutEntry.Hold hold = entry.hold();
+    return hold == null ? number : "hold " + number + " of " + hold.flag();
   }
 
   private static String start(CutEntry entry) {
@@ -97,6 +105,9 @@ final class DetectionLayout {
   }
 
   private static String end(CutEntry entry) {
+    if (entry.neverEnds()) {
+      return "";
+    }
     Long start = entry.startMicros();
     Long end = entry.endMicros();
     if (entry.open()) {
@@ -117,7 +128,7 @@ final class DetectionLayout {
     Map<String, Long> join = detection.join();
     long heard = join == null ? 0 : join.getOrDefault(entry.process(), 0L);
     for (CutEntry other : detection.cut()) {
-      if (!other.process().equals(entry.process())) {
+      if (!other.equals(entry)) {
         heard = Math.max(heard, other.clock().getOrDefault(entry.process(), 0L));
       }
     }
@@ -158,13 +169,15 @@ final class DetectionLayout {
         entry -> entry.exited() && entry.endMicros() != null && entry.endMicros() < lastStart,
         CutEntry::process);
     // No message can rule out an overlap in real time.
-    if (cut.size() > 1 && !Boolean.TRUE.equals(detection.overlappedOnWallClock())) {
+    if (cut.size() > 1
+        && !cut.stream().allMatch(CutEntry::neverEnds)
+        && !Boolean.TRUE.equals(detection.overlappedOnWallClock())) {
       unseenOrder(detection);
     }
     caveat(
         "A stamp or some history is missing, so these clocks are upper bounds, which still prove it: ",
         cut,
-        CutEntry::clockIsBound,
+        entry -> entry.clockIsBound() && !entry.neverEnds(),
         CutEntry::process);
     caveat(
         "An earlier match may hide in a gap: ",

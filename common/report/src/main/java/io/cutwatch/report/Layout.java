@@ -230,8 +230,8 @@ final class Layout {
     more(page, terms.size() - maxRows);
     if (terms.stream().anyMatch(term -> term.raisedTwice() > 0)) {
       page.sentence(
-          "A flag belongs to its process, so no watch sees two threads of one process overlap."
-              + " If they must not, that count is a bug; a probe for each thread will show it.");
+          "A flag belongs to its process, so no watch sees two threads that set it overlap."
+              + " If they must not, that count is a bug; hold() and AT LEAST 2 HOLDS will show it.");
     }
   }
 

@@ -28,7 +28,7 @@ class HintsTest {
   void itCountsTheRaisesOfASecondThread() {
     assertThat(TextReport.of(new Report("r", true, true, 0, List.of(WATCH), List.of())))
         .contains("lock@$a  900 times  796 times, a second thread raised it while true")
-        .contains("no watch sees two threads of one process overlap");
+        .contains("no watch sees two threads that set it overlap");
   }
 
   @Test

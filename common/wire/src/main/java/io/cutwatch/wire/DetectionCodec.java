@@ -33,6 +33,9 @@ public final class DetectionCodec {
   /** Added if some entry has {@link CutEntry#values}. Each then has that field. */
   private static final int VALUES = 8;
 
+  /** Added if some entry is a {@link CutEntry#hold}. Each then says whether it is. */
+  private static final int HOLDS = 16;
+
   private static final int NEW_NAME = 0;
 
   private DetectionCodec() {}
@@ -44,7 +47,9 @@ public final class DetectionCodec {
     boolean allAlive = Boolean.TRUE.equals(detection.allAlive());
     int exits = Boolean.TRUE.equals(detection.exitsCounted()) ? EXITS_COUNTED : 0;
     int values = detection.cut().stream().allMatch(entry -> entry.values().isEmpty()) ? 0 : VALUES;
-    out.number(PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0) + exits + values);
+    int holds = detection.cut().stream().allMatch(entry -> entry.hold() == null) ? 0 : HOLDS;
+    out.number(
+        holds + PLAIN + (allAlive ? ALL_ALIVE : 0) + (bounds ? BOUND_NUMBERS : 0) + exits + values);
     out.text(detection.watch()).number(detection.bindings().size());
     detection.bindings().forEach((variable, value) -> out.text(variable).text(value));
     out.number(detection.cut().size());
@@ -53,6 +58,9 @@ public final class DetectionCodec {
       if (values != 0) {
         out.number(entry.values().size());
         entry.values().forEach((gauge, value) -> out.text(gauge).signed(value));
+      }
+      if (holds != 0) {
+        writeHold(out, entry.hold());
       }
     }
     Map<String, Long> join = detection.join();
@@ -78,7 +86,7 @@ public final class DetectionCodec {
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
     long added = in.number() - PLAIN;
-    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED + VALUES) {
+    if (added < 0 || added > ALL_ALIVE + BOUND_NUMBERS + EXITS_COUNTED + VALUES + HOLDS) {
       throw new UncheckedIOException(
           new IOException("not a version of a detection's format that this program knows"));
     }
@@ -148,7 +156,15 @@ public final class DetectionCodec {
         optionalNumber(in),
         optionalText(in),
         in.number(),
-        (added & VALUES) == 0 ? Map.of() : readValues(in));
+        (added & VALUES) == 0 ? Map.of() : readValues(in),
+        (added & HOLDS) != 0 && in.flag() ? new CutEntry.Hold(text(in), in.flag()) : null);
+  }
+
+  private static void writeHold(Encoder out, CutEntry.@Nullable Hold hold) {
+    out.flag(hold != null);
+    if (hold != null) {
+      out.text(hold.flag()).flag(hold.endless());
+    }
   }
 
   private static Map<String, Long> readValues(Decoder in) {

@@ -2,9 +2,12 @@ package io.cutwatch.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,5 +21,33 @@ class DetectionCodecTest {
     byte[] stored = DetectionCodec.encode(detection);
     assertThat(stored[0]).isEqualTo(format);
     assertThat(DetectionCodec.decode("0", stored)).isEqualTo(detection);
+  }
+
+  @Test
+  void holdsComeBackBesideOtherEntries() {
+    List<CutEntry> cut =
+        Stream.of(new CutEntry.Hold("lock[7]", false), null, new CutEntry.Hold("paid", true))
+            .map(
+                hold ->
+                    new CutEntry(
+                        "a",
+                        "000000000001",
+                        2,
+                        false,
+                        3,
+                        4,
+                        Map.of("a", 3L),
+                        false,
+                        true,
+                        false,
+                        5L,
+                        null,
+                        null,
+                        0,
+                        Map.of(),
+                        hold))
+            .toList();
+    var detection = new Detection("w", "0", Map.of(), cut, null, null, List.of());
+    assertThat(DetectionCodec.decode("0", DetectionCodec.encode(detection))).isEqualTo(detection);
   }
 }

@@ -84,7 +84,8 @@ final class ClockCheck {
   }
 
   private static Map<Long, Long> pointsOf(List<StoredInterval> starts) {
-    return starts.stream().collect(Collectors.toMap(s -> s.history, s -> s.start().time()));
+    return starts.stream()
+        .collect(Collectors.toMap(s -> s.history, s -> s.start().time(), Math::max));
   }
 
   private void checkJoin(@Nullable Map<String, Long> reported) {

@@ -18,7 +18,6 @@ import static io.cutwatch.history.HistoryFormat.RESUME;
 import static io.cutwatch.history.HistoryFormat.RESUME_KEYS_MISSING;
 import static io.cutwatch.history.HistoryFormat.SKIP;
 import static io.cutwatch.history.HistoryFormat.TAINT;
-import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.Death;
@@ -54,8 +53,11 @@ final class IntervalReader {
   /** Those whose part does not hold at their position, but would once the process had died. */
   private final List<StoredInterval> dying = new ArrayList<>();
 
-  private final Map<Set<Need>, Followed> parts = new HashMap<>();
+  /** By part, or by the claim of a hold. */
+  private final Map<Object, Followed> parts = new HashMap<>();
+
   private final Map<FlagId, List<Followed>> partsByFlag = new HashMap<>();
+  private final Map<String, List<Followed>> overAllKeys = new HashMap<>();
   private final Set<String> flagNames = new HashSet<>();
   private int running;
   private boolean scripted;
@@ -71,7 +73,25 @@ final class IntervalReader {
     this.tape = tape;
     this.intervals = intervals;
     waiting.addAll(intervals);
-    intervals.forEach(interval -> parts.computeIfAbsent(interval.part, this::follow));
+    intervals.forEach(this::followed);
+  }
+
+  private Followed followed(StoredInterval interval) {
+    HoldState.Claim hold = interval.hold;
+    return hold == null
+        ? parts.computeIfAbsent(interval.part, absent -> follow(interval.part))
+        : parts.computeIfAbsent(hold, absent -> follow(hold));
+  }
+
+  private Followed follow(HoldState.Claim hold) {
+    Followed followed = new Followed(new HoldState(hold), new ArrayList<>());
+    if (hold.overAllKeys()) {
+      overAllKeys.computeIfAbsent(hold.flag().name(), name -> new ArrayList<>()).add(followed);
+    } else {
+      partsByFlag.computeIfAbsent(hold.flag(), flag -> new ArrayList<>()).add(followed);
+    }
+    flagNames.add(hold.flag().name());
+    return followed;
   }
 
   private Followed follow(Set<Need> part) {
@@ -147,7 +167,7 @@ final class IntervalReader {
   /** Those that a death may start must see it before any further event. */
   private void meetDeath(HistoryCursor cursor, StoredInterval.Start start) {
     for (StoredInterval interval : List.copyOf(dying)) {
-      PartState state = requireNonNull(parts.get(interval.part)).state;
+      PartState state = followed(interval).state;
       if (start.position() > interval.entry.from()) {
         dying.remove(interval);
         interval.begin(start, state);
@@ -172,13 +192,13 @@ final class IntervalReader {
   }
 
   private void begin(StoredInterval interval, StoredInterval.Start start) {
-    Followed part = requireNonNull(parts.get(interval.part));
+    Followed part = followed(interval);
     if (interval.mayStartAtDeath() && !part.state.holds()) {
       dying.add(interval);
       return;
     }
     interval.begin(start, part.state);
-    if (interval.objection() == null) {
+    if (interval.objection() == null && !interval.entry.neverEnds()) {
       part.running.add(interval);
       running++;
     }
@@ -213,11 +233,18 @@ final class IntervalReader {
   private void change(HistoryCursor cursor, boolean keyed, boolean value) {
     if (flagNames.contains(cursor.flag())) {
       FlagId flag = new FlagId(cursor.flag(), keyed ? cursor.record.key() : null);
-      for (Followed part : partsByFlag.getOrDefault(flag, List.of())) {
-        part.state.change(flag, value, cursor.record);
-        if (!part.state.holds() || part.state.startedAt() == cursor.record.position()) {
-          finish(part, cursor);
-        }
+      change(partsByFlag.getOrDefault(flag, List.of()), flag, value, cursor);
+      if (keyed) {
+        change(overAllKeys.getOrDefault(flag.name(), List.of()), flag, value, cursor);
+      }
+    }
+  }
+
+  private void change(List<Followed> affected, FlagId flag, boolean value, HistoryCursor cursor) {
+    for (Followed part : affected) {
+      part.state.change(flag, value, cursor.record);
+      if (!part.state.holds() || part.state.startedAt() == cursor.record.position()) {
+        finish(part, cursor);
       }
     }
   }

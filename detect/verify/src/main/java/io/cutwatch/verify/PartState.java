@@ -10,7 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one local part through a history: whether it is known to hold, and in which interval. */
-final class PartState {
+class PartState {
   final GaugeState gauges;
   private final Set<Need> part;
 

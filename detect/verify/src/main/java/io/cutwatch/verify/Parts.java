@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.GaugeComparison;
@@ -47,8 +48,27 @@ final class Parts {
   /** A flag, and the value that it must have. */
   record Need(FlagId flag, boolean value) {}
 
-  /** A term with AT LEAST. */
-  record Counted(Need need, AtLeast processes) {}
+  /** A term with AT LEAST or AT MOST. */
+  record Counted(Need need, Operand processes, @Nullable List<String> roster) {
+    int count() {
+      return processes instanceof AllBut most
+          ? most.needs(knownRoster())
+          : ((AtLeast) processes).count();
+    }
+
+    boolean admits(String process) {
+      return processes instanceof AllBut most
+          ? most.glob().matches(process) && knownRoster().contains(process)
+          : ((AtLeast) processes).glob().matches(process);
+    }
+
+    private List<String> knownRoster() {
+      if (roster == null) {
+        throw Objection.unproven("AT MOST needs the roster, and the run has none");
+      }
+      return roster;
+    }
+  }
 
   static final int MAX_READINGS = 4096;
 
@@ -77,6 +97,7 @@ final class Parts {
     List<CutEntry> cut = detection.cut();
     Map<String, List<Integer>> entriesByName =
         IntStream.range(0, cut.size())
+            .filter(i -> cut.get(i).hold() == null)
             .boxed()
             .collect(Collectors.groupingBy(i -> nameOf(cut.get(i))));
     Map<Operand, List<Integer>> choices = new LinkedHashMap<>();
@@ -98,10 +119,11 @@ final class Parts {
         .toList();
   }
 
-  static List<Counted> counted(Condition condition, Detection detection) {
+  static List<Counted> counted(
+      Condition condition, Detection detection, @Nullable List<String> roster) {
     return condition.terms().stream()
-        .filter(term -> term.process() instanceof AtLeast)
-        .map(term -> new Counted(needOf(term, detection), (AtLeast) term.process()))
+        .filter(term -> term.counts() && !term.countsHolds())
+        .map(term -> new Counted(needOf(term, detection), term.process(), roster))
         .distinct()
         .toList();
   }
@@ -123,7 +145,7 @@ final class Parts {
     return new FlagId(HistoryFormat.gaugeFlag(side.flag()), keyOf(side, detection), test);
   }
 
-  private static @Nullable String keyOf(Term term, Detection detection) {
+  static @Nullable String keyOf(Term term, Detection detection) {
     return term.key() == null ? null : valueOf(term.key(), detection);
   }
 
@@ -187,7 +209,7 @@ final class Parts {
   }
 
   private static List<? extends Operand> processesOf(Term term, @Nullable List<String> roster) {
-    if (term.process() instanceof AtLeast) {
+    if (term.counts()) {
       return List.of();
     }
     if (!(term.process() instanceof Glob glob)) {

@@ -55,17 +55,19 @@ final class StagedVerification {
 
   private void listReadings(@Nullable List<String> roster) {
     List<CutEntry> entries = detection.cut();
-    if (entries.isEmpty()
-        || entries.stream().map(CutEntry::history).distinct().count() < entries.size()) {
+    List<String> parted =
+        entries.stream().filter(entry -> entry.hold() == null).map(CutEntry::history).toList();
+    if (entries.isEmpty() || parted.stream().distinct().count() < parted.size()) {
       throw Objection.refuted("a cut has one interval for each of its histories");
     }
     long livesUntil = livesUntil();
+    Map<CutEntry, HoldState.Claim> holds = HoldState.claims(condition, detection);
     for (List<Set<Need>> parts : Parts.readings(condition, detection, roster)) {
       var reading =
           new TermAssignment(
               entries,
               parts,
-              Parts.counted(condition, detection),
+              Parts.counted(condition, detection, roster),
               (i, part) ->
                   intervals.computeIfAbsent(
                       new Role(i, part),
@@ -73,6 +75,7 @@ final class StagedVerification {
                           new StoredInterval(
                               entries.get(i),
                               part,
+                              holds.isEmpty() ? null : holds.get(entries.get(i)),
                               livesUntil,
                               detection.exitsCounted() == null,
                               condition.findsOutages())));

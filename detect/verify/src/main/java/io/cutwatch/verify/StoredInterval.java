@@ -60,6 +60,9 @@ final class StoredInterval {
   final long history;
   final Set<Need> part;
 
+  /** For a hold, whose part is empty. */
+  final HoldState.@Nullable Claim hold;
+
   /** The wall time until which its process must be seen alive, if its life has ended. */
   final long livesUntil;
 
@@ -79,9 +82,15 @@ final class StoredInterval {
   private @Nullable Objection objection;
 
   StoredInterval(
-      CutEntry entry, Set<Need> part, long livesUntil, boolean excusesClose, boolean findsOutages) {
+      CutEntry entry,
+      Set<Need> part,
+      HoldState.@Nullable Claim hold,
+      long livesUntil,
+      boolean excusesClose,
+      boolean findsOutages) {
     this.excusesClose = excusesClose;
-    holdsWhileDown = findsOutages && part.stream().noneMatch(Need::value);
+    this.hold = hold;
+    holdsWhileDown = findsOutages && hold == null && part.stream().noneMatch(Need::value);
     this.livesUntil = livesUntil;
     this.entry = entry;
     this.part = part;
@@ -115,6 +124,11 @@ final class StoredInterval {
         holdsWhileDown || Objects.equals(startMicros(), entry.startMicros()),
         "starts at another wall time");
     sides = state.gauges.sides();
+    if (entry.neverEnds()) {
+      end =
+          new End(
+              found.time, Long.MAX_VALUE, true, true, false, Long.MAX_VALUE, Long.MAX_VALUE, null);
+    }
     // How many intervals a gap hides, and where the present one began, is unknown.
     if (!found.afterGap) {
       require(state.startedAt() == entry.from(), "starts at position " + state.startedAt());

@@ -39,7 +39,11 @@ final class TermAssignment {
     this.counted = counted;
     for (int entry = 0; entry < cut.size(); entry++) {
       List<Option> own = new ArrayList<>();
-      for (int terms = 0; terms < 1 << counted.size(); terms++) {
+      boolean isHold = cut.get(entry).hold() != null;
+      if (isHold) {
+        own.add(new Option(intervals.apply(entry, Set.of()), 0));
+      }
+      for (int terms = 0; !isHold && terms < 1 << counted.size(); terms++) {
         Set<Need> part = new HashSet<>(named.get(entry));
         if (add(terms, Parts.nameOf(cut.get(entry)), part) && !part.isEmpty()) {
           own.add(new Option(intervals.apply(entry, part), terms));
@@ -52,7 +56,7 @@ final class TermAssignment {
   private boolean add(int terms, String process, Set<Need> part) {
     for (int i = 0; i < counted.size(); i++) {
       if ((terms >> i & 1) != 0) {
-        if (!counted.get(i).processes().glob().matches(process)) {
+        if (!counted.get(i).admits(process)) {
           return false;
         }
         part.add(counted.get(i).need());
@@ -64,7 +68,7 @@ final class TermAssignment {
   /** An interval for each entry, so that each term has its count, if the usable ones allow that. */
   Optional<List<StoredInterval>> choose(Predicate<StoredInterval> usable) {
     Map<List<Integer>, @Nullable Chosen> byLacking = new LinkedHashMap<>();
-    byLacking.put(counted.stream().map(term -> term.processes().count()).toList(), null);
+    byLacking.put(counted.stream().map(Counted::count).toList(), null);
     for (List<Option> own : options) {
       Map<List<Integer>, @Nullable Chosen> next = new LinkedHashMap<>();
       for (Option option : own.stream().filter(each -> usable.test(each.interval)).toList()) {

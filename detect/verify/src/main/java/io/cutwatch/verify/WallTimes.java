@@ -303,6 +303,7 @@ final class WallTimes {
         aliveMicros(interval, end),
         entry.note(),
         entry.unstamped(),
-        entry.values());
+        entry.values(),
+        entry.hold());
   }
 }

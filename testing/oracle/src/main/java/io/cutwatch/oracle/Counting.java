@@ -59,7 +59,13 @@ public final class Counting {
     if (term.atLeast() == 0) {
       expand(with(done, term), next + 1, into);
     } else {
-      choose(done, next, term.processesIn(roster), term.atLeast(), into);
+      List<String> processes = term.processesIn(roster);
+      choose(
+          done,
+          next,
+          processes,
+          isAtMost(term) ? processes.size() - term.atLeast() + 1 : term.atLeast(),
+          into);
     }
   }
 
@@ -69,10 +75,19 @@ public final class Counting {
       expand(done, at + 1, into);
       return;
     }
+    Watch.Term term = watch.terms().get(at);
     for (int i = 0; i < left.size(); i++) {
-      List<Watch.Term> more = with(done, watch.terms().get(at).on(left.get(i)));
+      List<Watch.Term> more =
+          with(
+              done,
+              new Watch.Term(
+                  false, term.negated() != isAtMost(term), term.flag(), term.key(), left.get(i)));
       choose(more, at, left.subList(i + 1, left.size()), count - 1, into);
     }
+  }
+
+  private static boolean isAtMost(Watch.Term term) {
+    return term.count() == Watch.Term.Count.FEWER;
   }
 
   private static List<Watch.Term> with(List<Watch.Term> terms, Watch.Term last) {
@@ -93,7 +108,8 @@ public final class Counting {
                     t.negated(),
                     t.flag(),
                     t.keyBy(value),
-                    value.apply(t.process())))
+                    value.apply(t.process()),
+                    t.count()))
         .collect(Collectors.toSet());
   }
 

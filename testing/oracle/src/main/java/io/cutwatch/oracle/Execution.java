@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What truly happened in a scenario: every interval, and a full vector clock at every step. */
@@ -78,6 +79,11 @@ public final class Execution {
   /** The wall time of the process's latest event in the past of the step, or null. */
   @Nullable Long latestHeard(int step, String process) {
     return timelines.get(column(process)).wallAt(clockAfterStep.get(step)[column(process)]);
+  }
+
+  /** The process's holds of these flags, numbered together. */
+  List<Interval> holds(String process, Predicate<FlagId> flags, boolean endless) {
+    return timelines.get(column(process)).holdsOf(flags, endless);
   }
 
   Set<FlagId> everRaised(String process) {

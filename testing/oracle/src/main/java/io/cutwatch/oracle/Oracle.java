@@ -80,6 +80,18 @@ public final class Oracle {
                   interval -> duration.of(interval, processes),
                   downtime,
                   processes);
+      if (watch.hasHolds()) {
+        answers.put(
+            watch.name(),
+            new Answer(
+                execution,
+                watch,
+                new Holding(execution, watch).matches(),
+                List.of(),
+                whole,
+                candidates));
+        continue;
+      }
       List<Match> alternatives = new ArrayList<>();
       Instances.of(execution, watch)
           .forEach(

@@ -14,6 +14,12 @@ public final class Scenarios {
   /** From this seed on, processes have gauges, and watches compare them. */
   public static final long WITH_GAUGES = 9 * WITH_TOKENS;
 
+  /** From this seed on, flags have holders, and counting watches have AT MOST. */
+  public static final long WITH_HOLDERS = 20 * WITH_TOKENS;
+
+  /** From this seed on, every watch has HOLDS or TWICE too. */
+  public static final long WITH_HOLD_WATCHES = 2 * WITH_HOLDERS;
+
   private Scenarios() {}
 
   /** Its watches have every form but AT LEAST. The last two have the less common ones. */
@@ -36,6 +42,13 @@ public final class Scenarios {
       long seed, Shape shape, BiFunction<WatchGenerator, Integer, Watch> watches) {
     // Random's first values barely differ between neighbouring seeds.
     Random random = new Random(new SplittableRandom(seed).nextLong());
+    if (seed >= WITH_HOLDERS) {
+      Scenario simpler = generate(seed - WITH_HOLDERS, shape, watches);
+      var holds = new HoldScenarios(random);
+      return seed >= WITH_HOLD_WATCHES
+          ? holds.withHoldWatches(simpler)
+          : HoldScenarios.withAtMost(holds.withHolders(simpler));
+    }
     if (seed >= WITH_GAUGES) {
       long plainSeed = seed - WITH_GAUGES + (seed % 5 == 4 ? WITH_TOKENS : 0);
       return new GaugeScenarios(random, generate(plainSeed, shape, watches)).generate();

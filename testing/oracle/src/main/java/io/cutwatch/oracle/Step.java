@@ -13,7 +13,10 @@ public record Step(String process, Op op, @Nullable Long wallMicros) {
   /** What the process does. */
   public sealed interface Op {}
 
-  /** Sets a flag, perhaps to the value that it has. A gauge gets the number, or is cleared. */
+  /**
+   * Sets a flag, perhaps to the value that it has. A gauge gets the number, or is cleared. For a
+   * flag, a number above 0 is a holder.
+   */
   public record SetFlag(FlagId flag, boolean value, long number) implements Op {
     public SetFlag(FlagId flag, boolean value) {
       this(flag, value, 0);
@@ -38,6 +41,9 @@ public record Step(String process, Op op, @Nullable Long wallMicros) {
       json.add("\"op\":\"set\"").add(Syntax.jsonField("flag", set.flag().toString()));
       String number = set.value() ? Long.toString(set.number()) : "null";
       json.add("\"value\":" + (set.flag().isGauge() ? number : set.value()));
+      if (!set.flag().isGauge() && set.number() > 0) {
+        json.add("\"holder\":" + set.number());
+      }
     } else if (op instanceof Send send) {
       json.add("\"op\":\"send\"").add(Syntax.jsonField("msg", send.message()));
     } else if (op instanceof Receive receive) {

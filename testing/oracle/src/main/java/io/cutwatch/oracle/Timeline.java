@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One process's events, and the intervals that they make. It knows nothing of messages. */
@@ -15,6 +17,20 @@ final class Timeline {
   private record Event(
       int step, @Nullable Long wallMicros, @Nullable Long aliveMicros, Step.Op op) {}
 
+  /** {@code until} is 0 while it is open. */
+  private static final class Hold {
+    final FlagId flag;
+    final int from;
+    int until;
+
+    Hold(FlagId flag, int from) {
+      this.flag = flag;
+      this.from = from;
+    }
+  }
+
+  private final List<Hold> holds = new ArrayList<>();
+  private final Map<FlagId, Map<Long, Hold>> openHolds = new HashMap<>();
   private final String process;
   private final List<Event> events = new ArrayList<>();
   private final Map<FlagId, List<Integer>> positionsByFlag = new HashMap<>();
@@ -39,7 +55,9 @@ final class Timeline {
     if (wall != null && (latestMicros == null || wall > latestMicros)) {
       latestMicros = wall;
     }
-    if (step.op() instanceof Step.SetFlag set) {
+    if (step.op() instanceof Step.SetFlag set && !set.flag().isGauge()) {
+      addHold(index, set);
+    } else if (step.op() instanceof Step.SetFlag set) {
       if (set.value()
           ? !set.equals(raised.put(set.flag(), set))
           : raised.remove(set.flag()) != null) {
@@ -50,7 +68,41 @@ final class Timeline {
       raised.clear();
       events.add(new Event(index, latestMicros, before, step.op()));
       restartPositions.add(position());
+      openHolds.values().forEach(open -> open.values().forEach(hold -> hold.until = position()));
+      openHolds.clear();
     }
+  }
+
+  private void addHold(int index, Step.SetFlag set) {
+    Map<Long, Hold> open = openHolds.computeIfAbsent(set.flag(), flag -> new HashMap<>());
+    if (open.containsKey(set.number()) == set.value()) {
+      return;
+    }
+    if (set.value()) {
+      var hold = new Hold(set.flag(), position() + 1);
+      holds.add(hold);
+      open.put(set.number(), hold);
+    } else {
+      Objects.requireNonNull(open.remove(set.number())).until = position() + 1;
+    }
+    events.add(
+        new Event(
+            index, latestMicros, latestMicros, new Step.SetFlag(set.flag(), !open.isEmpty())));
+    positionsByFlag.computeIfAbsent(set.flag(), flag -> new ArrayList<>()).add(position());
+  }
+
+  List<Interval> holdsOf(Predicate<FlagId> flags, boolean endless) {
+    List<Interval> found = new ArrayList<>();
+    for (Hold hold : holds) {
+      if (flags.test(hold.flag)) {
+        found.add(
+            interval(
+                found.size() + 1,
+                hold.from,
+                endless || hold.until == 0 ? position() + 1 : hold.until));
+      }
+    }
+    return found;
   }
 
   int position() {

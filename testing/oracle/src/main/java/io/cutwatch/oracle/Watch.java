@@ -84,7 +84,26 @@ public record Watch(
       boolean negated,
       String flag,
       @Nullable String key,
-      String process) {
+      String process,
+      Count count) {
+
+    /** What {@code atLeast} counts. AT MOST n is FEWER than n + 1. */
+    public enum Count {
+      PROCESSES,
+      FEWER,
+      HOLDS,
+      TWICE
+    }
+
+    public Term(
+        boolean all,
+        int atLeast,
+        boolean negated,
+        String flag,
+        @Nullable String key,
+        String process) {
+      this(all, atLeast, negated, flag, key, process, Count.PROCESSES);
+    }
 
     public Term(boolean all, boolean negated, String flag, @Nullable String key, String process) {
       this(all, 0, negated, flag, key, process);
@@ -96,11 +115,15 @@ public record Watch(
     }
 
     public Term withFlag(String other) {
-      return new Term(all, atLeast, negated, other, key, process);
+      return new Term(all, atLeast, negated, other, key, process, count);
     }
 
     public Term withKey(@Nullable String other) {
-      return new Term(all, atLeast, negated, flag, other, process);
+      return new Term(all, atLeast, negated, flag, other, process, count);
+    }
+
+    public boolean countsHolds() {
+      return count == Count.HOLDS || count == Count.TWICE;
     }
 
     public List<String> variables() {
@@ -126,7 +149,12 @@ public record Watch(
     @Override
     public String toString() {
       return (all ? "ALL " : "")
-          + (atLeast > 0 ? "AT LEAST " + atLeast + " " : "")
+          + switch (count) {
+            case PROCESSES -> atLeast > 0 ? "AT LEAST " + atLeast + " " : "";
+            case FEWER -> "AT MOST " + (atLeast - 1) + " ";
+            case HOLDS -> "AT LEAST " + atLeast + " HOLDS ";
+            case TWICE -> "TWICE ";
+          }
           + (negated ? "NOT " : "")
           + Syntax.name(flag)
           + (key == null ? "" : "[" + keyBy(Term::spell) + "]")
@@ -146,6 +174,10 @@ public record Watch(
 
   public boolean hasGauges() {
     return terms.stream().anyMatch(term -> GaugeTest.named(term.flag) != null);
+  }
+
+  public boolean hasHolds() {
+    return terms.stream().anyMatch(Term::countsHolds);
   }
 
   public Watch withName(String other) {
@@ -188,9 +220,12 @@ public record Watch(
   /** True only if a run with this roster must accept the watch. */
   public boolean isValidFor(Collection<String> roster) {
     Set<String> bound = new HashSet<>();
-    terms.stream().filter(term -> !term.negated()).forEach(term -> bound.addAll(term.variables()));
+    terms.stream()
+        .filter(term -> !term.negated() && term.count != Term.Count.FEWER)
+        .forEach(term -> bound.addAll(term.variables()));
     for (Term term : terms) {
       if (!bound.containsAll(term.variables())
+          || (term.count == Term.Count.FEWER && term.processesIn(roster).size() < term.atLeast)
           || (!isVariable(term.process()) && term.processesIn(roster).isEmpty())) {
         return false;
       }
@@ -207,6 +242,10 @@ public record Watch(
         return false;
       }
     }
-    return !terms.isEmpty() && GaugeTest.allows(terms);
+    return (!hasHolds()
+            || terms.stream()
+                .anyMatch(term -> term.countsHolds() && term.variables().containsAll(bound)))
+        && !terms.isEmpty()
+        && GaugeTest.allows(terms);
   }
 }

@@ -7,12 +7,14 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Claim;
+import io.cutwatch.oracle.Holding;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
+import io.cutwatch.watch.FlagName;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +50,11 @@ public final class Judge {
   /** Returns false for a repeat, which racing and restarted checkers may make. */
   public boolean detected(Detection detection) {
     Answer answer = answer(detection.watch());
+    if (answer.watch().hasHolds()) {
+      new Holding(answer.execution(), answer.watch())
+          .confirm(detection.bindings(), detection.cut().stream().map(Judge::entry).toList());
+      return isFirst(detection, answer.matchOf(detection.bindings()));
+    }
     List<Claim> cut = detection.cut().stream().map(Judge::claim).toList();
     Match match =
         detection.join() == null
@@ -81,6 +88,10 @@ public final class Judge {
           "wrong overlap",
           detection);
     }
+    return isFirst(detection, match);
+  }
+
+  private boolean isFirst(Detection detection, Match match) {
     String id =
         instanceIds.putIfAbsent(List.of(detection.watch(), match.instance()), detection.instance());
     Match owner = matchesById.putIfAbsent(List.of(detection.watch(), detection.instance()), match);
@@ -103,6 +114,15 @@ public final class Judge {
             && (set.value() || !set.flag().isGauge())
         ? Recording.noteFor(start.wallMicros())
         : null;
+  }
+
+  private static Holding.Entry entry(CutEntry entry) {
+    CutEntry.Hold hold = entry.hold();
+    return new Holding.Entry(
+        claim(entry),
+        entry.from(),
+        hold == null ? null : FlagName.parse(hold.flag()).name(),
+        entry.intervalIsBound());
   }
 
   static Claim claim(CutEntry entry) {

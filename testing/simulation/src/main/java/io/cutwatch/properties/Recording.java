@@ -7,6 +7,7 @@ import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.GaugeTest;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Step;
+import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
@@ -54,6 +55,7 @@ public final class Recording {
   }
 
   private static final class Recorder {
+    final Map<Step.SetFlag, Hold> holds = new HashMap<>();
     final ScriptedProbe scripted;
     final NavigableMap<Long, Long> sightings = new TreeMap<>();
     long latestMicros;
@@ -175,6 +177,23 @@ public final class Recording {
     }
   }
 
+  private static void hold(
+      Recorder recorder, Probe probe, Step.SetFlag set, @Nullable String note) {
+    String name = set.flag().name();
+    String key = set.flag().key();
+    var claim = new Step.SetFlag(set.flag(), true, set.number());
+    if (set.value()) {
+      recorder.holds.computeIfAbsent(
+          claim,
+          absent ->
+              key == null
+                  ? probe.flag(name).holdWithNote(note)
+                  : probe.keyedFlag(name).hold(key, note));
+    } else if (recorder.holds.containsKey(claim)) {
+      recorder.holds.remove(claim).close(note);
+    }
+  }
+
   private static void setGauge(Probe probe, Step.SetFlag set, @Nullable String note) {
     String name = set.flag().name();
     String key = set.flag().key();
@@ -209,6 +228,8 @@ public final class Recording {
     if (step.op() instanceof Step.SetFlag set) {
       if (set.flag().isGauge()) {
         setGauge(probe, set, noteFor(step.wallMicros()));
+      } else if (set.number() > 0) {
+        hold(recorder, probe, set, noteFor(step.wallMicros()));
       } else if (set.flag().key() == null) {
         probe.flag(set.flag().name()).set(set.value(), noteFor(step.wallMicros()));
       } else {
@@ -233,6 +254,7 @@ public final class Recording {
         connections.accept(index, probe, stamp);
       }
     } else if (step.op() instanceof Step.Restart) {
+      recorder.holds.clear();
       scripted.restart();
     } else {
       probe.close();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Interval;
@@ -16,8 +17,10 @@ import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Faults.Fault;
 import io.cutwatch.properties.Recording.History;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -109,6 +112,8 @@ class DamageTest {
     /** Nothing counts as missed until every share has had its turn. */
     private boolean isLastShare;
 
+    private final Map<String, List<Gap>> gapsOfFirstShare = new HashMap<>();
+
     Trial(Scenario scenario, StampKind kind, RandomFaults faults) {
       this.scenario = scenario;
       this.kind = kind;
@@ -171,12 +176,18 @@ class DamageTest {
       }
     }
 
+    /** A watch's gaps are those of all its shares. */
     private void concluded(Conclusion conclusion) {
+      if (!isLastShare) {
+        gapsOfFirstShare.put(conclusion.watch(), conclusion.gaps());
+      }
       if (conclusion.gaps().isEmpty()) {
         assertThat(recording.histories())
             .as("histories behind %s", conclusion)
             .allMatch(History::whole);
-        assertThat(missed(conclusion.watch())).as("missed before %s", conclusion).isEmpty();
+        if (gapsOfFirstShare.getOrDefault(conclusion.watch(), List.of()).isEmpty()) {
+          assertThat(missed(conclusion.watch())).as("missed before %s", conclusion).isEmpty();
+        }
       }
     }
 

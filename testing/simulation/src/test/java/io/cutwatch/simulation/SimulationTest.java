@@ -45,6 +45,12 @@ class SimulationTest {
     runSeeds(story, Scenarios.WITH_GAUGES, 80);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ANY_FAULT", "SPREADING"})
+  void watchesOnHoldsKeepThePromises(Story story) {
+    runSeeds(story, Scenarios.WITH_HOLD_WATCHES, 80);
+  }
+
   @Test
   void catchesCopiesThatShareAZone() {
     assertThat(Campaign.shows(" zones", 500, Story.SILENT_HOLDERS, PlantedBug.ZONES_IGNORED))

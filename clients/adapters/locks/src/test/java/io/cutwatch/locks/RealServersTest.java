@@ -10,6 +10,7 @@ import io.cutwatch.junit.TestRun;
 import io.cutwatch.locks.Database.Server;
 import io.cutwatch.locks.Database.Session;
 import io.cutwatch.locks.StampedLocks.Action;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -74,6 +75,7 @@ class RealServersTest {
       run.restart("b");
       contend(run, 2);
       assertThat(Overlaps.found(run, "lock-alive")).isEmpty();
+      assertThat(Overlaps.found(run, "holds")).isEmpty();
     }
   }
 
@@ -87,6 +89,32 @@ class RealServersTest {
       server.session().locking().run(locks(run, "b"), "account-0", LONG_LEASE_SECONDS, () -> {});
       holder.stop();
       assertThat(Overlaps.found(run, "lock-alive")).containsExactly("account-0 b+holder");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soIsOneWhoseHoldersAreThreadsOfOneProcess(Database database) throws Exception {
+    server = database.start(directory);
+    try (TestRun run = start()) {
+      StampedLocks locks = locks(run, "a");
+      var second =
+          new FutureTask<>(
+              () -> {
+                server.session().locking().run(locks, "account-0", LONG_LEASE_SECONDS, () -> {});
+                return true;
+              });
+      Action<Exception> overstay =
+          () -> {
+            new Thread(second).start();
+            second.get();
+          };
+      // Some servers refuse the release of a lease that has run out.
+      catchException(
+          () -> server.session().locking().run(locks, "account-0", SHORT_LEASE_SECONDS, overstay));
+      assertThat(second.get()).isTrue();
+      assertThat(Overlaps.found(run, "holds")).containsExactly("account-0 a+a");
+      assertThat(Overlaps.found(run, "lock-alive")).isEmpty();
     }
   }
 
@@ -150,7 +178,10 @@ class RealServersTest {
   }
 
   private static TestRun start() {
-    return TestRun.start(List.of(Overlaps.whileAlive("lock")));
+    return TestRun.start(
+        List.of(
+            Overlaps.whileAlive("lock"),
+            new WatchSpec("holds", "AT LEAST 2 HOLDS lock[$key]@* WHILE ALIVE", null)));
   }
 
   private Holder holder(TestRun run, Database database) throws Exception {

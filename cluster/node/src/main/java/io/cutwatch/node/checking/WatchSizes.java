@@ -77,7 +77,7 @@ public final class WatchSizes {
     List<Term> terms = termsOf(watch);
     boolean chooses =
         terms.stream()
-            .anyMatch(t -> t.process() instanceof Variable || t.process() instanceof AtLeast);
+            .anyMatch(t -> t.process() instanceof Variable || t.counts());
     long cursors = chooses ? cursorsOf(watch, processes) / CURSORS_PER_TERM : 0;
     return new Size(ofGlobs(terms), cursors + Math.max(0, terms.size() - FREE_TERMS));
   }

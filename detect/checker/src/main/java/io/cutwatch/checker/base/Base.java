@@ -352,6 +352,18 @@ public final class Base {
             .sum();
   }
 
+  /** In a table whose bindings are one key. */
+  long count(long history, String table, String key) {
+    Long number = tables(history).get(table);
+    return number == null
+        ? 0
+        : contents.counts().get(bytes, history, number, PartShape.spell(List.of(key)));
+  }
+
+  List<CountLayer.Cursor> scanCounts() {
+    return contents.counts().layers().stream().map(layer -> layer.scan(bytes)).toList();
+  }
+
   boolean hasForgotten() {
     return contents.counts().ages().hasForgotten();
   }
@@ -360,6 +372,10 @@ public final class Base {
   boolean mayHaveForgotten(PartShape shape, List<String> binding) {
     return shape.mayBeForgotten()
         && contents.counts().mayHaveForgotten(bytes, PartShape.spell(binding));
+  }
+
+  boolean mayHaveForgotten(String key) {
+    return contents.counts().mayHaveForgotten(bytes, PartShape.spell(List.of(key)));
   }
 
   /** The numbers of the history's tables of {@link Counts}, by the text of their shape. */

@@ -82,6 +82,12 @@ final class CountsWriter {
     }
   }
 
+  /** Adds one, for a binding of a table that is never forgotten. */
+  void addOne(long history, long table, byte[] binding) {
+    buffer.add(history, table, binding, 1);
+    spillIfFull();
+  }
+
   /** A binding that may hold at the parent's cut is not at rest, though it gets no new count. */
   void stillHeld(List<String> binding) {
     if (parent.young().isEmpty()) {

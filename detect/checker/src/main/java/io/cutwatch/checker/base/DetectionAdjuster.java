@@ -1,5 +1,7 @@
 package io.cutwatch.checker.base;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.derived.LocalTest;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.CutEntry;
@@ -8,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Allows, in one watch's detections, for the history that has been trimmed up to a base. */
 public final class DetectionAdjuster {
@@ -47,7 +50,10 @@ public final class DetectionAdjuster {
     boolean bound = entry.clockIsBound();
     if (from > 0 && !joined) {
       clock.put(entry.process(), from);
-      bound |= raise(clock, cut.stream().filter(other -> !other.equals(entry)).toList());
+      bound |=
+          raise(
+              clock,
+              cut.stream().filter(other -> !other.history().equals(entry.history())).toList());
     }
     return new CutEntry(
         entry.process(),
@@ -64,7 +70,8 @@ public final class DetectionAdjuster {
         entry.endMicros(),
         note,
         entry.unstamped(),
-        entry.values());
+        entry.values(),
+        entry.hold());
   }
 
   /**
@@ -73,9 +80,14 @@ public final class DetectionAdjuster {
    */
   public boolean raise(Map<String, Long> clock, List<CutEntry> others) {
     boolean raised = false;
+    Map<String, Long> untils =
+        others.stream().collect(Collectors.toMap(CutEntry::history, CutEntry::until, Math::min));
     for (CutEntry other : others) {
       Cutoff cutoff = cutoffOf(other);
-      long most = base.hiddenThrough() > cutoff.time() ? other.until() - 1 : cutoff.position();
+      long most =
+          base.hiddenThrough() > cutoff.time()
+              ? requireNonNull(untils.get(other.history())) - 1
+              : cutoff.position();
       if (clock.getOrDefault(other.process(), 0L) < most) {
         clock.put(other.process(), most);
         raised = true;

@@ -2,7 +2,6 @@ package io.cutwatch.checker.base;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
@@ -82,8 +81,8 @@ final class PartShape {
     for (Term term : condition.terms()) {
       if (term.process() instanceof Variable) {
         byVariable.computeIfAbsent(term.process(), variable -> new ArrayList<>()).add(term);
-      } else if (term.appliesTo(process)) {
-        (term.process() instanceof AtLeast ? counted : named).add(term);
+      } else if (term.appliesTo(process) && !term.countsHolds()) {
+        (term.counts() ? counted : named).add(term);
       }
     }
     List<List<Term>> parts = new ArrayList<>(byVariable.values());

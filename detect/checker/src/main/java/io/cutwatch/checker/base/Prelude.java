@@ -69,6 +69,9 @@ final class Prelude {
     /** Of the keys that have not risen since a restart. An outage may go back to one of these. */
     final Map<Object, List<Kept>> inFormerLives = new HashMap<>();
 
+    /** By key and number: the starts of the open holds but 0, and the end of that one. */
+    final Map<Object, Map<Long, Kept>> holds = new HashMap<>();
+
     Changes(boolean watched, boolean keepsFalls) {
       this.watched = watched;
       this.keepsFalls = keepsFalls;
@@ -81,11 +84,13 @@ final class Prelude {
       }
       rises.clear();
       falls.clear();
+      holds.clear();
     }
 
     void addTo(List<Kept> all) {
       all.addAll(rises.values());
       all.addAll(falls.values());
+      holds.values().forEach(own -> all.addAll(own.values()));
       inFormerLives.values().forEach(all::addAll);
     }
   }
@@ -224,9 +229,19 @@ final class Prelude {
   private void change(int type) {
     Changes flag = changes.of(replay);
     Object key = replay.keyNumber() == HistoryDecoder.TEXT_KEY ? replay.key() : replay.keyNumber();
+    if (!flag.holds.isEmpty() && !replay.raises()) {
+      flag.holds.remove(key);
+    }
     lastEvent = flag.watched ? replay.record.time() : lastEvent;
     if (isGauge.of(replay)) {
       values.take(replay, keep(type));
+    } else if (replay.record.hasValue()) {
+      Map<Long, Kept> own = flag.holds.computeIfAbsent(key, absent -> new HashMap<>());
+      if (replay.record.value() < 0) {
+        own.remove(-replay.record.value());
+      } else {
+        own.put(replay.record.value(), keep(type));
+      }
     } else if (replay.raises()) {
       flag.inFormerLives.remove(key);
       if (flag.keepsFalls && flag.falls.remove(key) != null) {

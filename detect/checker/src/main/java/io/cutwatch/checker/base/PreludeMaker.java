@@ -102,11 +102,15 @@ final class PreludeMaker {
     PreludeIntervals.count(parent, history, tables.uncounted(), tables);
     var intervals = new IntervalCounter(tables.shapes.values(), tables);
     intervals.take(HistoryFormat.OPEN, replay);
+    List<HoldCounter> holds = holdCounters(prelude.process(), tables);
     long preludeBytes = parent.length(history, 0);
     var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
     var first = new FirstHoldsMaker(parent.firstHolds(history), replay.record);
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
       tables.inPrelude = replay.offset() <= preludeBytes;
+      for (HoldCounter counter : holds) {
+        counter.take(type, replay, tables.inPrelude);
+      }
       intervals.take(type, replay);
       omitted.take(replay, 1);
       prelude.take(type);
@@ -115,6 +119,7 @@ final class PreludeMaker {
         prelude.skipReceives();
       }
     }
+    holds.forEach(HoldCounter::finish);
     byte[] condensed = prelude.finish();
     for (Replay kept = Replay.of(condensed); kept.next() != INCOMPLETE; ) {
       omitted.take(kept, -1);
@@ -133,6 +138,19 @@ final class PreludeMaker {
             Math.max(prelude.lastEvent(), parent.cutoff(history).lastEvent()));
     return new Contents.HistoryEntry(
         cutoff, offset, condensed.length, tables.numbers, omitted.changes, first.finish());
+  }
+
+  private List<HoldCounter> holdCounters(String process, Tables tables) {
+    Set<String> seen = new HashSet<>();
+    return conditions.stream()
+        .flatMap(condition -> condition.terms().stream())
+        .filter(
+            term ->
+                term.countsHolds()
+                    && term.appliesTo(process)
+                    && seen.add(HoldCounter.tableOf(term)))
+        .map(term -> new HoldCounter(term, tables.history, parent, counts, tables.numbers))
+        .toList();
   }
 
   /** One history's tables of {@link Counts}. A shape gets its table with its first count. */
@@ -217,7 +235,7 @@ final class PreludeMaker {
     }
 
     void take(Replay replay, int sign) {
-      if (!replay.isChange()) {
+      if (!replay.isChange() || replay.isOfAFurtherHold()) {
         return;
       }
       FlagKind flag = replay.flag();

@@ -10,6 +10,7 @@ import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import io.cutwatch.checker.HistorySource;
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -155,6 +156,11 @@ final class Replay {
 
   boolean isChange() {
     return type >= RAISE && type <= LOWER_KEY;
+  }
+
+  /** Whether the change begins or ends one of several holds, and so leaves its flag true. */
+  boolean isOfAFurtherHold() {
+    return record.hasValue() && !HistoryFormat.isGaugeFlag(flag().name());
   }
 
   boolean raises() {

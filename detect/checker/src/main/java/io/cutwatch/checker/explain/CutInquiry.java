@@ -14,10 +14,12 @@ import io.cutwatch.model.Excerpt.Event;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.Insight;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -101,6 +103,7 @@ public final class CutInquiry extends Inquiry {
     private final CutEntry entry;
     private final Timeline timeline;
     private final Part part;
+    private final @Nullable HoldEnd holdEnd;
     private final Comparisons comparisons;
     private long eventsLeft = EVENTS_SEARCHED_FOR_ENDS / detection.cut().size() + 1;
     private @Nullable EventCursor cursor;
@@ -108,9 +111,10 @@ public final class CutInquiry extends Inquiry {
     EndSearch(CutEntry entry, Timeline timeline) {
       this.entry = entry;
       this.timeline = timeline;
+      holdEnd = HoldEnd.of(entry, timeline);
       // Bindings do not say which of two processes with one name a term is about.
       part =
-          condition == null || !entry.process().equals(timeline.process())
+          condition == null || entry.hold() != null || !entry.process().equals(timeline.process())
               ? new Part(List.of())
               : Part.of(condition, detection, timeline.process(), run.roster());
       comparisons = new Comparisons(part, timeline, run.flagNames());
@@ -121,7 +125,7 @@ public final class CutInquiry extends Inquiry {
         // It went on after its process had ended.
         return add(entry, KeptInterval.OPEN);
       }
-      if (!entry.open() || part.terms().isEmpty()) {
+      if (!entry.open() || (part.terms().isEmpty() && holdEnd == null)) {
         return add(entry, entry.open() ? KeptInterval.OPEN : timeline.timeAfter(entry.until() - 1));
       }
       if (cursor == null) {
@@ -137,7 +141,7 @@ public final class CutInquiry extends Inquiry {
         }
         long time = cursor.time();
         Comparisons.Effect effect = comparisons.take(cursor);
-        if (effect == Comparisons.Effect.ENDS || part.isEndedBy(cursor, run.flagNames())) {
+        if (effect == Comparisons.Effect.ENDS || isEndedBy(cursor)) {
           boolean exited = timeline.breaks().isRestart(time);
           return add(
               changed(timeline.positionAt(time), false, exited, timeline.lastAliveBefore(time)),
@@ -154,8 +158,13 @@ public final class CutInquiry extends Inquiry {
       return true;
     }
 
+    private boolean isEndedBy(EventCursor event) {
+      return part.isEndedBy(event, run.flagNames()) || (holdEnd != null && holdEnd.isAt(event));
+    }
+
     private boolean isOutage() {
       return condition != null
+          && entry.hold() == null
           && condition.findsOutages()
           && part.terms().stream().allMatch(Term::negated);
     }
@@ -189,7 +198,15 @@ public final class CutInquiry extends Inquiry {
         time = timeline.timeAfter(entry.from()) - (timeline.isDirect() ? 1 : 0);
         start = new Event(time, entry.from(), "went down", entry.startMicros(), null);
       }
-      var holding = new KeptInterval(timeline, part.spelled(), time, end);
+      CutEntry.Hold hold = entry.hold();
+      var holding =
+          new KeptInterval(
+              timeline,
+              hold == null
+                  ? part.spelled()
+                  : List.of(hold.flag() + "@" + Names.spell(timeline.process())),
+              time,
+              end);
       members.add(new Member(latest, holding, start));
       entry.clock().forEach((process, position) -> join.merge(process, position, Math::max));
       return false;
@@ -222,7 +239,8 @@ public final class CutInquiry extends Inquiry {
         endMicros,
         entry.note(),
         entry.unstamped(),
-        entry.values());
+        entry.values(),
+        entry.hold());
   }
 
   private void plan() {
@@ -238,8 +256,14 @@ public final class CutInquiry extends Inquiry {
     long effortEach = SEARCH_EFFORT / ((long) detailed.size() * detailed.size());
     once(
         () -> {
-          for (Member hearer : detailed) {
-            detailed.stream()
+          // Messages are drawn to a process's first lane alone.
+          Set<Timeline> seen = new HashSet<>();
+          List<Member> firsts =
+              members.stream()
+                  .filter(each -> seen.add(each.holding().timeline()) && detailed.contains(each))
+                  .toList();
+          for (Member hearer : firsts) {
+            firsts.stream()
                 .filter(about -> !about.holding().equals(hearer.holding()))
                 .forEach(about -> seekNews(hearer, about, effortEach));
           }

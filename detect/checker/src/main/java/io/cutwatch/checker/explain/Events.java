@@ -72,6 +72,9 @@ final class Events {
     String changed =
         Names.spell(HistoryFormat.shownName(name))
             + (FlagNames.isKeyed(event.flag()) ? "[" + Names.spell(event.key().text()) + "]" : "");
+    if (event.hasValue() && !HistoryFormat.isGaugeFlag(name)) {
+      return (event.value() > 0 ? "began another hold of " : "ended one hold of ") + changed;
+    }
     if (event.hasValue()) {
       return "set " + changed + " to " + event.value();
     }

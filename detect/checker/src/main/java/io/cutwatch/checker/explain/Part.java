@@ -4,6 +4,7 @@ import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.GaugeComparison;
@@ -30,6 +31,7 @@ record Part(List<Term> terms) {
     var name = new Name(process);
     List<Term> terms =
         condition.terms().stream()
+            .filter(term -> !term.countsHolds())
             .flatMap(
                 term ->
                     term.comparesProcesses() ? valuesOf(term, detection, process) : Stream.of(term))
@@ -86,8 +88,12 @@ record Part(List<Term> terms) {
 
   /** Whether the cut has more processes that fit the term than it counts. */
   private static boolean mayLeaveOut(Term term, List<CutEntry> cut) {
-    return term.process() instanceof AtLeast some
-        && cut.stream().filter(entry -> term.appliesTo(entry.process())).count() != some.count();
+    return term.process() instanceof AllBut
+        || (term.process() instanceof AtLeast some
+            && cut.stream()
+                    .filter(entry -> entry.hold() == null && term.appliesTo(entry.process()))
+                    .count()
+                != some.count());
   }
 
   private static Operand bind(Operand operand, Map<String, String> bindings) {

@@ -28,13 +28,15 @@ final class Sketch {
 
   private static final class Lane {
     final int index;
+    final Timeline timeline;
     final String label;
     final TreeMap<Long, Event> events = new TreeMap<>();
     Excerpt.@Nullable Interval interval;
     boolean detailed;
     long cut;
 
-    Lane(int index, String label) {
+    Lane(int index, Timeline timeline, String label) {
+      this.timeline = timeline;
       this.index = index;
       this.label = label;
     }
@@ -49,6 +51,10 @@ final class Sketch {
   private final Events events;
   private final Hops hopFinder;
   private final Map<Timeline, Lane> lanes = new LinkedHashMap<>();
+
+  /** Those, and one for each further hold of a process. */
+  private final List<Lane> inOrder = new ArrayList<>();
+
   private final Set<Hop> hops = new LinkedHashSet<>();
   private final List<Excerpt.News> heard = new ArrayList<>();
   private int detailedLanes;
@@ -67,21 +73,36 @@ final class Sketch {
   void addInterval(
       KeptInterval holding, @Nullable Event start, String label, long cut, boolean detailed) {
     Timeline timeline = holding.timeline();
-    var lane = new Lane(lanes.size(), label);
-    lanes.put(timeline, lane);
+    Lane lane = addLane(timeline, label);
+    boolean isFurther = lanes.putIfAbsent(timeline, lane) != null;
     lane.cut = cut;
     lane.interval =
         new Excerpt.Interval(
             holding.terms(),
             start,
             holding.end() == KeptInterval.OPEN ? null : events.ending(timeline, holding.end()));
-    if (detailed) {
+    if (detailed && isFurther) {
+      lane.detailed = true;
+      lane.show(lane.interval.start());
+      lane.show(lane.interval.end());
+    } else if (detailed) {
       detail(timeline);
     }
   }
 
+  private Lane addLane(Timeline timeline, String label) {
+    long before =
+        lanes.containsKey(timeline)
+            ? inOrder.stream().filter(each -> each.timeline == timeline).count()
+            : 0;
+    var lane =
+        new Lane(inOrder.size(), timeline, before == 0 ? label : label + " (" + (before + 1) + ")");
+    inOrder.add(lane);
+    return lane;
+  }
+
   private Lane detail(Timeline timeline) {
-    Lane lane = lanes.computeIfAbsent(timeline, added -> new Lane(lanes.size(), label(added)));
+    Lane lane = lanes.computeIfAbsent(timeline, added -> addLane(added, label(added)));
     if (!lane.detailed) {
       lane.detailed = true;
       detailedLanes++;
@@ -155,12 +176,12 @@ final class Sketch {
     List<Message> messages = hops.stream().map(this::message).toList();
     closeCut();
     List<Excerpt.Lane> finished = new ArrayList<>();
-    lanes.forEach(
-        (timeline, lane) ->
+    inOrder.forEach(
+        lane ->
             finished.add(
                 new Excerpt.Lane(
                     lane.label,
-                    HistoryIds.format(timeline.history()),
+                    HistoryIds.format(lane.timeline.history()),
                     lane.interval,
                     withCut ? lane.cut : null,
                     lane.detailed,

@@ -67,13 +67,16 @@ public final class ChangeLogs {
   }
 
   /** Returns what ends the telling. */
-  public Runnable tell(Interest interest, KeyListener listener) {
+  public Runnable tell(Interest interest, boolean ofValuesToo, KeyListener listener) {
     return listen(
         interest,
         false,
         (route, entry, at, length) -> {
           long number = entry[at + ChangeLog.KEY_NUMBER];
           int keyEnd = at + length - ChangeLog.valueWords(entry[at + ChangeLog.TYPE_AND_TIME]);
+          if (!ofValuesToo && keyEnd < at + length) {
+            return;
+          }
           listener.changed(
               PackedPoint.timeline(entry[at + ChangeLog.PLACE]),
               number == HistoryDecoder.TEXT_KEY

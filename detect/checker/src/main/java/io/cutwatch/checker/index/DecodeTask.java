@@ -310,8 +310,10 @@ final class DecodeTask implements Runnable {
   private void change(boolean raised, int flag) {
     Key key = Key.ofChange(flag, record);
     state.addChange(raised, flag, key, record, events);
-    uncounted.addLong(state.declared.counterOf(flag, raised));
-    uncounted.addLong(record.time());
+    if (run.flagNames().isChange(flag, record.hasValue())) {
+      uncounted.addLong(state.declared.counterOf(flag, raised));
+      uncounted.addLong(record.time());
+    }
     log(raised ? RAISE : LOWER, flag, key);
   }
 

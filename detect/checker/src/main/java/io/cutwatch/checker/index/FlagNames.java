@@ -4,9 +4,11 @@ import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,9 @@ public final class FlagNames {
   private final Map<String, Integer> numbers = new HashMap<>();
   private final List<String> names = new ArrayList<>();
 
+  /** By half their numbers. It is replaced whole, since histories are decoded on many threads. */
+  private volatile BitSet gauges = new BitSet();
+
   public static boolean isKeyed(int flag) {
     return (flag & 1) != 0;
   }
@@ -33,6 +38,11 @@ public final class FlagNames {
 
   public String name(int flag) {
     return names.get(flag / 2 - 1);
+  }
+
+  /** False for an event that only begins or ends one of several holds. */
+  public boolean isChange(int flag, boolean hasValue) {
+    return !hasValue || gauges.get(flag / 2);
   }
 
   public List<String> all() {
@@ -52,6 +62,11 @@ public final class FlagNames {
         name,
         added -> {
           names.add(added);
+          if (HistoryFormat.isGaugeFlag(added)) {
+            var more = (BitSet) gauges.clone();
+            more.set(names.size());
+            gauges = more;
+          }
           return 2 * names.size();
         });
   }

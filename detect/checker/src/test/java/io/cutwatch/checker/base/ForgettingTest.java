@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +65,30 @@ class ForgettingTest {
               .as(key)
               .allMatch(n -> run.bounds.contains(key) ? n <= exact : n == exact);
         });
+  }
+
+  @Test
+  void twiceForgetsNoKey() {
+    ScriptedProbe first = ScriptedProbe.openLive("run", "a", "host", 1, StampKind.DIRECT, 0);
+    ScriptedProbe second = ScriptedProbe.openLive("run", "b", "host", 2, StampKind.DIRECT, 0);
+    var run = new TrimmedRun(MemoryBase.START, "TWICE lock[$k]@*");
+    run.forgetting = new Forgetting(BASES_IN_A_REST * SECOND, 0);
+    List<String> keys = new ArrayList<>();
+    for (int base = 0; base < BASES; base++) {
+      first.setWall(base * SECOND);
+      for (int key = 0; key < KEYS; key++) {
+        keys.add(List.of("", "k", "k".repeat(200)).get(key % 3) + keys.size());
+        first.probe().keyedFlag("lock").mark(keys.get(keys.size() - 1));
+      }
+      run.checkAndTrim(first.bytes(), second.bytes());
+    }
+
+    keys.forEach(second.probe().keyedFlag("lock")::mark);
+    first.probe().close();
+    second.probe().close();
+    run.check(first.bytes(), second.bytes());
+    assertThat(run.clashes).containsOnlyKeys(keys);
+    assertThat(run.bounds).isEmpty();
   }
 
   private void takeTurns(String key, int base) {

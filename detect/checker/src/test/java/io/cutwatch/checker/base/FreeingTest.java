@@ -41,6 +41,7 @@ class FreeingTest implements Findings {
         "lock[$k]@$x AND lock[$k]@$y WITHIN 1s",
         "lock[$k]@a AND lock[$j]@b",
         "AT LEAST 2 lock[$k]@*",
+        "AT LEAST 2 HOLDS lock[$k]@*",
         "lock[$k]@$x AND idle[$k]@$y AND $x IN a AND open@b"
       })
   void itsScratchStaysLevelAndItsNumbersGoOn(String condition) {

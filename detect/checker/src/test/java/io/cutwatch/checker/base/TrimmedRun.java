@@ -28,10 +28,16 @@ final class TrimmedRun implements Findings {
   MemoryBase stored;
   Forgetting forgetting = Forgetting.NEVER;
   private List<byte[]> histories = List.of();
+  private final String condition;
   private long nowNanos;
 
   TrimmedRun(MemoryBase stored) {
+    this(stored, "lock[$k]@$x AND lock[$k]@$y");
+  }
+
+  TrimmedRun(MemoryBase stored, String condition) {
     this.stored = stored;
+    this.condition = condition;
   }
 
   /** Checks these histories from the base, and returns the checker. */
@@ -39,7 +45,7 @@ final class TrimmedRun implements Findings {
     histories = List.of(a, b);
     var resources = new Checker.Resources(this::read, new MemoryPageFile(), 32 << 20);
     Checker checker = Checker.at(stored.base(), resources, this);
-    checker.addWatch(new WatchSpec("clash", "lock[$k]@$x AND lock[$k]@$y", null));
+    checker.addWatch(new WatchSpec("clash", condition, null));
     lengths().forEach((history, length) -> checker.historyGrew(history, length, 0));
     for (int idle = 0; idle < 10; ) {
       nowNanos += 100_000_000;

@@ -1,5 +1,6 @@
 package io.cutwatch.benchmarks.checker;
 
+import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.Key;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
@@ -14,8 +15,9 @@ import java.util.Map;
 
 /**
  * Simulates 600 processes that make 100,000 changes a second, under a lock watch or one on keys
- * with parts or gauges, and records that for {@link ReplayRun}. Forty matches a second are planted.
- * Arguments: directory, form, seconds, and how many other messages each process sends a second.
+ * with parts, gauges or holds, and records that for {@link ReplayRun}. Forty matches a second are
+ * planted, where a match has two intervals. Arguments: directory, form, seconds, and how many other
+ * messages each process sends a second.
  */
 public final class TokenRun {
   private static final String FENCING = "writing[$k,$x]@$a AND wrote[$k,$y]@$b AND $x < $y";
@@ -37,7 +39,16 @@ public final class TokenRun {
     /** Each process has ten feeds, and a collector follows the slowest of all. */
     FEEDS("safepoint@$a > checkpoint[$k]@$b", 2),
     /** Each of 6,000 shards has a leader, which commits what its follower has stored. */
-    SHARDS("committed[$k]@$a > stored[$k]@$b", 2);
+    SHARDS("committed[$k]@$a > stored[$k]@$b", 2),
+    HOLDS("AT LEAST 2 HOLDS lock[$k]@*", 2),
+    /** Ten accounts in a row are the permits of one semaphore. */
+    PERMITS("AT LEAST 11 HOLDS permit[$k]@*", 2),
+    /** No key repeats. */
+    TWICE("TWICE paid[$k]@*", 2),
+    /**
+     * One of a shard's two replicas keeps moving, and the old copy goes once the new one is there.
+     */
+    REPLICAS("AT MOST 1 replica[$k]@* AND placed[$k]@$a", 2);
 
     final String condition;
     final int changes;
@@ -52,7 +63,7 @@ public final class TokenRun {
     }
   }
 
-  private final World world = new World(PROCESSES, 1);
+  private final World world = new World(PROCESSES, 1, true);
   private final Form form;
   private final GaugeLoad gauges;
   private final int[] holders = new int[ACCOUNTS];
@@ -92,7 +103,7 @@ public final class TokenRun {
           handOver();
         }
       }
-      if (tick % TICKS_PER_PLANT == 0) {
+      if (tick % TICKS_PER_PLANT == 0 && form != Form.PERMITS && form != Form.REPLICAS) {
         plant(world.random.nextInt(PROCESSES), next++);
       }
       world.tick();
@@ -119,8 +130,34 @@ public final class TokenRun {
     int relay = peerOf(from);
     int to = peerOf(relay);
     holders[account] = to;
-    Runnable write = () -> use(to, account, next++, () -> busy.clear(account));
+    Runnable write =
+        form == Form.REPLICAS
+            ? () -> move(account, from, to)
+            : () -> use(to, account, next++, () -> busy.clear(account));
     world.send(from, relay, () -> world.send(relay, to, write));
+  }
+
+  /** The replica that stays is on the account's first holder. */
+  private void move(int shard, int from, int to) {
+    int stays = shard % PROCESSES;
+    if (to == from || to == stays) {
+      holders[shard] = from;
+      busy.clear(shard);
+      return;
+    }
+    world.probe(to).keyedFlag("replica").set(shard, true);
+    world.send(
+        to,
+        from,
+        () -> {
+          world.probe(from).keyedFlag("replica").set(shard, from == stays);
+          if (from == stays) {
+            world.probe(from).keyedFlag("placed").set(shard, true);
+            world.send(from, to, () -> busy.clear(shard));
+          } else {
+            busy.clear(shard);
+          }
+        });
   }
 
   private void plant(int process, long key) {
@@ -136,12 +173,29 @@ public final class TokenRun {
   }
 
   private void use(int process, long account, long token, Runnable done) {
+    if (form == Form.HOLDS || form == Form.PERMITS || form == Form.TWICE) {
+      Hold hold = hold(world.probe(process), account, token);
+      world.later(
+          () -> {
+            hold.close();
+            done.run();
+          });
+      return;
+    }
     set(process, account, token, true);
     world.later(
         () -> {
           set(process, account, token, false);
           done.run();
         });
+  }
+
+  private Hold hold(Probe probe, long account, long token) {
+    return switch (form) {
+      case PERMITS -> probe.keyedFlag("permit").hold(account / 10);
+      case TWICE -> probe.keyedFlag("paid").hold(Math.max(account, token));
+      default -> probe.keyedFlag("lock").hold(account);
+    };
   }
 
   private void set(int process, long account, long token, boolean up) {

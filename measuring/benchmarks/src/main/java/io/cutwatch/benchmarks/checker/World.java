@@ -27,11 +27,21 @@ final class World {
   private long tick;
 
   World(int processes, long seed) {
+    this(processes, seed, false);
+  }
+
+  /** Unless it is {@code live}, a match under AT LEAST waits for the end, as in a trace. */
+  World(int processes, long seed, boolean live) {
     random = new SplittableRandom(seed);
     probes =
         IntStream.range(0, processes)
             .mapToObj(
-                i -> ScriptedProbe.open("bench", Recording.name(i), i + 1, StampKind.DIRECT, 0))
+                i ->
+                    live
+                        ? ScriptedProbe.openLive(
+                            "bench", Recording.name(i), "host", i + 1, StampKind.DIRECT, 0)
+                        : ScriptedProbe.open(
+                            "bench", Recording.name(i), i + 1, StampKind.DIRECT, 0))
             .toList();
     while (arrivals.size() <= MAX_DELAY_TICKS) {
       arrivals.add(new ArrayDeque<>());

@@ -91,7 +91,8 @@ class ScorecardTest {
             null,
             null,
             0,
-            Map.of());
+            Map.of(),
+            null);
     var bounded =
         new Reported(
             2,

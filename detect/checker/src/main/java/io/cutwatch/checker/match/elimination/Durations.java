@@ -322,7 +322,7 @@ final class Durations {
         parts.stream()
             .filter(part -> part.timeline() == process && part.findHead())
             .mapToLong(Intervals::start)
-            .findAny()
+            .max()
             .orElse(0);
     return new TimedPoint(process, time, started.micros(), started.micros());
   }

@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.results.RunGaps;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Gap;
+import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
@@ -62,7 +63,11 @@ public final class HistoryChoices {
     flagsUndeclared = undeclared;
     List<Term> unmatched = terms.stream().filter(this::matchesNobody).toList();
     if (run.facts().roster() != null) {
-      unmatched.forEach(term -> addGap("the roster has no process for " + term));
+      unmatched.forEach(
+          term ->
+              addGap(
+                  RosterCheck.alwaysHolds(term, Objects.requireNonNull(run.roster()))
+                      .orElse("the roster has no process for " + term)));
       Stream.concat(
               condition.globsOfProcessVariables(),
               terms.stream()
@@ -86,7 +91,7 @@ public final class HistoryChoices {
       waitingFor = "the roster";
     } else {
       waitingFor = "";
-      combine(names, terms.stream().anyMatch(term -> term.process() instanceof AtLeast));
+      combine(names, terms.stream().anyMatch(Term::counts));
     }
   }
 
@@ -97,6 +102,9 @@ public final class HistoryChoices {
 
   private boolean matchesNobody(Term term) {
     Set<String> roster = Objects.requireNonNullElse(run.roster(), Set.of());
+    if (term.process() instanceof AllBut most) {
+      return most.needs(roster) <= 0;
+    }
     return term.process() instanceof Glob glob
         ? !run.rosterIndex().matchesAny(glob)
         : run.namedBy(term.process()).stream()

@@ -4,6 +4,7 @@ import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.history.Death;
+import io.cutwatch.model.CutEntry;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,30 @@ public interface Intervals {
   /** The head's {@link io.cutwatch.model.CutEntry#values}. */
   default Map<String, Long> values() {
     return Map.of();
+  }
+
+  /** Null unless its intervals are holds. */
+  default CutEntry.@Nullable Hold hold() {
+    return null;
+  }
+
+  /** Tells apart the holds that one process has at once. It is 0 for a local part. */
+  default int lane() {
+    return 0;
+  }
+
+  /** Whether the head is taken never to end. */
+  default boolean isEndless() {
+    return false;
+  }
+
+  default long startPosition() {
+    return timeline().positionAt(start());
+  }
+
+  /** Whether a hold's {@link #number} may be too low. */
+  default boolean isNumberABound() {
+    return false;
   }
 
   /** Drops a head that is not open. */

@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.elimination;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.LeastBinding;
+import io.cutwatch.checker.scratch.Scratch;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +21,8 @@ public final class Span {
   /** No span comes before one that precedes it. The order is the same on every checker. */
   public static final Comparator<Span> BY_START =
       Comparator.<Span>comparingLong(span -> span.start)
-          .thenComparing(span -> span.timeline, LeastBinding.BY_NAME);
+          .thenComparing(span -> span.timeline, LeastBinding.BY_NAME)
+          .thenComparingInt(span -> span.lane);
 
   /** Answers are kept for so many spans of one search, which takes 4 MiB at most. */
   private static final int MAX_REMEMBERED = 4096;
@@ -29,6 +31,10 @@ public final class Span {
   public final long track;
 
   public final Timeline timeline;
+
+  /** See {@link Intervals#lane}. */
+  public final int lane;
+
   public final long start;
   public final long end;
   public final long startWall;
@@ -50,6 +56,25 @@ public final class Span {
       long end,
       long startWall,
       long deadline) {
+    this(number, track, timeline, 0, start, end, startWall, deadline);
+  }
+
+  /** A head that is worked out from no single track. */
+  public Span(int number, Intervals head, long end, long startWall, long deadline) {
+    this(
+        number, Scratch.NULL, head.timeline(), head.lane(), head.start(), end, startWall, deadline);
+  }
+
+  private Span(
+      int number,
+      long track,
+      Timeline timeline,
+      int lane,
+      long start,
+      long end,
+      long startWall,
+      long deadline) {
+    this.lane = lane;
     this.number = number;
     this.track = track;
     this.timeline = timeline;
@@ -61,7 +86,12 @@ public final class Span {
 
   /** The same interval, for another search. */
   public Span renumbered(int other) {
-    return new Span(other, track, timeline, start, end, startWall, deadline);
+    return new Span(other, track, timeline, lane, start, end, startWall, deadline);
+  }
+
+  /** Whether it is in the same local part, or the same lane of holds. */
+  public boolean isOf(Intervals part) {
+    return timeline == part.timeline() && lane == part.lane();
   }
 
   /** Whether the records read so far show that it ended before the other began. */

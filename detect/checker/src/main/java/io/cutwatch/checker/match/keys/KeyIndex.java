@@ -370,6 +370,14 @@ public final class KeyIndex {
     return groups.track(group, process.number());
   }
 
+  /** For a flag that has tracks alone. */
+  public void forEachTrack(int flag, String key, LongConsumer action) {
+    long group = groups.find(flag, Key.of(key));
+    if (group != NULL) {
+      groups.forEachTrack(group, any -> true, action);
+    }
+  }
+
   /** {@code done} has timelines that hold the key, but need no visit. */
   public void forEachRival(int flag, String key, BitSet done, LongConsumer action) {
     long group = upToDate(null, flag, Key.of(key));

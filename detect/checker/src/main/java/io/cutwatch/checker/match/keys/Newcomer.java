@@ -60,7 +60,7 @@ public final class Newcomer {
     return isHidden(timeline, time) || handoffs.follows(process, start, timeline, time);
   }
 
-  boolean isHidden(long point) {
+  public boolean isHidden(long point) {
     return isHidden(PackedPoint.timeline(point), PackedPoint.time(point));
   }
 
@@ -75,7 +75,7 @@ public final class Newcomer {
   }
 
   /** Whether a holder whose history is late may have let go, and said so. */
-  private boolean mayHaveHeardEndOf(Timeline holder) {
+  public boolean mayHaveHeardEndOf(Timeline holder) {
     return absentees != null
         && absentees.lacks(holder.number(), start)
         && mayHaveHeardOf(holder.number(), absentees.firstLacking(holder.number()));

@@ -3,7 +3,6 @@ package io.cutwatch.checker.match.keys;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.List;
@@ -12,7 +11,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The intervals of a local part, worked out from its flags' tracks, from any time on. */
-public final class TrackedIntervals implements Intervals {
+public class TrackedIntervals implements SeekableIntervals {
   /** Why there is no head. */
   public enum Lack {
     /** A flag that must be up is down. Its rise will propose the instance again. */
@@ -62,12 +61,12 @@ public final class TrackedIntervals implements Intervals {
     }
   }
 
-  /** Intervals that end at or before this time have been dropped. */
+  @Override
   public long from() {
     return from;
   }
 
-  /** Terms may alternate for long, so from now on a search pauses when this effort is spent. */
+  @Override
   public void paceBy(Effort effort) {
     pace = effort;
   }
@@ -78,25 +77,21 @@ public final class TrackedIntervals implements Intervals {
     return paused;
   }
 
-  /** Lets a search that has paused go on. */
+  @Override
   public void resume() {
     if (paused) {
       moveTo(from);
     }
   }
 
+  @Override
   public void moveTo(long time) {
     from = time;
     paused = false;
     searched = false;
   }
 
-  /** A time such that no interval that has ended by then can be in a match with the newcomer. */
-  public long lastExcluded(Newcomer newcomer) {
-    return lastChange(time -> newcomer.excludes(timeline, time));
-  }
-
-  /** The last change of its flags that passes a test which, once failed, no later time passes. */
+  @Override
   public long lastChange(LongPredicate test) {
     long last = 0;
     for (long track : trackOf) {
@@ -176,6 +171,7 @@ public final class TrackedIntervals implements Intervals {
     return pace.exhausted();
   }
 
+  @Override
   public Lack lack() {
     return lack;
   }
@@ -247,7 +243,7 @@ public final class TrackedIntervals implements Intervals {
     moveTo(Math.max(end, Math.min(time, through)));
   }
 
-  /** Leaves it with no head. Only a further change can give it one. */
+  @Override
   public void passOpen() {
     found = false;
     lack = Lack.RISE;

@@ -86,7 +86,7 @@ public final class Tracks {
     toggle(track, time, WallLimits.UNLIMITED);
   }
 
-  void toggle(long track, long time, long deadline) {
+  public void toggle(long track, long time, long deadline) {
     scratch.set(track + DEADLINE, deadline);
     times.append(track, time);
     scratch.set(track + LAST, time);

@@ -2,7 +2,6 @@ package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.RunIndex;
-import io.cutwatch.watch.AtLeast;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -102,7 +101,7 @@ public final class Instance {
 
   /** Whether it stands for many combinations of namesakes, each of which is due a detection. */
   public boolean mergesNamesakes() {
-    return !quotas.isEmpty() && quotas.stream().noneMatch(q -> q.processes() instanceof AtLeast);
+    return !quotas.isEmpty() && quotas.stream().noneMatch(Quota::counts);
   }
 
   public List<Quota> quotas() {

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.pattern;
 
-import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
@@ -35,8 +34,7 @@ public record Kinship(List<Term> terms, Set<Condition.Difference> differences, b
         || condition.findsOutages()
         || condition.hasGauges()
         || condition.looksIntoKeys()
-        || terms.stream()
-            .anyMatch(t -> t.process() instanceof Glob || t.process() instanceof AtLeast)
+        || terms.stream().anyMatch(t -> t.process() instanceof Glob || t.counts())
         || terms.stream()
             .noneMatch(t -> t.process() instanceof Variable || t.key() instanceof Variable)) {
       return null;

@@ -2,7 +2,6 @@ package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Name;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ public final class NamedTerms implements LeastBinding.Spelling {
   public static Instance leastAlike(RunIndex run, Pattern pattern, Instance instance) {
     // With no key variable all bindings have the same quotas.
     boolean varies = pattern.allAtoms().anyMatch(atom -> atom.keyVariable() != Atom.NO_VARIABLE);
-    if (!varies || instance.quotas().stream().allMatch(q -> q.processes() instanceof AtLeast)) {
+    if (!varies || instance.quotas().stream().allMatch(Quota::counts)) {
       return instance;
     }
     var terms = new NamedTerms(run);
@@ -54,7 +53,7 @@ public final class NamedTerms implements LeastBinding.Spelling {
   }
 
   private Collection<?> spell(Object term) {
-    if (term instanceof Quota quota && !(quota.processes() instanceof AtLeast)) {
+    if (term instanceof Quota quota && !quota.counts()) {
       return run.namedBy(quota.processes()).stream()
           .map(name -> new Quota(new Name(name), quota.value()))
           .toList();

@@ -9,6 +9,7 @@ import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
@@ -113,6 +114,8 @@ public final class Pattern {
       atoms.add(atom(index, flags, null, number(operand)));
     } else if (operand instanceof AtLeast some) {
       looseAtoms.add(atom(index, flags, null, loosen(some.glob(), some.count())));
+    } else if (operand instanceof AllBut most) {
+      looseAtoms.add(atom(index, flags, null, loosen(most.glob(), 1)));
     } else if (cast.isEmpty()) {
       Glob glob = operand instanceof Name name ? new Glob(List.of(name.text())) : (Glob) operand;
       looseAtoms.add(atom(index, flags, null, loosen(glob, 1)));
@@ -258,6 +261,10 @@ public final class Pattern {
   /** Whether a match has to choose processes that no variable binds. */
   public boolean hasQuotas() {
     return !looseAtoms.isEmpty();
+  }
+
+  public boolean hasHolds() {
+    return condition.terms().stream().anyMatch(Term::countsHolds);
   }
 
   public boolean isLoose(Atom atom) {

@@ -1,15 +1,22 @@
 package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.index.Hashes;
+import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Operand;
+import io.cutwatch.watch.Term;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A loose atom with no variable left. Its processes are a name, a glob or an {@link AtLeast}. */
+/** A loose atom with no variable left. Its processes are a name, a glob or a count. */
 public record Quota(Operand processes, FlagValue value) {
+  /** As {@link Term#counts}. */
+  boolean counts() {
+    return processes instanceof AtLeast || processes instanceof AllBut;
+  }
+
   /** Whether it names the literal's process, and asks the same of it. */
   boolean implies(Literal literal, @Nullable Set<String> roster) {
     if (!value.on(literal.process()).equals(literal)) {
@@ -22,7 +29,13 @@ public record Quota(Operand processes, FlagValue value) {
   }
 
   public long hash(long seed) {
-    long count = processes instanceof AtLeast some ? some.count() : 0;
+    long count =
+        processes instanceof AtLeast some
+            ? some.count()
+            : processes instanceof AllBut most ? ~most.count() : 0;
+    if (processes instanceof AtLeast some && some.counted() != AtLeast.Counted.PROCESSES) {
+      count = Hashes.of(count, some.counted().name());
+    }
     return value.hash(Hashes.of(seed + count, processes.toString()));
   }
 }

@@ -41,7 +41,7 @@ final class Branches {
         (needsEarlier ? lacking : lacking.subList(0, 1))
             .stream()
                 .flatMap(demand -> goal.sources().of(demand).stream())
-                .filter(source -> !scope.has(source.demand(), source.process()))
+                .filter(source -> !scope.has(source))
                 .toList()
                 .iterator();
   }

@@ -4,7 +4,7 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
-import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.quotas.Selection.Candidate;
 import io.cutwatch.checker.match.variables.Join;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ final class CandidateCursor {
   private final LastStartSearch.Goal goal;
   private final Scope scope;
   private final CandidateSources.Source source;
-  private final TrackedIntervals part;
+  private final SeekableIntervals part;
   private boolean done;
 
   CandidateCursor(LastStartSearch.Goal goal, Scope scope, CandidateSources.Source source) {

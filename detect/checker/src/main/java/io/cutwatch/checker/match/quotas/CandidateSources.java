@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.quotas;
 
-import static io.cutwatch.checker.scratch.Scratch.NULL;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.causality.Answer;
@@ -12,6 +11,7 @@ import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
@@ -20,17 +20,23 @@ import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.model.Gap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The intervals that could meet the demands of one instance, as the index has them now. */
 final class CandidateSources {
-  /** One demand's part on one process. */
-  record Source(int demand, Timeline process, List<Literal> part, long through) {}
+  /** One demand's part on one process, or one lane of its holds. */
+  record Source(int demand, Timeline process, Lanes.Lane lane, long through) {}
 
+  /** A process that could meet a demand, and the time up to which its changes have been taken. */
+  private record Party(Timeline process, long through) {}
+
+  private final List<Party> parties = new ArrayList<>();
   private final WatchContext watch;
   private final KeyIndex index;
   private final List<Demand> demands;
@@ -46,15 +52,31 @@ final class CandidateSources {
     BitSet seen = new BitSet();
     for (Demand demand : demands) {
       List<Source> own = new ArrayList<>();
+      Lanes holds = demand.holds();
+      Map<Timeline, List<Lanes.Lane>> lanes =
+          holds == null ? null : holds.of(demand.values().get(0).key());
       for (Timeline process : demand.processes()) {
         long through = context.indexedThrough().applyAsLong(process);
-        own.add(new Source(sources.size(), process, demand.partOn(process), through));
-        shared.set(process.number(), seen.get(process.number()));
-        seen.set(process.number());
+        parties.add(new Party(process, through));
+        for (Lanes.Lane lane :
+            lanes == null
+                ? List.of(partOf(demand, process))
+                : lanes.getOrDefault(process, List.of())) {
+          own.add(new Source(sources.size(), process, lane, through));
+        }
+        if (demand.holds() == null) {
+          shared.set(process.number(), seen.get(process.number()));
+          seen.set(process.number());
+        }
       }
       sources.add(own);
       watch.shard().effort().spend((long) Join.LOOKUP_EFFORT * own.size());
     }
+  }
+
+  private Lanes.Lane partOf(Demand demand, Timeline process) {
+    return new Lanes.Lane(
+        0, through -> new TrackedIntervals(demand.partOn(process), index, through));
   }
 
   List<Demand> demands() {
@@ -69,20 +91,20 @@ final class CandidateSources {
     return sources.stream().flatMap(List::stream);
   }
 
-  TrackedIntervals intervals(Source source) {
+  SeekableIntervals intervals(Source source) {
     watch.shard().effort().spend(Join.LOOKUP_EFFORT);
-    return new TrackedIntervals(source.part, index, source.through);
+    return source.lane.intervals().apply(source.through);
   }
 
   /** Without the intervals that ended before this moment. */
-  TrackedIntervals from(SweepPosition moment, Source source) {
-    TrackedIntervals part = intervals(source);
+  SeekableIntervals from(SweepPosition moment, Source source) {
+    SeekableIntervals part = intervals(source);
     part.moveTo(part.lastChange(time -> SweepPosition.of(source.process, time).isBefore(moment)));
     return part;
   }
 
   /** Moves to the first interval that starts at this moment or later, and says if it found one. */
-  static boolean seek(TrackedIntervals part, SweepPosition moment) {
+  static boolean seek(SeekableIntervals part, SweepPosition moment) {
     part.resume();
     boolean more = part.findHead();
     while (more && SweepPosition.of(part).isBefore(moment)) {
@@ -92,7 +114,7 @@ final class CandidateSources {
   }
 
   /** Moves past the head, even an open one, and returns whether there is another. */
-  static boolean pass(TrackedIntervals part) {
+  static boolean pass(SeekableIntervals part) {
     if (part.isOpen()) {
       part.passOpen();
     } else {
@@ -105,18 +127,26 @@ final class CandidateSources {
     Timeline process = head.timeline();
     WallLimits limits = watch.limits();
     long end = head.isOpen() ? Span.OPEN : head.end();
-    long deadline = limits.deadline(process, end, head.through(), !shared.get(process.number()));
-    return new Span(
-        number, NULL, process, head.start(), end, limits.wallAt(process, head.start()), deadline);
+    long deadline =
+        head.isEndless()
+            ? WallLimits.UNLIMITED
+            : limits.deadline(
+                process, end, head.through(), head.lane() != 0 || !shared.get(process.number()));
+    return new Span(number, head, end, limits.wallAt(process, head.start()), deadline);
   }
 
-  /** The local parts that these intervals make, each with its head. */
-  List<TrackedIntervals> partsOf(List<Selection.Candidate> chosen) {
+  /**
+   * The local parts that these intervals make, each with its head, and the holds. Of one process,
+   * the latest comes last.
+   */
+  List<SeekableIntervals> partsOf(List<Selection.Candidate> chosen) {
     Map<Timeline, Long> starts = new HashMap<>();
-    chosen.forEach(each -> starts.merge(each.span().timeline, each.span().start, Math::max));
+    chosen.stream()
+        .filter(each -> each.span().lane == 0)
+        .forEach(each -> starts.merge(each.span().timeline, each.span().start, Math::max));
     Map<Timeline, Long> through = new HashMap<>();
     all().forEach(source -> through.put(source.process, source.through));
-    List<TrackedIntervals> parts = new ArrayList<>();
+    List<SeekableIntervals> parts = new ArrayList<>();
     for (List<Literal> part : Instance.partsOf(literalsOf(chosen))) {
       Timeline process = part.get(0).process();
       var intervals = new TrackedIntervals(part, index, requireNonNull(through.get(process)));
@@ -124,11 +154,25 @@ final class CandidateSources {
       intervals.findHead();
       parts.add(intervals);
     }
+    chosen.stream().filter(each -> each.span().lane != 0).map(this::holdOf).forEach(parts::add);
+    parts.sort(
+        Comparator.<Intervals>comparingInt(part -> part.timeline().number())
+            .thenComparingLong(Intervals::start));
     return parts;
   }
 
+  private SeekableIntervals holdOf(Selection.Candidate chosen) {
+    SeekableIntervals hold =
+        intervals(of(chosen.demand()).stream().filter(chosen::isOf).findAny().orElseThrow());
+    hold.moveTo(chosen.span().start);
+    hold.findHead();
+    return hold;
+  }
+
+  /** Those of the local parts. */
   List<Literal> literalsOf(List<Selection.Candidate> chosen) {
     return chosen.stream()
+        .filter(each -> each.span().lane == 0)
         .flatMap(each -> demands.get(each.demand()).partOn(each.span().timeline).stream())
         .toList();
   }
@@ -142,8 +186,26 @@ final class CandidateSources {
         || !watch.run().clocks().breachesIn(wall, wall).isEmpty()
         || (watch.run().all().stream()
                 .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
-            && all().allMatch(source -> isKnownThrough(wall, source))
+            && parties.stream()
+                .allMatch(party -> isKnownThrough(wall, party.process, party.through))
             && (absent().findAny().isEmpty() || watch.outages().knowsEveryLifeBy(wall)));
+  }
+
+  /** A process that may yet show such a start, or null. */
+  @Nullable Timeline laggard(long wall) {
+    return parties.stream()
+        .filter(party -> !isKnownThrough(wall, party.process, party.through))
+        .map(Party::process)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether this one process is enough to keep a match at this wall time waiting. */
+  static boolean holdsUp(Join.Context context, Timeline process, long wall) {
+    RunIndex run = context.watch().run();
+    return !run.hasEveryList()
+        && run.clocks().breachesIn(wall, wall).isEmpty()
+        && !isKnownThrough(wall, process, context.indexedThrough().applyAsLong(process));
   }
 
   /** The names on the roster that could take part, and have neither a history nor a loss. */
@@ -159,9 +221,12 @@ final class CandidateSources {
   String awaitedFor(long wall) {
     String whom =
         Stream.concat(
-                all()
-                    .filter(source -> !source.process.isScripted() && !isKnownThrough(wall, source))
-                    .map(source -> source.process.process()),
+                parties.stream()
+                    .filter(
+                        party ->
+                            !party.process.isScripted()
+                                && !isKnownThrough(wall, party.process, party.through))
+                    .map(party -> party.process.process()),
                 absent())
             .findFirst()
             .map(
@@ -174,13 +239,12 @@ final class CandidateSources {
   }
 
   /** A trace's processes appear in no order, but the trace soon ends. */
-  private static boolean isKnownThrough(long wall, Source source) {
-    Timeline process = source.process;
+  private static boolean isKnownThrough(long wall, Timeline process, long through) {
     if (process.isScripted()) {
       return false;
     }
-    if (source.through < process.known()) {
-      return process.wallAt(source.through) > wall;
+    if (through < process.known()) {
+      return process.wallAt(through) > wall;
     }
     return process.lastAliveWall() > wall
         || process.isSpent()
@@ -192,7 +256,7 @@ final class CandidateSources {
     return watch.run().hasEveryList()
         && watch.run().all().stream()
             .noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0)
-        && all().allMatch(source -> source.through == source.process.known());
+        && parties.stream().allMatch(party -> party.through == party.process.known());
   }
 
   /**
@@ -202,10 +266,9 @@ final class CandidateSources {
   boolean hasPastOf(List<? extends Intervals> heads) {
     Cone past = pastOf(heads);
     return isAllRead()
-        || (all()
-                .filter(
-                    source -> source.through < source.process.known() || !source.process.isSpent())
-                .noneMatch(source -> past.reaches(source.process, source.through + 1))
+        || (parties.stream()
+                .filter(party -> party.through < party.process.known() || !party.process.isSpent())
+                .noneMatch(party -> past.reaches(party.process, party.through + 1))
             && !mayLackAProcess(past));
   }
 
@@ -232,9 +295,13 @@ final class CandidateSources {
   List<Gap> gapsBefore(List<? extends Intervals> heads) {
     Cone past = pastOf(heads);
     long lastStartWall =
-        heads.stream().mapToLong(head -> head.timeline().wallAt(head.start())).max().orElseThrow();
+        heads.stream()
+            .mapToLong(
+                head -> head.isEndless() ? head.startWall() : head.timeline().wallAt(head.start()))
+            .max()
+            .orElseThrow();
     List<Gap> gaps = new ArrayList<>();
-    for (Timeline process : all().map(Source::process).distinct().toList()) {
+    for (Timeline process : parties.stream().map(Party::process).distinct().toList()) {
       long whole = Math.min(process.breaks().firstHole(), process.known());
       boolean lost = process.breaks().holeCount() > 0 || process.lossCause() != null;
       boolean before =

@@ -7,6 +7,7 @@ import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.Quota;
+import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Glob;
 import java.util.ArrayList;
@@ -20,12 +21,16 @@ import org.jspecify.annotations.Nullable;
 /** Turns the instances of a pattern with quotas into {@link Demand}s on the run's histories. */
 final class Demands {
   private final RunIndex run;
+  private final Map<Integer, Lanes> holds;
   private final Map<Glob, List<Timeline>> members = new HashMap<>();
+  private final Map<Glob, List<Timeline>> onRoster = new HashMap<>();
   private int processesSeen;
   private @Nullable Instance latest;
   private List<Demand> ofLatest = List.of();
 
-  Demands(RunIndex run) {
+  /** {@code holds} go by the place of their terms among the quotas. */
+  Demands(RunIndex run, Map<Integer, Lanes> holds) {
+    this.holds = holds;
     this.run = run;
   }
 
@@ -34,6 +39,7 @@ final class Demands {
     if (processesSeen != run.opened().size()) {
       processesSeen = run.opened().size();
       members.clear();
+      onRoster.clear();
       latest = null;
     }
     if (latest == null
@@ -63,7 +69,21 @@ final class Demands {
     Map<String, List<FlagValue>> named = new TreeMap<>();
     for (Quota quota : quotas) {
       if (quota.processes() instanceof AtLeast some) {
-        demands.add(new Demand(some.count(), membersOf(some.glob()), List.of(quota.value())));
+        demands.add(
+            new Demand(
+                some.count(),
+                membersOf(some.glob()),
+                List.of(quota.value()),
+                holds.get(instance.quotas().indexOf(quota)),
+                false));
+      } else if (quota.processes() instanceof AllBut most) {
+        List<String> names = run.namedBy(most.glob());
+        List<Timeline> processes =
+            onRoster.computeIfAbsent(
+                most.glob(),
+                first -> names.stream().flatMap(name -> run.named(name).stream()).toList());
+        demands.add(
+            new Demand(names.size() - most.count(), processes, List.of(quota.value()), null, true));
       }
       for (String name : run.namedBy(quota.processes())) {
         named.computeIfAbsent(name, first -> new ArrayList<>()).add(quota.value());

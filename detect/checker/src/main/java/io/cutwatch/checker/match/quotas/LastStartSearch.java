@@ -12,17 +12,20 @@ import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
-import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +54,7 @@ final class LastStartSearch {
   }
 
   /** The demands' intervals, and the local parts that they make. */
-  record Match(List<Selection.Candidate> chosen, List<TrackedIntervals> parts) {}
+  record Match(List<Selection.Candidate> chosen, List<SeekableIntervals> parts) {}
 
   /** What the searches of one matcher share. */
   static final class Tools {
@@ -93,8 +96,7 @@ final class LastStartSearch {
     /** Whether a part of any match to beat lies within the span, or the span precedes one. */
     boolean isNoLater(Span span) {
       return toBeat == null
-          || toBeat.parts.stream()
-              .anyMatch(p -> p.timeline() == span.timeline && span.start <= p.start())
+          || toBeat.parts.stream().anyMatch(p -> span.isOf(p) && span.start <= p.start())
           || precedes(span.timeline, span.end, toBeat, tools.watch.shard());
     }
 
@@ -233,7 +235,7 @@ final class LastStartSearch {
   }
 
   private void gather(CandidateSources.Source source) {
-    if (scope.has(source.demand(), source.process())) {
+    if (scope.has(source)) {
       suppliers++;
       sourcesDone++;
       return;
@@ -318,7 +320,42 @@ final class LastStartSearch {
         candidates.stream()
             .filter(each -> !attempt.banned.contains(each.span()) && !isHidden(each.span()))
             .toList();
-    selection = new Selection(shard, candidateSources.demands(), allowed, attempt.forced);
+    if (hasEnoughNames(allowed)) {
+      selection = new Selection(shard, candidateSources.demands(), allowed, attempt.forced);
+    } else {
+      attempts.pop();
+    }
+  }
+
+  private boolean hasEnoughNames(List<Selection.Candidate> allowed) {
+    List<Demand> demands = candidateSources.demands();
+    return IntStream.range(0, demands.size())
+        .filter(i -> demands.get(i).byName())
+        .allMatch(
+            i ->
+                allowed.stream()
+                        .filter(each -> each.demand() == i)
+                        .map(each -> each.span().timeline.process())
+                        .distinct()
+                        .count()
+                    >= demands.get(i).count());
+  }
+
+  /** Returns false unless a demand that goes by name has two processes of one name. */
+  private boolean triesWithoutANamesake(List<Selection.Candidate> chosen, Attempt attempt) {
+    Map<List<?>, Span> byName = new HashMap<>();
+    for (Selection.Candidate each : chosen) {
+      Span other =
+          candidateSources.demands().get(each.demand()).byName()
+              ? byName.put(List.of(each.demand(), each.span().timeline.process()), each.span())
+              : null;
+      if (other != null) {
+        attempts.push(attempt.without(other));
+        attempts.push(attempt.without(each.span()));
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isHidden(Span span) {
@@ -329,10 +366,10 @@ final class LastStartSearch {
 
   /** A selection assumes the best of all that is unknown, and the elimination does not. */
   private void judge(List<Selection.Candidate> chosen, Attempt attempt) {
-    if (chosen.isEmpty()) {
+    if (chosen.isEmpty() || triesWithoutANamesake(chosen, attempt)) {
       return;
     }
-    List<TrackedIntervals> parts = candidateSources.partsOf(chosen);
+    List<SeekableIntervals> parts = candidateSources.partsOf(chosen);
     Obstacle obstacle = tools.elimination.judge(parts, goal.mayPassOver);
     if (obstacle == null) {
       match = new Match(chosen, parts);
@@ -363,13 +400,14 @@ final class LastStartSearch {
       tryOtherOpeners(obstacle, chosen, attempt);
     }
     for (Selection.Candidate each : candidates) {
-      if (each.span().timeline != obstacle.head().timeline()
-          || attempt.banned.contains(each.span())) {
+      if (!each.span().isOf(obstacle.head()) || attempt.banned.contains(each.span())) {
         continue;
       }
       if (chosen.contains(each)) {
         attempts.push(attempt.without(each.span()));
-      } else if (tools.watch.limits().whileAlive() && overlapsAll(each.span(), chosen)) {
+      } else if (tools.watch.limits().whileAlive()
+          && each.span().lane == 0
+          && overlapsAll(each.span(), chosen)) {
         // With a further term, the part may have ended by itself before its process died.
         attempts.push(attempt.with(Stream.of(each)));
       }
@@ -412,11 +450,10 @@ final class LastStartSearch {
       Intervals head,
       List<Selection.Candidate> chosen,
       Attempt attempt) {
-    if (hardest == null || hardest == head.timeline()) {
+    if (hardest == null) {
       return;
     }
-    Attempt withHead =
-        attempt.with(chosen.stream().filter(c -> c.span().timeline == head.timeline()));
+    Attempt withHead = attempt.with(chosen.stream().filter(c -> c.span().isOf(head)));
     for (Selection.Candidate each : chosen) {
       if (each.span().timeline == hardest && !withHead.forced.contains(each)) {
         attempts.push(withHead.without(each.span()));

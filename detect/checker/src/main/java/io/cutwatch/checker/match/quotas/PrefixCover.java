@@ -2,7 +2,7 @@ package io.cutwatch.checker.match.quotas;
 
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
-import io.cutwatch.checker.match.keys.TrackedIntervals;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.variables.Join;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,7 +80,7 @@ final class PrefixCover {
     }
   }
 
-  private void queue(CandidateSources.Source source, TrackedIntervals part) {
+  private void queue(CandidateSources.Source source, SeekableIntervals part) {
     if (part.findHead()) {
       cursors.add(new Sweep.Cursor(Sweep.Start.of(source, part), part));
     }

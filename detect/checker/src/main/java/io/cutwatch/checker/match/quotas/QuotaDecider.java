@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
@@ -24,11 +25,11 @@ import io.cutwatch.checker.match.variables.PendingInstances;
 import io.cutwatch.checker.match.variables.RetryQueues;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.watch.AtLeast;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,13 @@ public final class QuotaDecider implements Decisions {
   private @Nullable Proof proof;
   private String waitingFor = "";
 
-  public QuotaDecider(Join.Context context, Outset outset) {
+  /**
+   * The process that a match last waited for. Asking it first mostly spares a look at all others.
+   */
+  private @Nullable Timeline laggard;
+
+  /** {@code holds} go by the place of their terms among the loose atoms. */
+  public QuotaDecider(Join.Context context, Outset outset, Map<Integer, Lanes> holds) {
     this.context = context;
     watch = context.watch();
     pattern = context.pattern();
@@ -82,26 +89,35 @@ public final class QuotaDecider implements Decisions {
     retries = new RetryQueues(watch.shard());
     share = new Share(watch, pattern);
     this.outset = outset;
-    demands = new Demands(watch.run());
+    demands = new Demands(watch.run(), holds);
     tools = new LastStartSearch.Tools(context);
-    counts =
-        pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof AtLeast);
+    counts = pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).counts());
     positive = pattern.allAtoms().noneMatch(Atom::negated);
   }
 
   @Override
   public boolean propose(Instance instance, Binding binding) {
+    Newcomer newcomer = context.index().newcomer();
+    SweepPosition start = SweepPosition.of(newcomer.process(), newcomer.start());
+    return propose(instance, binding, start, () -> isShort(demands.of(instance), newcomer));
+  }
+
+  /** The same for a start that the index does not have as its newcomer. */
+  public boolean propose(Instance instance, Binding binding, SweepPosition start) {
+    return propose(instance, binding, start, () -> false);
+  }
+
+  private boolean propose(
+      Instance instance, Binding binding, SweepPosition start, BooleanSupplier isHopeless) {
     effort.spend(INSTANCE_EFFORT);
     if (watch.isDetected(instance)) {
       return true;
     }
-    Newcomer newcomer = context.index().newcomer();
-    SweepPosition start = SweepPosition.of(newcomer.process(), newcomer.start());
     long pendingInstance = pendingInstances.find(instance);
     boolean pending = pendingInstances.isPending(pendingInstance);
     unfinished = NULL;
     if (!pending || start.isBefore(placeOf(pendingInstance))) {
-      if (isShort(demands.of(instance), newcomer)) {
+      if (isHopeless.getAsBoolean()) {
         return false;
       }
       pendingInstance =
@@ -117,15 +133,14 @@ public final class QuotaDecider implements Decisions {
 
   private SweepPosition firstSinceOutset(Instance instance, SweepPosition start) {
     SweepPosition first = start;
-    for (Demand demand : demands.of(instance)) {
-      for (Timeline process : demand.processes()) {
-        TrackedIntervals part = partOn(demand, process);
-        long since = outset.timeOf(part);
-        part.moveTo(since);
-        if (part.findHead()) {
-          SweepPosition own = SweepPosition.of(process, Math.max(since, part.start()));
-          first = own.isBefore(first) ? own : first;
-        }
+    var sources = new CandidateSources(context, demands.of(instance));
+    for (CandidateSources.Source source : sources.all().toList()) {
+      SeekableIntervals part = sources.intervals(source);
+      long since = outset.timeOf(part);
+      part.moveTo(since);
+      if (part.findHead()) {
+        SweepPosition own = SweepPosition.of(source.process(), Math.max(since, part.start()));
+        first = own.isBefore(first) ? own : first;
       }
     }
     return first;
@@ -152,7 +167,7 @@ public final class QuotaDecider implements Decisions {
     return false;
   }
 
-  private TrackedIntervals partOn(Demand demand, Timeline process) {
+  private SeekableIntervals partOn(Demand demand, Timeline process) {
     List<Literal> literals = demand.partOn(process);
     effort.spend((long) Join.LOOKUP_EFFORT * literals.size());
     long through = context.indexedThrough().applyAsLong(process);
@@ -160,7 +175,7 @@ public final class QuotaDecider implements Decisions {
   }
 
   private boolean maySupply(Demand demand, Timeline process, Newcomer newcomer) {
-    TrackedIntervals part = partOn(demand, process);
+    SeekableIntervals part = partOn(demand, process);
     part.moveTo(part.lastExcluded(newcomer));
     part.paceBy(effort);
     return part.findHead() || part.isPaused() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;
@@ -234,11 +249,16 @@ public final class QuotaDecider implements Decisions {
       pendingInstances.close(pendingInstance);
       return null;
     }
-    var candidateSources = new CandidateSources(context, demands.of(instance));
     SweepPosition from = placeOf(pendingInstance);
+    if (hasMatch(pendingInstance) && awaitsLaggard(instance, from)) {
+      retries.park(pendingInstance);
+      return null;
+    }
+    var candidateSources = new CandidateSources(context, demands.of(instance));
     if (hasMatch(pendingInstance) && !candidateSources.isKnownThrough(from.wall())) {
       retries.park(pendingInstance);
       waitingFor = candidateSources.awaitedFor(from.wall());
+      laggard = candidateSources.laggard(from.wall());
       return null;
     }
     // While the instance waited, a scout may have passed over a start before its place.
@@ -246,6 +266,12 @@ public final class QuotaDecider implements Decisions {
       from = firstSinceOutset(instance, from);
     }
     return new Sweep(tools, candidateSources, from, counts, positive);
+  }
+
+  private boolean awaitsLaggard(Instance instance, SweepPosition from) {
+    return laggard != null
+        && CandidateSources.holdsUp(context, laggard, from.wall())
+        && demands.of(instance).stream().anyMatch(demand -> demand.processes().contains(laggard));
   }
 
   /** Notes the instance as detected if another binding that gives the same terms was. */
@@ -365,7 +391,7 @@ public final class QuotaDecider implements Decisions {
     var candidateSources = new CandidateSources(context, demands.of(instance));
     SweepPosition place = placeOf(pendingInstance);
     for (CandidateSources.Source source : candidateSources.all().toList()) {
-      TrackedIntervals part = candidateSources.from(place, source);
+      SeekableIntervals part = candidateSources.from(place, source);
       if (CandidateSources.seek(part, place)) {
         untried.merge(source.process(), Math.max(0, part.start() - 1), Math::min);
       }

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.quotas;
 
-import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.quotas.Selection.Candidate;
 import java.util.List;
@@ -45,8 +44,8 @@ record Scope(List<Candidate> forced, List<Candidate> least, List<Candidate> grea
     return (int) forced.stream().filter(each -> each.demand() == demand).count();
   }
 
-  boolean has(int demand, Timeline process) {
-    return forced.stream().anyMatch(c -> c.demand() == demand && c.span().timeline == process);
+  boolean has(CandidateSources.Source source) {
+    return forced.stream().anyMatch(c -> c.isOf(source));
   }
 
   boolean isTooEarly(int demand, Span span) {

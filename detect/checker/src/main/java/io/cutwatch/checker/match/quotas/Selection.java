@@ -25,6 +25,12 @@ final class Selection {
   record Candidate(int demand, Span span) {
     static final Comparator<Candidate> ORDER =
         Comparator.comparingInt(Candidate::demand).thenComparing(Candidate::span, Span.BY_START);
+
+    boolean isOf(CandidateSources.Source source) {
+      return demand == source.demand()
+          && span.timeline == source.process()
+          && span.lane == source.lane().id();
+    }
   }
 
   /** A choice, and how many candidates had been struck out before it. */

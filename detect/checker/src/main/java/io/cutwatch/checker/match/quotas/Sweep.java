@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.quotas;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.variables.Join;
@@ -27,7 +28,8 @@ final class Sweep {
     private static final Comparator<Start> ORDER =
         Comparator.comparing(Start::moment)
             .thenComparing(start -> start.source.process(), LeastBinding.BY_NAME)
-            .thenComparingInt(start -> start.source.demand());
+            .thenComparingInt(start -> start.source.demand())
+            .thenComparingInt(start -> start.source.lane().id());
 
     static Start of(CandidateSources.Source source, Intervals head) {
       return new Start(SweepPosition.of(head), source);
@@ -39,11 +41,11 @@ final class Sweep {
     }
   }
 
-  record Cursor(Start start, TrackedIntervals part) {}
+  record Cursor(Start start, SeekableIntervals part) {}
 
   /** A source whose next start, which is not before this moment, has yet to be found. */
   private record Seeking(
-      SweepPosition moment, CandidateSources.Source source, TrackedIntervals part) {}
+      SweepPosition moment, CandidateSources.Source source, SeekableIntervals part) {}
 
   private final LastStartSearch.Tools tools;
   private final WatchContext watch;
@@ -94,7 +96,7 @@ final class Sweep {
         queue(seeking);
       } else if (unqueued.hasNext()) {
         CandidateSources.Source source = unqueued.next();
-        TrackedIntervals part = candidateSources.from(from, source);
+        SeekableIntervals part = candidateSources.from(from, source);
         part.paceBy(watch.shard().effort());
         queue(new Seeking(from, source, part));
       } else if (next == null) {
@@ -127,7 +129,7 @@ final class Sweep {
 
   private void queue(Seeking sought) {
     CandidateSources.Source source = sought.source;
-    TrackedIntervals part = sought.part;
+    SeekableIntervals part = sought.part;
     seeking = null;
     if (CandidateSources.seek(part, sought.moment)) {
       cursors.add(new Cursor(Start.of(source, part), part));
@@ -141,11 +143,15 @@ final class Sweep {
 
   private void begin(Cursor next) {
     watch.shard().effort().spend(Join.LOOKUP_EFFORT);
-    TrackedIntervals part = next.part;
+    SeekableIntervals part = next.part;
     boolean tooLate =
         best != null
             && best.parts().stream()
-                .noneMatch(own -> own.timeline() == part.timeline() && part.start() <= own.start())
+                .noneMatch(
+                    own ->
+                        own.timeline() == part.timeline()
+                            && own.lane() == part.lane()
+                            && part.start() <= own.start())
             && (part.isOpen()
                 || !LastStartSearch.precedes(part.timeline(), part.end(), best, watch.shard()));
     if (tooLate || watch.endedBefore(part.timeline(), part.start())) {

@@ -14,6 +14,9 @@ public record SweepPosition(long wall, long time) implements Comparable<SweepPos
   }
 
   public static SweepPosition of(Intervals head) {
+    if (head.isEndless()) {
+      return new SweepPosition(head.startWall(), head.start());
+    }
     return head.startsAtDeath()
         ? new SweepPosition(head.startWall(), head.start() + 1)
         : of(head.timeline(), head.start());

@@ -83,6 +83,7 @@ public final class KeyCounts {
         }
         effort.spend(1);
         if (scan.flags.get(event.flag())
+            && run.flagNames().isChange(event.flag(), event.hasValue())
             && requireNonNull(followed.get(event.flag())).coversKey(event.keyRoute())) {
           count(event.flag(), scan.process.number(), event.key(), event.raises());
         }
@@ -109,7 +110,10 @@ public final class KeyCounts {
       followed.put(flag, interest);
       unfollowers.add(
           run.changes()
-              .tell(interest, (timeline, key, raises) -> count(flag, timeline, key, raises)));
+              .tell(
+                  interest,
+                  run.flagNames().isChange(flag, true),
+                  (timeline, key, raises) -> count(flag, timeline, key, raises)));
     }
     return flags;
   }

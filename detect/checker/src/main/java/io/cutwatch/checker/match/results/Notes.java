@@ -57,6 +57,7 @@ public final class Notes {
         entry.endMicros(),
         note,
         entry.unstamped(),
-        entry.values());
+        entry.values(),
+        entry.hold());
   }
 }

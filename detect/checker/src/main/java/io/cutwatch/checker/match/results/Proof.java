@@ -8,6 +8,7 @@ import io.cutwatch.checker.causality.ClockSweep;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
@@ -22,10 +23,11 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WallOverlap;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes out matching heads with their vector clocks, in positions instead of Lamport times. */
@@ -47,7 +49,10 @@ public final class Proof {
   private final ArrayClock.Axes axes = new ArrayClock.Axes();
   private boolean bound;
   private boolean premature;
-  private final Map<Timeline, Long> numbers = new HashMap<>();
+  private final IdentityHashMap<Intervals, Long> numbers = new IdentityHashMap<>();
+
+  /** For each process, its member that ends first. Only holds give it several. */
+  private final Map<Timeline, Member> firstToEnd = new LinkedHashMap<>();
 
   /** Only for a cut that has full clocks, and more of them than there are cones to keep. */
   private final @Nullable ClockSweep sweep;
@@ -59,16 +64,24 @@ public final class Proof {
     effort = shard.effort();
     this.heads = heads;
     List<Intervals> sorted = new ArrayList<>(heads);
-    sorted.sort(Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME));
+    sorted.sort(
+        Comparator.comparing(Intervals::timeline, LeastBinding.BY_NAME)
+            .thenComparingLong(Intervals::start));
+    Map<String, Long> histories =
+        sorted.stream()
+            .map(Intervals::timeline)
+            .distinct()
+            .collect(Collectors.groupingBy(Timeline::process, Collectors.counting()));
     for (int i = 0; i < sorted.size(); i++) {
       Timeline timeline = sorted.get(i).timeline();
-      String name = timeline.process();
-      String label = label(timeline, hasName(sorted, i - 1, name) || hasName(sorted, i + 1, name));
+      String label = label(timeline, histories.getOrDefault(timeline.process(), 0L) > 1);
       long until = timeline.positionAt(sorted.get(i).end() - 1) + 1;
       members.add(new Member(sorted.get(i), label, until));
+      firstToEnd.merge(
+          timeline, members.get(i), (one, other) -> other.until < one.until ? other : one);
     }
     boolean wide = members.size() > Cones.KEPT && members.size() <= MAX_FULL_CLOCKS;
-    sweep = wide ? startSweep(shard.run()) : null;
+    sweep = wide && firstToEnd.size() == members.size() ? startSweep(shard.run()) : null;
   }
 
   /** A tainted start has only bounds, and with vector stamps its own history has its clock. */
@@ -89,8 +102,9 @@ public final class Proof {
     return process.process() + (besideNamesake ? "#" + HistoryIds.format(process.history()) : "");
   }
 
-  private static boolean hasName(List<Intervals> heads, int index, String name) {
-    return index >= 0 && index < heads.size() && heads.get(index).timeline().process().equals(name);
+  private static boolean hasEventAt(Timeline timeline, long time) {
+    EventCursor event = EventCursor.after(timeline, time - 1);
+    return event.hasNext() && event.time() == time;
   }
 
   public List<? extends Intervals> heads() {
@@ -125,7 +139,7 @@ public final class Proof {
       if (number == Intervals.UNNUMBERED) {
         return false;
       }
-      numbers.put(head.timeline(), number);
+      numbers.put(head, number);
     }
     return true;
   }
@@ -198,23 +212,27 @@ public final class Proof {
   private CutEntry entry(Member member, Map<String, Long> clock) {
     Intervals head = member.head;
     Timeline timeline = head.timeline();
-    boolean started = head.start() > 0 && !head.startsAtDeath();
+    boolean started =
+        head.isEndless()
+            ? hasEventAt(timeline, head.start())
+            : head.start() > 0 && !head.startsAtDeath();
     return new CutEntry(
         member.label,
         HistoryIds.format(timeline.history()),
-        requireNonNull(numbers.get(timeline)),
-        false,
-        timeline.positionAt(head.start()),
+        requireNonNull(numbers.get(head)),
+        head.isNumberABound(),
+        head.startPosition(),
         member.until,
         clock,
         bound,
         head.isOpen(),
-        hadExited(head),
-        Gaps.wall(outages.startMicros(head, heads)),
-        Gaps.wall(endWall(head)),
+        !head.isEndless() && hadExited(head),
+        Gaps.wall(head.isEndless() ? head.startWall() : outages.startMicros(head, heads)),
+        head.isEndless() ? null : Gaps.wall(endWall(head)),
         started ? timeline.noteAt(head.start()) : null,
         timeline.unstamped(),
-        head.values());
+        head.values(),
+        head.hold());
   }
 
   private long endWall(Intervals head) {
@@ -242,10 +260,10 @@ public final class Proof {
     }
     bound = false;
     Map<String, Long> clock = new LinkedHashMap<>();
-    for (Member member : members) {
+    for (Member member : firstToEnd.values()) {
       long position;
-      if (starts.size() == 1 && starts.get(0).head == member.head) {
-        position = member.head.timeline().positionAt(member.head.start());
+      if (starts.size() == 1 && starts.get(0).head.timeline() == member.head.timeline()) {
+        position = starts.get(0).head.startPosition();
       } else {
         position = tainted ? upperBound(member) : entryOf(starts, past, member);
       }

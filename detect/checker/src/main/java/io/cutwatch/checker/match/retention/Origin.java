@@ -21,6 +21,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -175,7 +176,9 @@ public final class Origin {
 
   /** Trimmed history in which the watch may have a match that it never reported. */
   public List<Gap> gaps() {
-    return missed().filter(gap -> gap.concerns(arming.spec())).toList();
+    // A hold that never ends is not too old for any arming.
+    boolean lacksHolds = isBlind() && condition.terms().stream().anyMatch(Term::isTwice);
+    return missed().filter(gap -> lacksHolds || gap.concerns(arming.spec())).toList();
   }
 
   /** What {@link #since} passes over belongs to the gap of the history that was trimmed. */
@@ -253,6 +256,17 @@ public final class Origin {
     }
     List<CutEntry> cut = new ArrayList<>();
     for (CutEntry entry : found.cut()) {
+      if (entry.hold() != null) {
+        cut.add(
+            adjuster.amend(
+                entry,
+                Set.of(),
+                entry.interval(),
+                entry.intervalIsBound(),
+                found.cut(),
+                join != null));
+        continue;
+      }
       Set<GroundTerm> part = parts.getOrDefault(entry.history(), Set.of());
       long history = HistoryIds.parse(entry.history());
       long before =

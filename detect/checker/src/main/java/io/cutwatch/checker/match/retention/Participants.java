@@ -2,7 +2,6 @@ package io.cutwatch.checker.match.retention;
 
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.Term;
@@ -36,12 +35,12 @@ public final class Participants {
     named = terms.getOrDefault(false, List.of());
     variable =
         terms.getOrDefault(true, List.of()).stream()
-            .collect(Collectors.groupingBy(t -> t.process() instanceof AtLeast ? t : t.process()))
+            .collect(Collectors.groupingBy(t -> t.counts() ? t : t.process()))
             .values();
   }
 
   private static boolean choosesProcesses(Term term) {
-    return term.process() instanceof Variable || term.process() instanceof AtLeast;
+    return term.process() instanceof Variable || term.counts();
   }
 
   /** Whether any process could come to have a part, by declaring a flag. */
@@ -49,11 +48,16 @@ public final class Participants {
     return !variable.isEmpty();
   }
 
-  /** Whether each instance is about a single process, so that no other can matter to it. */
+  /**
+   * Whether each instance is about a single process, so that no other can matter to it. A lone
+   * TWICE needs no history for others either.
+   */
   boolean isSolo() {
+    if (condition.terms().size() == 1 && condition.terms().get(0).isTwice()) {
+      return true;
+    }
     return named.stream().map(Term::process).distinct().count() + variable.size() == 1
-        && condition.terms().stream()
-            .noneMatch(t -> t.process() instanceof Glob || t.process() instanceof AtLeast);
+        && condition.terms().stream().noneMatch(t -> t.process() instanceof Glob || t.counts());
   }
 
   /** Whether a process of this name could have a part, whatever flags it declares. */

@@ -185,7 +185,8 @@ public final class TrimBounds {
     run.opened().forEach(p -> keep(p, origin.floor(p), () -> reason));
   }
 
-  private void keep(Timeline process, long time, Supplier<String> reason) {
+  /** The watch needs the records after this time. */
+  public void keep(Timeline process, long time, Supplier<String> reason) {
     if (time >= through[process.number()]) {
       return;
     }

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.variables;
 
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.holds.HoldProposer;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.JoinPlan;
@@ -36,6 +37,10 @@ final class Proposer {
   private final List<Atom> pairedAtoms;
   private final KeyIndex index;
   private final Join join;
+
+  /** If given, it takes the place of the join. */
+  private final @Nullable HoldProposer holds;
+
   private final List<Gate> gates;
   private final Int2ObjectHashMap<List<Atom>> byRise = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<List<Atom>> byFall = new Int2ObjectHashMap<>();
@@ -50,7 +55,13 @@ final class Proposer {
 
   private @Nullable Join running;
 
-  Proposer(Join.Context context, JoinPlan plan, List<List<Atom>> gated, Join.Proposals proposals) {
+  Proposer(
+      Join.Context context,
+      JoinPlan plan,
+      List<List<Atom>> gated,
+      Join.Proposals proposals,
+      @Nullable HoldProposer holds) {
+    this.holds = holds;
     run = context.watch().run();
     index = context.index();
     join = new Join(context, plan, proposals);
@@ -88,7 +99,11 @@ final class Proposer {
 
   /** For the index's newcomer. Then call {@link #advance} until it is true. */
   void begin(Kind kind, int flag, String key, long track) {
-    queue(new Task(kind, flag, key, track, null));
+    if (holds == null) {
+      queue(new Task(kind, flag, key, track, null));
+    } else {
+      holds.started(flag, key, index.newcomer().process(), index.newcomer().start());
+    }
   }
 
   /** The same for a new value, which may match one of this rival's. */
@@ -130,11 +145,14 @@ final class Proposer {
   }
 
   boolean isIdle() {
-    return process == null;
+    return process == null && (holds == null || holds.isIdle());
   }
 
   /** Returns false if the effort, or the room for findings, ran out first. */
   boolean advance() {
+    if (holds != null) {
+      return holds.advance();
+    }
     while (process != null) {
       if (running != null && !running.advance()) {
         return false;

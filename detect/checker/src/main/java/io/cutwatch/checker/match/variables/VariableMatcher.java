@@ -20,6 +20,8 @@ import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.families.Families;
 import io.cutwatch.checker.match.families.Screening;
 import io.cutwatch.checker.match.gauges.Gauges;
+import io.cutwatch.checker.match.holds.HoldProposer;
+import io.cutwatch.checker.match.holds.Quorums;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.keys.Tracks;
 import io.cutwatch.checker.match.pattern.Atom;
@@ -34,6 +36,7 @@ import io.cutwatch.checker.match.retention.DormantMatcher;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.watch.AllBut;
 import io.cutwatch.watch.Glob;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -74,6 +77,8 @@ public final class VariableMatcher implements Matcher {
   private final Decisions decider;
   private final @Nullable PooledDecisions pooled;
   private final Proposer proposer;
+  private final @Nullable HoldProposer holds;
+  private final List<Quorums> quorums;
   private final Outset outset;
   private final boolean needsRoster;
   private int processesSeen;
@@ -113,17 +118,19 @@ public final class VariableMatcher implements Matcher {
     run = watch.run();
     Shard shard = watch.shard();
     effort = shard.effort();
-    JoinPlan plan = new JoinPlan(pattern, pattern.triggers());
+    JoinPlan plan = new JoinPlan(pattern, pattern.hasHolds() ? List.of() : pattern.triggers());
     share = new Share(watch, pattern);
     pattern.allAtoms().forEach(atom -> flags.set(atom.flag()));
     needsRoster =
-        pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).process() instanceof Glob);
+        pattern.looseAtoms().stream()
+            .map(a -> pattern.termOf(a).process())
+            .anyMatch(on -> on instanceof Glob || on instanceof AllBut);
     order = new EventOrder(shard, watch.limits().hasSlack());
     changes =
         new ChangeQueue(
             shard,
             new MergedEvents(shard, pattern.interests(), pattern.interestInSplits(), share, order));
-    List<List<Atom>> gated = Gate.atomsFor(pattern);
+    List<List<Atom>> gated = pattern.hasHolds() ? List.of() : Gate.atomsFor(pattern);
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
 
@@ -135,17 +142,21 @@ public final class VariableMatcher implements Matcher {
     outset = new Outset(watch);
     pooled = members == null ? null : new PooledDecisions(context, members, outset);
     gauges = pattern.hasGauges() ? new Gauges(context, new DerivedChanges()) : null;
-    if (pooled != null) {
+    quorums = Quorums.of(context);
+    holds = pattern.hasHolds() ? new HoldProposer(context, outset) : null;
+    if (holds != null) {
+      decider = holds.decider();
+    } else if (pooled != null) {
       decider = pooled;
     } else if (gauges != null && pattern.pairedTerm() != null) {
       decider = gauges.decider(context, outset);
     } else if (pattern.hasQuotas()) {
-      decider = new QuotaDecider(context, outset);
+      decider = new QuotaDecider(context, outset, Map.of());
     } else {
       decider = new Decider(watch, shard, pattern, index, changes::through, outset);
     }
     fell = decider::fell;
-    proposer = new Proposer(context, plan, gated, this::propose);
+    proposer = new Proposer(context, plan, gated, this::propose, holds);
     if (members != null && shard.absentees() == null) {
       members.servedBy(this);
     }
@@ -224,6 +235,7 @@ public final class VariableMatcher implements Matcher {
     long most = LEAST_COLLECTED + 2 * (changes.passed() - changesAtCollection);
     changesAtCollection = changes.passed();
     collecting = index.collector().collectSome(most);
+    collecting |= holds != null && holds.collectSome(most);
     if (collecting) {
       decider.forgetUnfinished();
     }
@@ -344,6 +356,10 @@ public final class VariableMatcher implements Matcher {
         }
       } else if (changes.draw()) {
         screening.prefetch(gauges == null ? changes.batch() : gauges.prefetch(changes.batch()));
+        if (holds != null) {
+          holds.prefetch(changes.batch());
+        }
+        quorums.forEach(each -> each.prefetch(changes.batch()));
       } else {
         break;
       }
@@ -353,6 +369,9 @@ public final class VariableMatcher implements Matcher {
 
   private void take(Change change) {
     effort.spend(CHANGE_EFFORT);
+    if (holds != null && holds.take(change)) {
+      return;
+    }
     if (gauges != null && gauges.take(change)) {
       return;
     }
@@ -366,6 +385,7 @@ public final class VariableMatcher implements Matcher {
   }
 
   private void raise(Change rise) {
+    leavesAQuorum(rise);
     proposer.countRise(rise.flag());
     long track = screening.raise(rise);
     if (index.expectsTurns(rise.flag())) {
@@ -380,7 +400,7 @@ public final class VariableMatcher implements Matcher {
 
   private void lower(Change fall) {
     screening.lower(fall, fell);
-    if (proposer.wantsFalls(fall.flag()) && mayComplete(fall)) {
+    if (!leavesAQuorum(fall) && proposer.wantsFalls(fall.flag()) && mayComplete(fall)) {
       index.newcomer().arrive(fall);
       proposer.begin(Proposer.Kind.FALL, fall.flag(), fall.key().text(), NULL);
     }
@@ -403,11 +423,22 @@ public final class VariableMatcher implements Matcher {
     }
   }
 
+  private boolean leavesAQuorum(Change change) {
+    boolean leaves = false;
+    for (int i = 0; i < quorums.size(); i++) {
+      leaves |= quorums.get(i).take(change);
+    }
+    return leaves;
+  }
+
   private boolean isKnown(Instance instance) {
     return watch.isDetected(instance) || decider.isPending(instance);
   }
 
   private boolean propose(Binding binding) {
+    if (quorums.stream().anyMatch(each -> each.stands(binding))) {
+      return false;
+    }
     int terms = pattern.atoms().size() + pattern.looseAtoms().size();
     effort.spend(only == null ? (long) TERM_EFFORT * terms : 0);
     Instance instance = only == null ? new Instance(pattern, binding) : only;
@@ -454,6 +485,9 @@ public final class VariableMatcher implements Matcher {
   private boolean need(TrimBounds bounds, WatchContext owner, Pattern own, Decisions pending) {
     ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? pending.need(bounds) : null;
     if (decidedThrough != null) {
+      if (holds != null) {
+        holds.keep(bounds);
+      }
       bounds.searchLater(
           own.atoms(), decidedThrough, seen -> new CommonPast(owner, own, seen, bounds));
     }
@@ -463,6 +497,9 @@ public final class VariableMatcher implements Matcher {
   @Override
   public void rebased() {
     index.collector().floorMoved();
+    if (holds != null) {
+      holds.floorMoved();
+    }
     if (gauges != null) {
       gauges.floorMoved();
     }
@@ -493,6 +530,9 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public List<KeptInterval> recentIntervals() {
+    if (holds != null) {
+      return holds.lastMiss();
+    }
     List<KeptInterval> values = gauges == null ? List.of() : gauges.lastMiss();
     return values.isEmpty() ? index.lastMiss().intervals(pattern, index, changes::through) : values;
   }
@@ -511,6 +551,10 @@ public final class VariableMatcher implements Matcher {
       gauges.save(out);
     }
     families.save(out);
+    if (holds != null) {
+      holds.save(out);
+    }
+    quorums.forEach(each -> each.save(out));
     decider.save(out);
     outset.save(out);
     proposer.save(out.put(splitsSeen, splitsSeen.length));
@@ -525,6 +569,10 @@ public final class VariableMatcher implements Matcher {
       gauges.load(in);
     }
     families.load(in);
+    if (holds != null) {
+      holds.load(in);
+    }
+    quorums.forEach(each -> each.load(in));
     decider.load(in);
     outset.load(in, changes::through);
     splitsSeen = in.nextLongs();

@@ -1,0 +1,91 @@
+package io.cutwatch.checker.match.holds;
+
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.checker.scratch.Scratch.Arena;
+
+/** A list of one term's crowded keys, the latest first. */
+final class CrowdedKeys {
+  private static final int NEXT = 0;
+  private static final int SETTLED = 1;
+  private static final int FIRST_EXCESS = 2;
+  private static final int LANES = 3;
+  private static final int TEXT = 4;
+
+  private final Scratch scratch;
+  private long latest;
+
+  CrowdedKeys(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  long add(Key key, Change cause) {
+    String text = key.text();
+    long crowd = scratch.allocate(Arena.INSTANCES, (long) TEXT + Scratch.wordsFor(text));
+    scratch.set(crowd + NEXT, latest);
+    scratch.set(crowd + FIRST_EXCESS, PackedPoint.of(cause.timeline(), cause.time()));
+    scratch.setText(crowd + TEXT, text);
+    latest = crowd;
+    return crowd;
+  }
+
+  String key(long crowd) {
+    return scratch.getText(crowd + TEXT);
+  }
+
+  /** The {@link PackedPoint} at which it became crowded. */
+  long firstExcess(long crowd) {
+    return scratch.get(crowd + FIRST_EXCESS);
+  }
+
+  /** The most that any process has. */
+  int lanes(long crowd) {
+    return crowd == NULL ? 0 : (int) scratch.get(crowd + LANES);
+  }
+
+  void useLane(long crowd, int lane) {
+    scratch.set(crowd + LANES, Math.max(lanes(crowd), lane + 1));
+  }
+
+  /** It has its detection, or can get none, and so leaves the list. */
+  void settle(long crowd) {
+    scratch.set(crowd + SETTLED, 1);
+  }
+
+  boolean isSettled(long crowd) {
+    return crowd != NULL && scratch.get(crowd + SETTLED) != 0;
+  }
+
+  long first() {
+    latest = firstUnsettled(latest);
+    return latest;
+  }
+
+  long after(long crowd) {
+    long next = firstUnsettled(scratch.get(crowd + NEXT));
+    scratch.set(crowd + NEXT, next);
+    return next;
+  }
+
+  private long firstUnsettled(long from) {
+    long crowd = from;
+    while (isSettled(crowd)) {
+      crowd = scratch.get(crowd + NEXT);
+    }
+    return crowd;
+  }
+
+  void save(Saver out) {
+    out.put(latest);
+  }
+
+  void load(Loader in) {
+    latest = in.nextLong();
+  }
+}

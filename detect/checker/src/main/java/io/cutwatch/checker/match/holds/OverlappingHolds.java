@@ -1,0 +1,314 @@
+package io.cutwatch.checker.match.holds;
+
+import static io.cutwatch.checker.match.holds.KeyRows.CROWD;
+import static io.cutwatch.checker.match.holds.KeyRows.DEADLINE;
+import static io.cutwatch.checker.match.holds.KeyRows.END;
+import static io.cutwatch.checker.match.holds.KeyRows.KEY;
+import static io.cutwatch.checker.match.holds.KeyRows.LAST_ENDED;
+import static io.cutwatch.checker.match.holds.KeyRows.LATEST;
+import static io.cutwatch.checker.match.holds.KeyRows.START;
+import static io.cutwatch.checker.scratch.Scratch.NULL;
+
+import io.cutwatch.checker.index.Effort;
+import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.KeyPrint;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.elimination.KeptInterval;
+import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.JoinPlan;
+import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of a term with HOLDS. While a key's holds fit into too few {@link Chains} for a match,
+ * they are only logged. Once it is crowded, all of them go into {@link LaneTracks} too.
+ */
+final class OverlappingHolds extends HoldTable {
+  private final KeyIndex index;
+  private final Newcomer newcomer;
+  private final KeyRows row;
+  private final EndedHolds ended;
+  private final Chains chains;
+  private final LaneTracks lanes;
+  private final int count;
+
+  /** By timeline: the time of the last restart or gap that was taken. */
+  private long[] cleared = {};
+
+  // The crowd whose log is on its way into lanes. The links lead back, so they are first turned
+  // round.
+  private long entering;
+  private long unturned;
+  private long turned;
+
+  private boolean freeing;
+  private long rowsCollected = Long.MAX_VALUE;
+
+  // The latest hold that came after another process's, and that one's start and end.
+  private @Nullable Change successor;
+  private long successorEnd;
+  private long missedStart;
+  private long missedEnd;
+
+  OverlappingHolds(Join.Context context, Atom atom, int ordinal) {
+    super(context.watch(), atom, context.pattern().termOf(atom), ordinal);
+    count = context.pattern().count(atom);
+    index =
+        new KeyIndex(
+            watch,
+            new JoinPlan(context.pattern(), List.of()),
+            new BitSet(),
+            false,
+            context.indexedThrough());
+    newcomer = index.newcomer();
+    row = new KeyRows(scratch, byKey);
+    ended = new EndedHolds(watch);
+    chains = new Chains(watch, row, ended, newcomer, count);
+    lanes = new LaneTracks(this, index);
+  }
+
+  @Override
+  long take(Change change) {
+    boolean begins = HoldChanges.begins(change);
+    if (!row.select(keyOf(change))) {
+      if (!begins) {
+        return NULL;
+      }
+      row.create(keyOf(change));
+    }
+    if (crowded.isSettled(row.get(CROWD))) {
+      return NULL;
+    }
+    endCleared();
+    if (begins) {
+      return change.hasValue() || openHold(change) < 0 ? begin(change) : NULL;
+    }
+    for (int tail = openHold(change); tail >= 0; tail = openHold(change)) {
+      if (row.get(CROWD) != NULL) {
+        lanes.end(row.get(CROWD), change.process(), row.lane(tail), change.time());
+      }
+      end(tail, change.time(), watch.limits().deadlineOfEnd(change.wall()));
+    }
+    return NULL;
+  }
+
+  /** A tail that the change is about, or -1. */
+  private int openHold(Change change) {
+    long key = KeyPrint.low(change.key());
+    for (int tail = 0; tail < row.tails(); tail++) {
+      if (row.timeline(tail) == change.timeline()
+          && row.isOpen(tail)
+          && row.get(tail, KEY) == key
+          && (!change.hasValue() || row.hasNumber(tail, -change.value()))) {
+        return tail;
+      }
+    }
+    return -1;
+  }
+
+  private long begin(Change change) {
+    newcomer.arrive(change);
+    long start = PackedPoint.of(change.timeline(), change.time());
+    int tail = chains.place(start);
+    if (row.get(tail, LATEST) != EndedHolds.NONE && row.timeline(tail) != change.timeline()) {
+      successor = change;
+      successorEnd = KeptInterval.OPEN;
+      missedStart = row.get(tail, START);
+      missedEnd = row.get(tail, END);
+    }
+    row.set(tail, START, start);
+    row.set(tail, KEY, KeyPrint.low(change.key()));
+    row.open(tail, change.value());
+    if (row.get(CROWD) != NULL) {
+      row.setLane(tail, lanes.begin(row.get(CROWD), start));
+    }
+    if (chains.areTooFew()) {
+      return NULL;
+    }
+    if (row.get(CROWD) == NULL) {
+      entering = crowded.add(keyOf(change), change);
+      unturned = row.get(LAST_ENDED);
+      row.set(CROWD, entering);
+    }
+    return row.get(CROWD);
+  }
+
+  private void end(int tail, long time, long deadline) {
+    if (successor != null
+        && successor.time() == row.startTime(tail)
+        && successor.timeline() == row.timeline(tail)) {
+      successorEnd = time;
+    }
+    long number = ended.add(row.get(tail, START), time, row.get(LAST_ENDED), row.get(tail, LATEST));
+    row.set(LAST_ENDED, number);
+    row.set(tail, END, time);
+    row.set(tail, LATEST, number);
+    row.set(tail, DEADLINE, Math.max(row.get(tail, DEADLINE), deadline));
+    if (count == 1) {
+      row.removeTail(tail);
+    }
+  }
+
+  @Override
+  void endAll(Change clearing) {
+    if (clearing.timeline() >= cleared.length) {
+      cleared = Arrays.copyOf(cleared, run.all().size());
+    }
+    cleared[clearing.timeline()] = clearing.time();
+    index.lowerAll(clearing, atom.flag(), track -> {});
+  }
+
+  /** A row learns of a restart or a gap only when it is next used. */
+  private void endCleared() {
+    for (int tail = row.tails() - 1; tail >= 0 && cleared.length > 0; tail--) {
+      int timeline = row.timeline(tail);
+      if (timeline < cleared.length
+          && row.startTime(tail) < cleared[timeline]
+          && row.isOpen(tail)) {
+        end(
+            tail,
+            HoldChanges.clearingAfter(run.numbered(timeline), row.startTime(tail)),
+            newcomer.deadlineOfLife(row.get(tail, START)));
+      }
+    }
+  }
+
+  @Override
+  boolean advance() {
+    Effort effort = watch.shard().effort();
+    while (entering != NULL && !effort.exhausted()) {
+      if (ended.has(unturned)) {
+        effort.spend(1);
+        long link = ended.address(unturned) + EndedHolds.OF_SAME_KEY;
+        long older = scratch.get(link);
+        scratch.set(link, turned);
+        turned = unturned;
+        unturned = older;
+      } else if (ended.has(turned)) {
+        long hold = ended.address(turned);
+        long start = scratch.get(hold + EndedHolds.START);
+        lanes.end(
+            entering,
+            run.numbered(PackedPoint.timeline(start)),
+            lanes.begin(entering, start),
+            scratch.get(hold + EndedHolds.END));
+        turned = scratch.get(hold + EndedHolds.OF_SAME_KEY);
+      } else {
+        enterOpenHolds();
+      }
+    }
+    return isIdle();
+  }
+
+  private void enterOpenHolds() {
+    row.select(Key.of(crowded.key(entering)));
+    IntStream.range(0, row.tails())
+        .filter(row::isOpen)
+        .boxed()
+        .sorted(Comparator.comparingLong(row::startTime))
+        .forEachOrdered(tail -> row.setLane(tail, lanes.begin(entering, row.get(tail, START))));
+    entering = NULL;
+  }
+
+  @Override
+  boolean isIdle() {
+    return entering == NULL;
+  }
+
+  @Override
+  long crowdOf(Key key) {
+    return row.select(key) ? row.get(CROWD) : NULL;
+  }
+
+  @Override
+  public Map<Timeline, List<Lane>> of(String key) {
+    return lanes.of(crowdOf(Key.of(key)), key);
+  }
+
+  @Override
+  int rowWords() {
+    return KeyRows.WORDS;
+  }
+
+  @Override
+  void floorMoved() {
+    index.collector().floorMoved();
+    freeing = true;
+    rowsCollected = 0;
+  }
+
+  @Override
+  boolean collectSome(long most) {
+    freeing = freeing && ended.freeSome(most);
+    for (long left = most; !freeing && left > 0 && rowsCollected < row.size(); left--) {
+      if (row.selectNumbered(rowsCollected++) && !ended.has(row.get(LAST_ENDED))) {
+        collectRow();
+      }
+    }
+    return index.collector().collectSome(most) || rowsCollected < row.size();
+  }
+
+  private void collectRow() {
+    endCleared();
+    chains.dropBelowFloor();
+    if (row.tails() == 0 && !ended.has(row.get(LAST_ENDED))) {
+      if (row.get(CROWD) != NULL) {
+        crowded.settle(row.get(CROWD));
+      }
+      row.free();
+    }
+  }
+
+  @Override
+  List<KeptInterval> lastMiss() {
+    Change later = successor;
+    if (later == null) {
+      return List.of();
+    }
+    return List.of(
+        kept(
+            run.numbered(PackedPoint.timeline(missedStart)),
+            PackedPoint.time(missedStart),
+            missedEnd,
+            later.key()),
+        kept(later.process(), later.time(), successorEnd, later.key()));
+  }
+
+  private KeptInterval kept(Timeline process, long start, long end, Key key) {
+    return new KeptInterval(process, Literal.spell(literalOn(process, key.text())), start, end);
+  }
+
+  @Override
+  void save(Saver out) {
+    super.save(out);
+    index.save(out);
+    row.save(out);
+    ended.save(out);
+    out.put(cleared, cleared.length).put(entering).put(unturned).put(turned);
+  }
+
+  @Override
+  void load(Loader in) {
+    super.load(in);
+    index.load(in);
+    row.load(in);
+    ended.load(in);
+    cleared = in.nextLongs();
+    entering = in.nextLong();
+    unturned = in.nextLong();
+    turned = in.nextLong();
+  }
+}

@@ -1,0 +1,139 @@
+package io.cutwatch.checker.match.holds;
+
+import io.cutwatch.checker.index.Breaks;
+import io.cutwatch.checker.index.Interest;
+import io.cutwatch.checker.index.Key;
+import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Binding;
+import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.checker.scratch.HashIndex;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Prefetch;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.watch.AllBut;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Who has each key raised, for a term {@code AT MOST n flag@glob}. A start that follows the rises
+ * of more than n of them completes no match. That takes a few questions, where a search would look
+ * at every process of the glob.
+ */
+public final class Quorums {
+  private final WatchContext watch;
+  private final RunIndex run;
+  private final Interest counted;
+  private final Atom atom;
+  private final int most;
+  private final HashIndex byKey;
+  private final KeyRows row;
+  private final Prefetch prefetch;
+  private final Newcomer newcomer;
+
+  private Quorums(Join.Context context, Atom atom, AllBut processes) {
+    watch = context.watch();
+    run = watch.run();
+    counted =
+        new Interest(
+            atom.flag(),
+            name ->
+                processes.glob().matches(name)
+                    && Objects.requireNonNull(run.roster()).contains(name),
+            null);
+    this.atom = atom;
+    most = processes.count();
+    Scratch scratch = watch.shard().scratch();
+    byKey = new HashIndex(scratch);
+    row = new KeyRows(scratch, byKey);
+    prefetch = new Prefetch(scratch);
+    newcomer = context.index().newcomer();
+  }
+
+  /** One for each such term that alone has its flag negated. */
+  public static List<Quorums> of(Join.Context context) {
+    Pattern pattern = context.pattern();
+    List<Quorums> all = new ArrayList<>();
+    for (Atom atom : pattern.looseAtoms()) {
+      if (atom.negated()
+          && pattern.termOf(atom).process() instanceof AllBut processes
+          && pattern.allAtoms().filter(each -> each.negated() && each.flag() == atom.flag()).count()
+              == 1) {
+        all.add(new Quorums(context, atom, processes));
+      }
+    }
+    return all;
+  }
+
+  public void prefetch(List<Change> changes) {
+    HoldTable.prefetch(prefetch, changes, byKey, KeyRows.WORDS);
+  }
+
+  /**
+   * Call for every rise and fall, once the roster is known. Returns whether it is a fall that
+   * completes no match.
+   */
+  public boolean take(Change change) {
+    if (change.flag() != counted.flag() || !counted.covers(change.process())) {
+      return false;
+    }
+    if (!row.select(change.key())) {
+      row.create(change.key());
+    }
+    for (int holder = row.tails() - 1; holder >= 0; holder--) {
+      if (row.timeline(holder) == change.timeline()) {
+        row.removeTail(holder);
+      }
+    }
+    if (change.raises()) {
+      row.set(row.addTail(), KeyRows.START, PackedPoint.of(change.timeline(), change.time()));
+      return false;
+    }
+    if (row.tails() == 0) {
+      row.free();
+      return false;
+    }
+    newcomer.arrive(change);
+    return followsEnough();
+  }
+
+  /** Whether the index's newcomer completes no match under this binding. */
+  public boolean stands(Binding binding) {
+    return row.select(Key.of(Objects.requireNonNull(binding.keyOf(atom)))) && followsEnough();
+  }
+
+  private boolean followsEnough() {
+    int lacking = most + 1;
+    for (int holder = 0; lacking > 0 && holder + lacking <= row.tails(); holder++) {
+      Timeline process = run.numbered(row.timeline(holder));
+      long rise = row.startTime(holder);
+      lacking -= isStillUp(process, rise) && newcomer.excludes(process, rise) ? 1 : 0;
+    }
+    return lacking == 0;
+  }
+
+  /** The flag is also down on a namesake, after a restart, and in an outage. */
+  private boolean isStillUp(Timeline process, long rise) {
+    return process.breaks().nextSplit(rise) == Breaks.NEVER
+        && !(watch.limits().findsOutages() && process.hasEnded())
+        && run.named(process.process()).size() == 1;
+  }
+
+  public void save(Saver out) {
+    byKey.save(out);
+    row.save(out);
+  }
+
+  public void load(Loader in) {
+    byKey.load(in);
+    row.load(in);
+  }
+}

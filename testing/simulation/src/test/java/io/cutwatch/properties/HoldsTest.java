@@ -1,0 +1,248 @@
+package io.cutwatch.properties;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.Insight;
+import io.cutwatch.model.RunFacts;
+import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
+import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Watch;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.properties.Faults.Fault;
+import io.cutwatch.verify.Verification;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Watches with HOLDS and TWICE, against an oracle that tries every set of holds. */
+class HoldsTest {
+  enum Kind {
+    TINY(200, seed -> Scenarios.generate(Scenarios.WITH_HOLD_WATCHES + seed, Shape.TINY)),
+    SMALL(60, seed -> Scenarios.generate(Scenarios.WITH_HOLD_WATCHES + seed, Shape.SMALL)),
+    PERMITS(30, PermitServer::generate);
+
+    final int count;
+    final LongFunction<Scenario> generator;
+
+    Kind(int count, LongFunction<Scenario> generator) {
+      this.count = count;
+      this.generator = generator;
+    }
+  }
+
+  private final LongAdder detections = new LongAdder();
+  private final LongAdder withoutAny = new LongAdder();
+
+  @ParameterizedTest
+  @EnumSource
+  void everyCheckerReportsTheSameMatchWhichNoOtherPrecedes(Kind kind) {
+    check(
+        kind.count,
+        kind.generator,
+        (scenario, seed) -> {
+          var trial = new Trial(scenario, Recording.of(scenario, stampsFor(seed)), seed);
+          assertThat(trial.inShares(2)).isEqualTo(trial.inShares(1));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRetentionChangesNoAnswer(Kind kind) {
+    check(
+        kind.count,
+        kind.generator,
+        (scenario, seed) -> {
+          var trial = new Trial(scenario, Recording.of(scenario, stampsFor(seed)), seed);
+          assertThat(trial.trimmed(host -> host.play(0, scenario.steps().size(), 8)))
+              .isEqualTo(trial.inShares(1));
+        });
+  }
+
+  @Test
+  void norDoLateHostsInALiveRunThatIsTrimmedAndSplit() {
+    check(
+        60,
+        PermitServer::generate,
+        (scenario, seed) -> {
+          var recording =
+              new Recording(
+                  scenario, stampsFor(seed), new RandomFaults(seed, Set.of(), 1).inALiveRun());
+          var trial = new Trial(scenario, recording, seed);
+          Set<String> late =
+              trial.trimmed(
+                  host -> {
+                    host.splitShares();
+                    host.playRounds(LateHosts.rounds(scenario, recording, trial.random));
+                  });
+          assertThat(late).isEqualTo(trial.inShares(1));
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void missingHistoryAndStampsGiveNoFalseAlarmAndNoSilentMiss(Kind kind) {
+    check(
+        kind.count,
+        seed -> Timed.of(kind.generator.apply(seed)),
+        (scenario, seed) -> {
+          Set<Fault> kinds = seed % 3 == 0 ? Set.of(Fault.BAD_STAMP) : EnumSet.allOf(Fault.class);
+          var trial =
+              new Trial(
+                  scenario,
+                  new Recording(
+                      scenario,
+                      stampsFor(seed),
+                      new RandomFaults(seed, kinds, kind == Kind.TINY ? 10 : 60)),
+                  seed);
+          trial.isWhole = false;
+          trial.inShares(1);
+          trial.trimmed(host -> host.play(0, scenario.steps().size(), 8));
+        });
+  }
+
+  private static StampKind stampsFor(long seed) {
+    return seed % 4 == 0 ? StampKind.VECTOR : StampKind.DIRECT;
+  }
+
+  private void check(int count, LongFunction<Scenario> generator, Seeds.Property property) {
+    Seeds.check(count, generator, property);
+    assertThat(detections.sum()).isGreaterThan(count / 4);
+    assertThat(withoutAny.sum()).isGreaterThan(count / 4);
+  }
+
+  private final class Trial {
+    final Scenario scenario;
+    final Recording recording;
+    final Random random;
+    boolean isWhole = true;
+    private final List<Detection> found = new ArrayList<>();
+    private final List<Conclusion> conclusions = new ArrayList<>();
+
+    Trial(Scenario scenario, Recording recording, long seed) {
+      this.scenario = scenario;
+      this.recording = recording;
+      random = Seeds.random(seed + 1);
+    }
+
+    Set<String> inShares(int shares) {
+      for (int share = 0; share < shares; share++) {
+        var host =
+            new Host(
+                random,
+                recording,
+                new Host.Share(share, shares),
+                Runs.verifying(scenario, recording).andThen(found::add));
+        List<RunFacts> facts = Runs.facts(recording);
+        int early = random.nextInt(1, facts.size());
+        host.tell(facts.get(0));
+        host.play(Judge.watches(scenario), facts.subList(1, early));
+        facts.subList(early, facts.size()).forEach(host::tell);
+        host.tell(Runs.abandoned(recording));
+        host.settle();
+        scenario.watches().forEach(watch -> conclusions.add(host.conclusion(watch.name())));
+        if (isWhole && shares == 1) {
+          found.stream().limit(3).forEach(detection -> explain(host, detection));
+        }
+      }
+      return judge();
+    }
+
+    private void explain(Host host, Detection detection) {
+      String condition = Runs.spec(scenario, detection).condition();
+      Insight insight = host.inquire(checker -> checker.explain(detection, condition, List.of()));
+      new Judge(scenario).detected(insight.detection());
+      assertThat(insight.excerpt().lanes())
+          .filteredOn(lane -> lane.interval() != null)
+          .hasSameSizeAs(detection.cut());
+      List<CutEntry> holds =
+          detection.cut().stream().filter(entry -> entry.hold() != null).toList();
+      if (holds.size() > 1) {
+        List<CutEntry> forged =
+            detection.cut().stream()
+                .map(entry -> entry.hold() == null ? entry : holds.get(0))
+                .toList();
+        var oneHold =
+            new Detection(
+                detection.watch(),
+                detection.instance(),
+                detection.bindings(),
+                forged,
+                null,
+                null,
+                List.of());
+        assertThat(
+                Runs.verifier(recording).verify(Runs.spec(scenario, detection), oneHold).outcome())
+            .isEqualTo(Verification.Outcome.REFUTED);
+      }
+    }
+
+    Set<String> trimmed(Consumer<TrimmingHost> play) {
+      var host = new TrimmingHost(random, scenario, recording, found::add);
+      host.trim(TrimmingHost.Trimming.values()[random.nextInt(3)]);
+      host.tell(Runs.facts(recording).get(0));
+      Judge.watches(scenario).forEach(host::addWatch);
+      play.accept(host);
+      host.finish(Runs.abandoned(recording));
+      scenario.watches().forEach(watch -> conclusions.addAll(host.conclusions(watch.name())));
+      return judge();
+    }
+
+    /** Returns the cuts. */
+    private Set<String> judge() {
+      var judge = new Judge(scenario);
+      Set<String> cuts = new TreeSet<>();
+      for (Detection detection : found) {
+        judge.answer(detection.watch()).matchOf(detection.bindings());
+        if (isWhole) {
+          judge.detected(detection);
+        }
+        cuts.add(
+            detection.watch()
+                + detection.bindings()
+                + detection.cut().stream()
+                    .map(each -> each.process() + "@" + each.from())
+                    .sorted()
+                    .toList());
+      }
+      for (Watch watch : scenario.watches()) {
+        List<Gap> gaps =
+            conclusions.stream()
+                .filter(each -> each.watch().equals(watch.name()))
+                .flatMap(each -> each.gaps().stream())
+                .toList();
+        long instances =
+            found.stream()
+                .filter(each -> each.watch().equals(watch.name()))
+                .map(Detection::instance)
+                .distinct()
+                .count();
+        if (isWhole || gaps.isEmpty()) {
+          assertThat(instances)
+              .as(watch.condition())
+              .isEqualTo(judge.answer(watch.name()).matches().size());
+          assertThat(gaps).noneMatch(Gap::lost);
+          assertThat(gaps.isEmpty()).as("%s", gaps).isEqualTo(scenario.unfinished().isEmpty());
+        }
+        detections.add(instances);
+        withoutAny.add(instances == 0 ? 1 : 0);
+      }
+      found.clear();
+      conclusions.clear();
+      return cuts;
+    }
+  }
+}
