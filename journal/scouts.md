@@ -70,10 +70,12 @@ Two more wrong answers came to light.
 - **A watch lacked a gap that its detection named.** The watch was to meet the gap when it caught up. But under `AT LEAST`, or after a base, it skips an instance that is reported.
   Deciding it again would not help a checker that takes over from a base meanwhile. So the scout hands such gaps to its watch as it reports.
 
-## What is left
+## Restores and splits
 
-- Watches without variables have no scout, and ask their questions without the late records. With 200 of them over 10,030 processes, that took 88% of the CPU during an outage.
-  Resting an undecided one for a hundred times its last search left 59%. Those searches are still bounded only by the outage.
-- That recording as a backlog takes an effort of 22.9, against 10.3 live. The likely cause is that matching falls out of the latest slabs.
-- `brokered` took an effort of 21 and 38 in two runs with a late host.
-- The scout of a shared matcher is in no snapshot, and starts again when a watch joins or leaves that matcher.
+A restored checker dropped every scout at its first step, since it takes 0.1 s to find the host late again. The scouts had been in the snapshot for nothing, and the test of that passed because it checked only the answer.
+A scout now stays while its absentees have not grown. A pool's is saved too, with its members' stand-ins, and a scout narrows with its watch. A new watch does not join a pool that is held.
+`LateHostTest.aScoutGoesOnWhereItWas` counts the work.
+
+One case remains. When one of two late hosts returns, pairs that the scout passed over may have become provable, and only a new pass can find them.
+
+[Catching up](catching-up.md) has what was done next for the speed of the return.

@@ -88,7 +88,7 @@ class Rig:
 
     def shippers(self) -> list[int]:
         assert self.soak
-        return [pid for pid in descendants(self.soak.pid) if b"\0ship\0" in Path(f"/proc/{pid}/cmdline").read_bytes()]
+        return shippers_under(self.soak.pid)
 
     def close(self) -> None:
         if self.soak:
@@ -97,9 +97,10 @@ class Rig:
         self.kill(self.nodes)
 
 
-def descendants(parent: int) -> list[int]:
-    listed = subprocess.run(["ps", "-o", "pid=", "--ppid", str(parent)], stdout=subprocess.PIPE).stdout
-    return [pid for child in map(int, listed.split()) for pid in [child, *descendants(child)]]
+def shippers_under(parent: int) -> list[int]:
+    listed = subprocess.run(["ps", "-ww", "-o", "pid=,args=", "--ppid", str(parent)], stdout=subprocess.PIPE).stdout
+    children = [(int(words[0]), b"ship" in words) for words in map(bytes.split, listed.splitlines())]
+    return [pid for child, ships in children for pid in ([child] if ships else shippers_under(child))]
 
 
 def rows(file: Path) -> list[dict[str, str]]:
