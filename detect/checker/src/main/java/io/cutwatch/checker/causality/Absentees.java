@@ -47,6 +47,7 @@ public final class Absentees {
   private long reviewedVersion = -1;
   private boolean changed;
   private boolean areMany;
+  private boolean othersAreLate;
   private long found;
 
   /** It has none until {@link #review}. */
@@ -77,6 +78,7 @@ public final class Absentees {
         .filter(each -> !absent.get(each) && frontier.known(each) < firstLacking(each))
         .filter(run.watermark()::mayCome)
         .forEach(absent::set);
+    othersAreLate = run.watermark().late().anyMatch(each -> !absent.get(each));
     areMany = MANY_ONE_IN * absent.cardinality() >= run.all().size();
   }
 
@@ -96,6 +98,11 @@ public final class Absentees {
   /** Whether one has grown, or has been given up, since the scout set out. */
   public boolean haveChanged() {
     return changed;
+  }
+
+  /** Whether they are returning, and other histories have meanwhile become late. */
+  public boolean crowdOthersOut() {
+    return changed && othersAreLate;
   }
 
   public boolean areStillAway() {

@@ -32,6 +32,8 @@ final class Backlog {
   /** A flood from fewer than one history in so many must not hold up the others. */
   private static final int HISTORIES_PER_SWAMPING = 16;
 
+  private static final int PUNCTUAL_PASSES_AT_ONCE = 8;
+
   private final RunIndex run;
   private final ReadTables tables;
   private final ByteCounts counts;
@@ -80,7 +82,7 @@ final class Backlog {
     // One that has just woken has an old time, which would hold back every pass of a live run.
     boolean goesOn = swamped;
     oldest = goesOn ? oldestFarBehind() : 0;
-    long bytes = 0;
+    long bytes = swamped || !run.watermark().hasLate() ? 0 : choosePunctual();
     boolean grew = false;
     for (int next = newlyBehind.nextSetBit(0); next >= 0; next = newlyBehind.nextSetBit(next + 1)) {
       counts.moveTo(next);
@@ -100,6 +102,22 @@ final class Backlog {
     }
     oldest = goesOn ? oldest : oldestFarBehind();
     return swamped ? 0 : bytes;
+  }
+
+  /**
+   * The burst of a host that returns crowds other hosts' pages out. Their histories must not then
+   * wait for their turn behind its outage.
+   */
+  private long choosePunctual() {
+    var punctual = (BitSet) newlyBehind.clone();
+    run.watermark().late().forEach(punctual::clear);
+    long bytes = sum(punctual, ByteCounts::unreadBytes);
+    if (bytes > PUNCTUAL_PASSES_AT_ONCE * run.passBytes()) {
+      return 0;
+    }
+    slightlyBehind.or(punctual);
+    newlyBehind.andNot(punctual);
+    return bytes;
   }
 
   /** The time up to which this pass reads the {@link #farBehind}. */

@@ -107,7 +107,9 @@ final class DecodeTask implements Runnable {
     for (int next = nextOwn(behind, 0); next != END; next = nextOwn(behind, next + 1)) {
       enter(next);
       if (counts.unreadBytes() > 0) {
-        readShort();
+        do {
+          readShort();
+        } while (counts.unreadBytes() > 0);
         leave();
       }
     }

@@ -49,7 +49,8 @@ final class Scouting {
       absentees.review();
       send(shard.scratch().fork(), absentees, new Loader(state.finish()));
     }
-    if (scout == null) {
+    // It would take those others' changes out of order, at many times the cost.
+    if (scout == null || scout.absentees.crowdOthersOut()) {
       return false;
     }
     return scout.checker.step(nowNanos, allowedEffort);
