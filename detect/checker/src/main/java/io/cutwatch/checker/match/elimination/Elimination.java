@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class Elimination {
   private long latestStartWall = HistoryFormat.NO_WALL;
   private long latestStart;
   private @Nullable Timeline latestStarter;
+  private Consumer<Intervals> onLaterStart = part -> {};
   private boolean resumed;
   private boolean paused;
   private boolean changed;
@@ -164,6 +166,11 @@ public final class Elimination {
     }
   }
 
+  /** It is given each part that brings a new {@link #latestStart}. */
+  public void onLaterStart(Consumer<Intervals> listener) {
+    onLaterStart = listener;
+  }
+
   public long latestStart() {
     return latestStart;
   }
@@ -210,6 +217,7 @@ public final class Elimination {
     if (start > latestStart) {
       latestStart = start;
       latestStarter = part.timeline();
+      onLaterStart.accept(part);
     }
     latestStartWall = Math.max(latestStartWall, limits.wallAt(part.timeline(), start));
     return found;

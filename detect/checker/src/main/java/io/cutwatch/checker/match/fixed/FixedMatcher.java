@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.fixed;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.index.Walk;
 import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Elimination.Outcome;
@@ -44,10 +45,12 @@ public final class FixedMatcher implements Matcher {
   private final Elimination elimination;
   private final @Nullable SkipAhead skipAhead;
   private final KeepUp keepUp;
+  private final Walk walk;
   private final List<Runnable> stopWaking = new ArrayList<>();
   private @Nullable Intervals starved;
   private @Nullable Proof proof;
   private boolean done;
+  private boolean walking;
   private Outcome outcome = Outcome.INTERRUPTED;
   private long checkedVersion = -1;
   private long undecidedNanos;
@@ -63,7 +66,9 @@ public final class FixedMatcher implements Matcher {
     for (List<Literal> part : literals) {
       parts.add(new StreamedIntervals(part, watch, drops, parts.size()));
     }
+    walk = new Walk(run, watch.shard().effort());
     elimination = new Elimination(watch);
+    elimination.onLaterStart(this::keepBehindSlabs);
     elimination.starts().waitForLateHistoryWhile(() -> !run.facts().finished());
     skipAhead = SkipAhead.suits(parts) ? new SkipAhead(watch.shard(), parts, elimination) : null;
     keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
@@ -106,6 +111,12 @@ public final class FixedMatcher implements Matcher {
     }
     proof = null;
     checkedVersion = run.version();
+    Timeline awaited = starved == null ? elimination.awaited() : starved.timeline();
+    walking &= outcome == Outcome.INTERRUPTED;
+    walk.beginTurn(walking || (awaited != null && run.watermark().isLate(awaited)));
+    if (walking && !walk.mayReach(elimination.latestStart())) {
+      return true;
+    }
     Intervals lacking = starvedAtOnce();
     keepUp.advance(lacking);
     outcome = lacking != null && !keepUp.isDue() ? Outcome.STARVED : eliminate(nowNanos);
@@ -117,6 +128,13 @@ public final class FixedMatcher implements Matcher {
       return prove(watch.startProof(parts));
     }
     return outcome == Outcome.INTERRUPTED;
+  }
+
+  private void keepBehindSlabs(Intervals latest) {
+    walking = latest instanceof StreamedIntervals part && part.isFarBehind();
+    if (walking) {
+      walk.mayReach(elimination.latestStart());
+    }
   }
 
   /** Each try would search the outage again, and mostly to no end while nothing has changed. */

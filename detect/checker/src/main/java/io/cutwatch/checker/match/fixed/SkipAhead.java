@@ -3,9 +3,6 @@ package io.cutwatch.checker.match.fixed;
 import io.cutwatch.checker.causality.Starts;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
-import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.index.Walk;
-import io.cutwatch.checker.index.Watermark;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Shard;
@@ -37,8 +34,6 @@ final class SkipAhead {
   private final List<StreamedIntervals> parts;
   private final Elimination elimination;
   private final Effort effort;
-  private final Watermark watermark;
-  private final Walk walk;
 
   /** By timeline: its part, and a time before which that part's head does not end. */
   private final StreamedIntervals[] partOn;
@@ -55,8 +50,6 @@ final class SkipAhead {
     this.parts = parts;
     this.elimination = elimination;
     effort = shard.effort();
-    watermark = shard.run().watermark();
-    walk = new Walk(shard.run(), effort);
     partOn = new StreamedIntervals[shard.run().all().size()];
     leastEnds = new long[partOn.length];
     Arrays.fill(leastEnds, Long.MAX_VALUE);
@@ -73,11 +66,8 @@ final class SkipAhead {
   /** Returns a part with no interval left; or null if it gave up, or spent the allowed effort. */
   @Nullable Intervals run() {
     Starts starts = elimination.starts();
-    walk.beginTurn(starved == null ? isFarBehind() : watermark.isLate(starved.timeline()));
     starved = null;
-    while (starved == null
-        && !effort.exhausted()
-        && (!isFarBehind() || walk.mayReach(elimination.latestStart()))) {
+    while (starved == null && !effort.exhausted()) {
       if (starts.isCluttered()) {
         elimination.keepOnlyLatestStart(parts.size());
       }
@@ -97,11 +87,6 @@ final class SkipAhead {
       met.clear();
     }
     return starved;
-  }
-
-  private boolean isFarBehind() {
-    Timeline latest = elimination.latestStarter();
-    return latest != null && partOn[latest.number()].isFarBehind();
   }
 
   /** Others have searched the same cone, and it was not told whom they met. */

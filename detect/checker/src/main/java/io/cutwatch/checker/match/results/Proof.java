@@ -48,7 +48,7 @@ public final class Proof {
   private final List<CutEntry> cut = new ArrayList<>();
   private final ArrayClock.Axes axes = new ArrayClock.Axes();
   private boolean bound;
-  private boolean premature;
+  private @Nullable Timeline atHand;
   private final IdentityHashMap<Intervals, Long> numbers = new IdentityHashMap<>();
 
   /** For each process, its member that ends first. Only holds give it several. */
@@ -163,7 +163,12 @@ public final class Proof {
     while (members.size() <= Cones.KEPT && hasClocksLeft()) {
       addClocks();
     }
-    return premature;
+    return atHand != null;
+  }
+
+  /** If it {@link #isPremature}, that history. */
+  public @Nullable Timeline awaited() {
+    return atHand;
   }
 
   private boolean hasClocksLeft() {
@@ -308,7 +313,7 @@ public final class Proof {
       Answer further = past.contains(timeline, Math.max(seen + 1, timeline.timeAfter(position)));
       if (further != Answer.YES) {
         Timeline awaited = further == Answer.LATE ? past.awaited() : null;
-        premature |= awaited != null && awaited.readProgress().unreadBytes() > 0;
+        atHand = awaited != null && awaited.readProgress().unreadBytes() > 0 ? awaited : atHand;
         boolean inGap = seen > 0 && timeline.breaks().lastMissing(seen) == seen;
         return further == Answer.NO && !inGap ? position : upperBound(member);
       }

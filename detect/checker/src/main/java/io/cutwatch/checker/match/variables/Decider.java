@@ -208,6 +208,8 @@ final class Decider implements Decisions {
           watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
         }
         return;
+      } else {
+        leftToWatch = outset.leavesProofToWatch(proof.awaited());
       }
     }
     long pendingInstance = known;

@@ -37,6 +37,12 @@ public final class Outset {
     return absentees != null && awaited != null && absentees.includes(awaited);
   }
 
+  /** The same for a proof, which each step of the history's return would otherwise try again. */
+  boolean leavesProofToWatch(@Nullable Timeline awaited) {
+    Absentees absentees = watch.shard().absentees();
+    return absentees != null && absentees.haveChanged() && leavesToWatch(awaited);
+  }
+
   /** For each part, a time by which no interval had ended that matches a start since the outset. */
   long[] placesOf(List<TrackedIntervals> parts) {
     long[] places = parts.stream().mapToLong(this::timeOf).toArray();
