@@ -10,7 +10,7 @@ It had trimmed 0.5 MiB of about 250.
 ## Memory
 
 The guess was the 4 KiB that an ended process keeps. A heap dump showed 417 of 530 MB in the ring of slabs. A run's grant was 640 KiB for each process that it had ever had,
-and the ring grows into its grant whenever a search misses it. The grant now follows the most processes that were alive at once. The node then stayed under 1.36 GiB, in runs of up to 180 s.
+and the ring grows into its grant whenever a search misses it. The grant now follows the most processes that were alive at once. The node then took at most 1.38 GiB, in runs of up to 180 s.
 
 That made checking slower as the run aged. A key's last holder had often ended long ago, no landmark has such a process, and the search now went back beyond the ring.
 But whoever heard that process last is alive, and is in a landmark.
@@ -20,6 +20,8 @@ But whoever heard that process last is alive, and is in a landmark.
 | 1,500 MiB of caches | 2.6 |
 | 386 MiB | 5.5 |
 | 386 MiB, asking the landmarks about the last hearer | 2.1 |
+
+Live, at 1.5M messages a second on one node, the median delay had reached 25 s after two minutes. With that question it stayed near 30 ms.
 
 ## Why nothing was trimmed
 
@@ -40,7 +42,7 @@ With trimming at work, the checker paused. The figures are from the same replay,
 | --- | --- | --- |
 | at first | 527 | 8,018 |
 | a witness for strangers halfway back to the cut, which all have heard of, and a cone that tries its witnesses before it scans | 18 | 3,655 |
-| no search from each process that was given up earlier | 20 | 383 |
+| no search from each process that was given up earlier, and the better aim above | 20 | 383 |
 
 ## What is left
 
