@@ -50,14 +50,15 @@ Both runs have the fleet shape and fresh keys, on a shared machine. They have no
 
 | | the fleet: 2,001 processes, 1.5M messages a second | 201 processes, 100 watches, 52,000 a second |
 | --- | --- | --- |
-| load; period; retention | 24 min; 3 min; 1 min | 4.5 h; 30 min; 5 min |
+| load; period; retention | 24 min; 3 min; 1 min | 5 h; 30 min; 5 min |
 | checking, ns a message, from the second period on | 429 to 486 | 1,400 to 1,748 |
 | trimming | 116 to 162 | 135 to 180 |
 | bases written in a period, MiB | 357 to 404 | 93 to 95 |
-| bases kept, MiB | 305 to 516 | 46 to 63 |
+| bases kept, MiB | 305 to 516 | 39 to 63 |
 
-None of these has a trend. The smaller run's heap rose from 334 to 429 MiB, while the benchmark's own set of detections grew by 570,000.
+None of these has a trend. The smaller run's heap rose from 334 to 448 MiB, while the benchmark's own set of detections grew by 650,000.
 The size of the scratch file was read only in the first three periods: 507 MiB in the second and third, and 87 and 88.
+The smaller run's had 118 MiB near its end. Its 800,000 detections, which a checker remembers, would account for that, but this was not checked.
 
 ## What is left
 
