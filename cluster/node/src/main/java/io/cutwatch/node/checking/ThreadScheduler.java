@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
  * no other. All checkers share one pool for their tasks.
  */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
-  private final int cores = Runtime.getRuntime().availableProcessors();
+  /** A step has too few long tasks for more, and code that is still being profiled gets slower. */
+  private static final int MAX_THREADS = 12;
+
+  private final int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
 
   /** It wakes the thread that went idle last, whose caches are warmest. */
-  private final ForkJoinPool pool = new ForkJoinPool(cores);
+  private final ForkJoinPool pool = new ForkJoinPool(threads);
 
   @Override
   public long nanoTime() {
@@ -37,7 +40,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public TaskRunner newRunner(Supplier<Urgency> urgency, StageTimes times) {
-    return new ThreadedRunner(pool, cores, urgency, times);
+    return new ThreadedRunner(pool, threads, urgency, times);
   }
 
   @Override

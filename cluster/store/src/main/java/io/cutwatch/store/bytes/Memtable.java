@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +63,22 @@ public final class Memtable {
     extents[NONE + TO] = -1;
   }
 
-  /** Copies pages in. The coverage hears once of each extent, and not of each piece. */
-  void add(List<Page> pages, @Nullable Coverage coverage) {
+  /**
+   * Copies pages in. The coverage hears once of each extent, and not of each piece.
+   *
+   * @param writing keeps readers out. They get a turn after each page
+   */
+  void add(List<Page> pages, @Nullable Coverage coverage, Lock writing) {
     batch++;
     changed.clear();
     for (Page page : pages) {
-      for (PageCursor piece = new PageCursor(page); piece.next(); ) {
-        add(piece, page.bytes());
+      writing.lock();
+      try {
+        for (PageCursor piece = new PageCursor(page); piece.next(); ) {
+          add(piece, page.bytes());
+        }
+      } finally {
+        writing.unlock();
       }
     }
     if (coverage != null) {

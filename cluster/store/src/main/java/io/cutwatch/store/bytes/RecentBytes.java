@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,10 @@ public final class RecentBytes {
   private final @Nullable Coverage coverage;
   private final Queue<Page> queued = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
+
+  /** Readers take this, and not the monitor, which is held for a whole transposition. */
+  private final ReadWriteLock tables = new ReentrantReadWriteLock(true);
+
   private Memtable active;
   private @Nullable Memtable frozen;
 
@@ -48,16 +54,21 @@ public final class RecentBytes {
       before += page.length();
     }
     if (!pages.isEmpty()) {
-      active.add(pages, coverage);
+      active.add(pages, coverage, tables.writeLock());
       bytes.addAndGet(active.size() - before);
     }
   }
 
   /** Reads from what has been transposed. */
-  public synchronized void read(Read read) {
-    active.read(read);
-    if (frozen != null) {
-      frozen.read(read);
+  public void read(Read read) {
+    tables.readLock().lock();
+    try {
+      active.read(read);
+      if (frozen != null) {
+        frozen.read(read);
+      }
+    } finally {
+      tables.readLock().unlock();
     }
   }
 
@@ -67,9 +78,19 @@ public final class RecentBytes {
       throw new IllegalStateException("the last frozen bytes are still here");
     }
     transpose();
-    frozen = active;
-    active = new Memtable(pool);
-    return frozen;
+    Memtable full = active;
+    replaceTables(new Memtable(pool), full);
+    return full;
+  }
+
+  private void replaceTables(Memtable nextActive, @Nullable Memtable nextFrozen) {
+    tables.writeLock().lock();
+    try {
+      active = nextActive;
+      frozen = nextFrozen;
+    } finally {
+      tables.writeLock().unlock();
+    }
   }
 
   public synchronized @Nullable Memtable frozen() {
@@ -77,10 +98,11 @@ public final class RecentBytes {
   }
 
   public synchronized void dropFrozen() {
-    if (frozen != null) {
-      bytes.addAndGet(-frozen.size());
-      frozen.free();
-      frozen = null;
+    Memtable dropped = frozen;
+    if (dropped != null) {
+      replaceTables(active, null);
+      bytes.addAndGet(-dropped.size());
+      dropped.free();
     }
   }
 

@@ -56,6 +56,19 @@ public final class Partition {
     files = new SegmentFiles(this, disk, limits, directories, setAside);
   }
 
+  /** Does the whole read, and returns true, if that needs only segments, and they are sound. */
+  boolean readIfFiled(Read read) {
+    if (segments.firstMissing(read.history, read.from) < read.to) {
+      return false;
+    }
+    try {
+      segments.read(read);
+    } catch (IOException mayBeInMemory) {
+      return false;
+    }
+    return read.isDone();
+  }
+
   /** Fills in what it has. */
   void read(Read read) throws IOException {
     // Bytes move from memory to the segments, so in this order none is missed.

@@ -114,6 +114,10 @@ public final class RunStorage {
     }
     Mirror reading = mirror;
     Partition partition = partitions.get(Placement.groupOf(read.history));
+    // Bytes in memory are behind locks, which a checker in a backlog would mostly wait for.
+    if (partition != null && partition.readIfFiled(read)) {
+      return;
+    }
     if (reading != null) {
       reading.read(read, false);
     }

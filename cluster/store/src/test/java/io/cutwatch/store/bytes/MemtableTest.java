@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,8 @@ class MemtableTest {
       Coverage coverage = new Coverage();
       List<BitSet> given = Stream.generate(BitSet::new).limit(HISTORIES).toList();
       for (int batch = 0; batch < 8; batch++) {
-        table.add(List.of(anyPage(given, random), anyPage(given, random)), coverage);
+        table.add(
+            List.of(anyPage(given, random), anyPage(given, random)), coverage, new ReentrantLock());
       }
 
       List<BitSet> visited = Stream.generate(BitSet::new).limit(HISTORIES).toList();
@@ -59,7 +61,7 @@ class MemtableTest {
       for (int history = 0; history < 100; history++) {
         page.add(history, 40L * tick, new byte[40], 1 + tick);
       }
-      table.add(List.of(page.build()), null);
+      table.add(List.of(page.build()), null, new ReentrantLock());
     }
 
     assertThat(table.extents()).isLessThan(100 * 20);
