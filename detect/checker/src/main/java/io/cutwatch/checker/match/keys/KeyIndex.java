@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.keys;
 
+import io.cutwatch.checker.causality.Handoffs;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Key;
@@ -48,6 +49,7 @@ public final class KeyIndex {
   private final SharedHolds shared;
   private final Prefetch prefetch;
   private final Prefetch notes;
+private final Handoffs handoffs;
   private final Origin origin;
   private final Outages outages;
   private final ToLongFunction<Timeline> indexedThrough;
@@ -89,6 +91,7 @@ public final class KeyIndex {
     groups = new Groups(shard.scratch(), spaces, watch.limits().setDeadlines());
     prefetch = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
+handoffs = shard.handoffs();
 
     needsShelves = plan.choosesKeys();
     tracks = new Tracks(shard, spaces, groups, this::shelvesLowered);
@@ -151,11 +154,12 @@ public final class KeyIndex {
     for (int i = 0; i < changes.size(); i++) {
       long note = changes.get(i).raises() ? turns.predictNote(prefetch.address(i)) : NULL;
       if (note != NULL) {
-        notes.add(note);
-      }
+        notes.add(note); }
+if (changes.get(i).raises() && prefetch.address(i) != NULL) { turns.predictHandoff(prefetch.address(i), changes.get(i), handoffs); }
     }
     notes.load(1);
     notes.clear();
+handoffs.prefetch();
     shared.prefetch(prefetch);
   }
 

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.keys;
 
+import io.cutwatch.checker.match.changes.Change;
+import io.cutwatch.checker.causality.Handoffs;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.PackedPoint;
@@ -124,7 +126,12 @@ final class Turns {
         : notes + 1 + (PackedPoint.timeline(scratch.peek(group + COUNT_AND_END)) - 1) % PER_CHUNK;
   }
 
-  /** Ends the latest turn, and returns true, if that is this holder's. */
+  /** Announces what {@link #isNext} would ask for this rise. The address may be wrong. */
+void predictHandoff(long group, Change rise, Handoffs handoffs) {
+handoffs.expect(rise.timeline(), rise.time(), PackedPoint.timeline(scratch.peek(group + LATEST)), PackedPoint.time(scratch.peek(group + COUNT_AND_END)));
+}
+
+/** Ends the latest turn, and returns true, if that is this holder's. */
   boolean end(long group, int holder, long time) {
     if (count(group) == 0 || latestHolder(group) != holder) {
       return false;
