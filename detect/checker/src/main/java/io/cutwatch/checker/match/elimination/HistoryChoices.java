@@ -149,7 +149,8 @@ public final class HistoryChoices {
 
   /** Takes note of new processes, at a cost that follows how many they are and not the roster. */
   public boolean isOutdated() {
-    if (flagCount != run.flagNames().all().size() || factsVersion != run.facts().version()) {
+    boolean mayHaveFlag = !flagsUndeclared.isEmpty() && flagCount != run.flagNames().all().size();
+if (mayHaveFlag || factsVersion != run.facts().version()) {
       return true;
     }
     boolean matters = processCount == 0 && !run.opened().isEmpty();
