@@ -2,7 +2,6 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.watch.AtLeast;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.GlobIndex;
@@ -75,9 +74,7 @@ public final class WatchSizes {
   /** In a run of so many processes. */
   public Size of(WatchSpec watch, int processes) {
     List<Term> terms = termsOf(watch);
-    boolean chooses =
-        terms.stream()
-            .anyMatch(t -> t.process() instanceof Variable || t.counts());
+    boolean chooses = terms.stream().anyMatch(t -> t.process() instanceof Variable || t.counts());
     long cursors = chooses ? cursorsOf(watch, processes) / CURSORS_PER_TERM : 0;
     return new Size(ofGlobs(terms), cursors + Math.max(0, terms.size() - FREE_TERMS));
   }

@@ -1,12 +1,12 @@
 package io.cutwatch.checker.causality;
 
-import io.cutwatch.checker.index.RowPrefetch;
 import static io.cutwatch.checker.causality.BidirectionalSearch.GAVE_UP;
 
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Frontier;
 import io.cutwatch.checker.index.Landmarks;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.index.RowPrefetch;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 
@@ -27,7 +27,7 @@ public final class Handoffs {
   private final Landmarks landmarks;
   private final BidirectionalSearch search;
   private final Cones cones;
-private final RowPrefetch prefetch;
+  private final RowPrefetch prefetch;
   private final ClockEntries clockEntries;
 
   /**
@@ -42,7 +42,7 @@ private final RowPrefetch prefetch;
     this.run = run;
     landmarks = run.landmarks();
     cones = new Cones(run, effort);
-prefetch = new RowPrefetch(run);
+    prefetch = new RowPrefetch(run);
   }
 
   /** The cones that are searched when the quick ways fail. A shard's watches share these too. */
@@ -55,13 +55,20 @@ prefetch = new RowPrefetch(run);
   }
 
   /** This will soon be asked of {@link #follows}. Call {@link #prefetch} after a batch of these. */
-public void expect(int from, long time, int target, long least) {
-if (from != target && least < time && target < run.all().size() && !isKnown(from, time, target, least)) {
-prefetch.add(from, time, target, least); } }
+  public void expect(int from, long time, int target, long least) {
+    if (from != target
+        && least < time
+        && target < run.all().size()
+        && !isKnown(from, time, target, least)) {
+      prefetch.add(from, time, target, least);
+    }
+  }
 
-public void prefetch() { prefetch.load(); }
+  public void prefetch() {
+    prefetch.load();
+  }
 
-/** Whether the records read so far put the target's time in the past of the point. */
+  /** Whether the records read so far put the target's time in the past of the point. */
   public boolean follows(Timeline from, long time, Timeline target, long least) {
     return follows(from.number(), time, target.number(), least);
   }

@@ -202,7 +202,10 @@ final class Backlog {
         freeReadAhead(next);
       }
     }
-    swamped = swamped && hasOverThirdsOfRun(1);
+    swamped =
+        swamped
+            && !farBehind.isEmpty()
+            && (unreadBytes() <= run.passBytes() || hasOverThirdsOfRun(1));
     if (!farBehind.isEmpty() || readBytes > run.passBytes()) {
       span = nextSpan(span, readBytes, run.passBytes());
     }

@@ -90,17 +90,19 @@ final class ChunkRing {
   }
 
   /** The same, also for the lines between the first and the last of a long row. */
-long touchWhole(long[] places, int count, int lengthMask) {
-long sum = 0;
-for (int i = 0; i < count; i++) {
-long[] chunk = chunk(places[i]);
-int last = (shape(places[i]) & lengthMask) - 1;
-for (int part = 0; part <= 4; part++) { sum += chunk[start(places[i]) + last * part / 4]; }
-}
-return sum;
-}
+  long touchWhole(long[] places, int count, int lengthMask) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long[] chunk = chunk(places[i]);
+      int last = (shape(places[i]) & lengthMask) - 1;
+      for (int part = 0; part <= 4; part++) {
+        sum += chunk[start(places[i]) + last * part / 4];
+      }
+    }
+    return sum;
+  }
 
-/** Has it keep as much as the next {@link #endPass} allows. */
+  /** Has it keep as much as the next {@link #endPass} allows. */
   void growFully() {
     demand = Long.MAX_VALUE;
   }

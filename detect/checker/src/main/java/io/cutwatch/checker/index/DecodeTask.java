@@ -48,7 +48,7 @@ final class DecodeTask implements Runnable {
   private final RunIndex run;
   private final int number;
   private final HistoryDecoder record = new HistoryDecoder();
-  private final ReadAhead shortRead = new ReadAhead(Backlog.SHORT_READ_BYTES, true);
+  private final ReadAhead shortRead = new ReadAhead(Backlog.SHORT_READ_BYTES);
   private Work work = Work.NONE;
 
   private final SlabWriter writer;
@@ -234,7 +234,7 @@ final class DecodeTask implements Runnable {
     ReadAhead ahead = run.tables().readAheads[timeline.number()];
     if (ahead == null && readAheadBytesMade + work.readAheadBytes() <= work.readAheadRoom()) {
       readAheadBytesMade += work.readAheadBytes();
-      ahead = new ReadAhead(work.readAheadBytes(), false);
+      ahead = new ReadAhead(work.readAheadBytes());
       run.tables().readAheads[timeline.number()] = ahead;
     }
     return ahead == null ? shortRead : ahead;

@@ -57,17 +57,21 @@ final class Directory {
   }
 
   /** The same for what {@link #firstAbove} will read of so many levels. */
-long touchTails(int timeline, int levels) {
-long sum = 0;
-for (int level = 0; level < levels && timeline < counts.length; level++) {
-long[] page = pages[pageIndex(timeline, level)];
-int tail = tail(timeline);
-sum += counts[timeline] + page[tail] + page[tail + offset(NODE_ENTRIES / 2)] + page[tail + NODE_ENTRIES * width - 1];
-}
-return sum;
-}
+  long touchTails(int timeline, int levels) {
+    long sum = 0;
+    for (int level = 0; level < levels && timeline < counts.length; level++) {
+      long[] page = pages[pageIndex(timeline, level)];
+      int tail = tail(timeline);
+      sum +=
+          counts[timeline]
+              + page[tail]
+              + page[tail + offset(NODE_ENTRIES / 2)]
+              + page[tail + NODE_ENTRIES * width - 1];
+    }
+    return sum;
+  }
 
-synchronized long bytes() {
+  synchronized long bytes() {
     return bytes;
   }
 

@@ -46,6 +46,10 @@ final class Intake {
   private final PiecesByTimeline piecesOfPass = new PiecesByTimeline();
   private final Queue<PiecesByTimeline.Page> pages = new ArrayDeque<>();
   private final Backlog backlog;
+
+  /** What has come while it is swamped. It takes no note of these until they leave. */
+  private final Queue<Pieces> setAside = new ArrayDeque<>();
+
   private long queuedBytes;
   private long queuedMemory;
 
@@ -73,14 +77,30 @@ final class Intake {
     }
   }
 
-  /**
-   * If too many pages wait, or it is swamped, only the lengths are kept. The bytes are then read
-   * from the store.
-   */
+  /** If too many pages wait, only the lengths are kept. The bytes are then read from the store. */
   void offer(Pieces pieces) {
-    boolean kept =
-        !backlog.isSwamped()
-            && (pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(pieces)));
+    if (backlog.isSwamped()) {
+      // A backlog that grew with each page would never end: each pass would fetch a few bytes of
+      // every history.
+      setAside.add(pieces);
+      queuedMemory += memoryOf(pieces);
+      if (queuedMemory > maxQueued()) {
+        takeSetAside();
+      }
+    } else {
+      take(pieces, pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(pieces)));
+    }
+  }
+
+  /** Afterwards every timeline knows its confirmed length. */
+  void takeSetAside() {
+    for (Pieces pieces; (pieces = setAside.poll()) != null; ) {
+      queuedMemory -= memoryOf(pieces);
+      take(pieces, !backlog.isSwamped() && !isBurst(pieces));
+    }
+  }
+
+  private void take(Pieces pieces, boolean kept) {
     int[] numbers = run.numbers().ofEach(pieces.histories(), pieces.count());
     run.addNamedTimelines();
     var counts = new ByteCounts(run.tables());
@@ -133,6 +153,9 @@ final class Intake {
     if (hasBacklog()) {
       run.changes().beginStep();
       readPass(tasks, passBytes());
+    }
+    if (!backlog.isSwamped()) {
+      takeSetAside();
     }
   }
 
@@ -214,7 +237,9 @@ final class Intake {
   }
 
   long unreadBytes() {
-    return queuedBytes + backlog.unreadBytes();
+    return queuedBytes
+        + backlog.unreadBytes()
+        + setAside.stream().mapToLong(pieces -> pieces.bytes().length).sum();
   }
 
   /** How many receives and events have been read since this checker was made or restored. */

@@ -6,18 +6,11 @@ import io.cutwatch.checker.HistorySource;
 final class ReadAhead {
   private static final int LINE_BYTES = 64;
 
-  /** Of a growing history, so small a part is left: the store would first have to transpose it. */
-  private static final int NEWEST_PART = 4;
-
   final byte[] bytes;
-  private final boolean shared;
   private long start;
   private int length;
-  private long confirmedAtFetch;
 
-  /** A {@code shared} one serves any history, for one fetch. */
-  ReadAhead(int capacity, boolean shared) {
-    this.shared = shared;
+  ReadAhead(int capacity) {
     bytes = new byte[capacity];
   }
 
@@ -48,16 +41,11 @@ final class ReadAhead {
   void fetch(HistorySource source, Timeline timeline) {
     start = timeline.readProgress().readBytes();
     length = nextLength(timeline);
-    confirmedAtFetch = timeline.readProgress().confirmedBytes();
     source.read(timeline.history(), start, bytes, length);
   }
 
   private int nextLength(Timeline timeline) {
-    ByteCounts counts = timeline.readProgress();
-    long untried = counts.confirmedBytes() - counts.triedBytes();
-    boolean growing = confirmedAtFetch > 0 && confirmedAtFetch < counts.confirmedBytes();
-    long left = growing && !shared ? untried / NEWEST_PART : 0;
-    return (int) Math.min(bytes.length, counts.unreadBytes() - left);
+    return (int) Math.min(bytes.length, timeline.readProgress().unreadBytes());
   }
 
   int length() {

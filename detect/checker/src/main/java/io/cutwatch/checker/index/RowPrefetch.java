@@ -1,7 +1,8 @@
 package io.cutwatch.checker.index;
 
 /**
- * Loads the rows with which some coming searches will begin into the processor's cache. In one search each miss waits for the last, but here those of many overlap.
+ * Loads the rows with which some coming searches will begin into the processor's cache. In one
+ * search each miss waits for the last, but here those of many overlap.
  */
 public final class RowPrefetch {
   private static final int CAPACITY = 128;
@@ -51,7 +52,9 @@ public final class RowPrefetch {
     for (int i = 0; i < count; i++) {
       int timeline = PackedPoint.timeline(points[i]);
       long end = directory.rows(timeline);
-      long row = Math.min(end - 1, directory.firstAbove(timeline, Directory.TIME, PackedPoint.time(points[i])));
+      long row =
+          Math.min(
+              end - 1, directory.firstAbove(timeline, Directory.TIME, PackedPoint.time(points[i])));
       for (int left = 2; left > 0 && row >= 0 && row < end; left--, row += direction) {
         directory.find(timeline, row, entry);
         if (ring.has(entry.place)) {

@@ -368,6 +368,8 @@ public final class RunIndex {
   }
 
   public void setFacts(RunFacts newFacts) {
+    // A loss counts only once all that was confirmed before it has been read.
+    intake.takeSetAside();
     List<String> names = newFacts.roster();
     if (!Objects.equals(names, facts.roster())) {
       roster = names == null ? null : new HashSet<>(names);

@@ -6,7 +6,7 @@ import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.longruns.Relay.Shape;
 import org.junit.jupiter.api.Test;
 
-/** Bounds on the counted work of watches without variables, in a checker that is behind. */
+/** Bounds on the counted work of a checker that is behind. */
 class BacklogEffortTest {
   private static Checking behind(Relay relay, long memoryBytes, String condition) {
     var shipping = new Shipping(relay.actors, 0, Shipping.Mode.LENGTHS, 1, 0);
@@ -41,6 +41,31 @@ class BacklogEffortTest {
     checking.catchUp();
     assertThat(checking.detections).hasSize(1);
     return checking;
+  }
+
+  @Test
+  void aCheckerThatStoodStillInALiveRunCatchesUpCheaplyAndReturnsToPages() {
+    assertThat(effortWithPause(true)).isLessThan(effortWithPause(false) * 5 / 4);
+  }
+
+  private static long effortWithPause(boolean pauses) {
+    var relay = new Relay(new Shape(1_000, 100, 4, 8, 5));
+    var shipping = new Shipping(relay.actors, 0, Shipping.Mode.PAGES, 3, 0);
+    var checking = new Checking(shipping, 64 << 20, TaskRunner.inOrder(4));
+    checking.watch(Relay.TWO_HOLDERS);
+    for (int tick = 0; tick < 150; tick++) {
+      relay.play(32);
+      checking.shipAll();
+      if (!pauses) {
+        checking.catchUp();
+      } else if (tick < 10 || tick >= 34) {
+        checking.step();
+      }
+    }
+    assertThat(checking.checker.lagBytes()).isZero();
+    assertThat(shipping.reads.sum()).isLessThan(25L * relay.actors.size());
+    assertThat(checking.detections).isEmpty();
+    return checking.checker.effort();
   }
 
   @Test

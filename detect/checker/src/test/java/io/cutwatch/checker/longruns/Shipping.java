@@ -8,6 +8,7 @@ import io.cutwatch.model.RunFacts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -29,6 +30,7 @@ final class Shipping implements HistorySource {
   private final int[] silentTicks;
   private final int mostTicksLate;
   private int[] confirmed = {};
+  final LongAdder reads = new LongAdder();
 
   /** With {@code mostTicksLate} above 0, hosts fall silent, and pieces may end within a record. */
   Shipping(List<Actor> actors, long seed, Mode mode, int hosts, int mostTicksLate) {
@@ -112,6 +114,7 @@ final class Shipping implements HistorySource {
 
   @Override
   public void read(long history, long offset, byte[] into, int length) {
+    reads.increment();
     int actor = (int) history - 1;
     assertThat(offset + length).as("the end of a read").isLessThanOrEqualTo(confirmed[actor]);
     actors.get(actor).read(offset, into, 0, length);

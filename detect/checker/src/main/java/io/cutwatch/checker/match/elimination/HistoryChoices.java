@@ -150,7 +150,7 @@ public final class HistoryChoices {
   /** Takes note of new processes, at a cost that follows how many they are and not the roster. */
   public boolean isOutdated() {
     boolean mayHaveFlag = !flagsUndeclared.isEmpty() && flagCount != run.flagNames().all().size();
-if (mayHaveFlag || factsVersion != run.facts().version()) {
+    if (mayHaveFlag || factsVersion != run.facts().version()) {
       return true;
     }
     boolean matters = processCount == 0 && !run.opened().isEmpty();

@@ -1,8 +1,8 @@
 package io.cutwatch.checker.match.keys;
 
-import io.cutwatch.checker.causality.Handoffs;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.Timeline;
@@ -49,7 +49,7 @@ public final class KeyIndex {
   private final SharedHolds shared;
   private final Prefetch prefetch;
   private final Prefetch notes;
-private final Handoffs handoffs;
+  private final Handoffs handoffs;
   private final Origin origin;
   private final Outages outages;
   private final ToLongFunction<Timeline> indexedThrough;
@@ -91,7 +91,7 @@ private final Handoffs handoffs;
     groups = new Groups(shard.scratch(), spaces, watch.limits().setDeadlines());
     prefetch = new Prefetch(shard.scratch());
     notes = new Prefetch(shard.scratch());
-handoffs = shard.handoffs();
+    handoffs = shard.handoffs();
 
     needsShelves = plan.choosesKeys();
     tracks = new Tracks(shard, spaces, groups, this::shelvesLowered);
@@ -154,12 +154,15 @@ handoffs = shard.handoffs();
     for (int i = 0; i < changes.size(); i++) {
       long note = changes.get(i).raises() ? turns.predictNote(prefetch.address(i)) : NULL;
       if (note != NULL) {
-        notes.add(note); }
-if (changes.get(i).raises() && prefetch.address(i) != NULL) { turns.predictHandoff(prefetch.address(i), changes.get(i), handoffs); }
+        notes.add(note);
+      }
+      if (changes.get(i).raises() && prefetch.address(i) != NULL) {
+        turns.predictHandoff(prefetch.address(i), changes.get(i), handoffs);
+      }
     }
     notes.load(1);
     notes.clear();
-handoffs.prefetch();
+    handoffs.prefetch();
     shared.prefetch(prefetch);
   }
 

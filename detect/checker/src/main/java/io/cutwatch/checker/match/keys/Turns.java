@@ -1,12 +1,12 @@
 package io.cutwatch.checker.match.keys;
 
-import io.cutwatch.checker.match.changes.Change;
-import io.cutwatch.checker.causality.Handoffs;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.scratch.Allocator;
 import io.cutwatch.checker.scratch.Scratch;
@@ -127,11 +127,15 @@ final class Turns {
   }
 
   /** Announces what {@link #isNext} would ask for this rise. The address may be wrong. */
-void predictHandoff(long group, Change rise, Handoffs handoffs) {
-handoffs.expect(rise.timeline(), rise.time(), PackedPoint.timeline(scratch.peek(group + LATEST)), PackedPoint.time(scratch.peek(group + COUNT_AND_END)));
-}
+  void predictHandoff(long group, Change rise, Handoffs handoffs) {
+    handoffs.expect(
+        rise.timeline(),
+        rise.time(),
+        PackedPoint.timeline(scratch.peek(group + LATEST)),
+        PackedPoint.time(scratch.peek(group + COUNT_AND_END)));
+  }
 
-/** Ends the latest turn, and returns true, if that is this holder's. */
+  /** Ends the latest turn, and returns true, if that is this holder's. */
   boolean end(long group, int holder, long time) {
     if (count(group) == 0 || latestHolder(group) != holder) {
       return false;
