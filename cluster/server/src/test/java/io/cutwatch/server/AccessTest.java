@@ -197,6 +197,25 @@ class AccessTest {
   }
 
   @Test
+  void aLinkThatBroughtPagesBeforeTheirRunIsClosedOnceItStartsSoThatTheyComeAgain()
+      throws InterruptedException {
+    BlockingQueue<String> said = new LinkedBlockingQueue<>();
+    try (Transport unused =
+            send(
+                BEARERS.get("ship"),
+                said,
+                new Message.Ship("pay/h", "pay", List.of(1L)),
+                pagesOf("early"));
+        var client = new ClusterClient(cluster.addresses, BEARERS.get("run"), PATIENCE)) {
+      assertThat(said.take()).isEqualTo("taken");
+
+      client.startRun("early", RunStart.watching(List.of()));
+
+      assertThat(said.take()).isEqualTo("closed");
+    }
+  }
+
+  @Test
   void theLedgersPortIsOnlyForNodesAndTheHealthPortTellsNobodyAnything() throws IOException {
     var call = new Frame(Frame.Kind.ANSWER, new byte[0]);
     for (Credential each : Stream.concat(Stream.of(OWN), BEARERS.values().stream()).toList()) {
@@ -328,6 +347,13 @@ class AccessTest {
   private static String storeSays(Credential credential, Message... messages)
       throws InterruptedException {
     BlockingQueue<String> said = new LinkedBlockingQueue<>();
+    try (Transport unused = send(credential, said, messages)) {
+      return said.take();
+    }
+  }
+
+  private static Transport send(
+      Credential credential, BlockingQueue<String> said, Message... messages) {
     var handler =
         new Link.Handler() {
           @Override
@@ -344,14 +370,13 @@ class AccessTest {
             said.add("closed");
           }
         };
-    try (var transport = new Transport("test", credential)) {
-      transport.execute(
-          () -> {
-            Link link = transport.dial(node.store(), handler);
-            Stream.of(messages).forEach(link::send);
-            link.send(new Message.Request(2, new HostRequest.ConfirmView()));
-          });
-      return said.take();
-    }
+    var transport = new Transport("test", credential);
+    transport.execute(
+        () -> {
+          Link link = transport.dial(node.store(), handler);
+          Stream.of(messages).forEach(link::send);
+          link.send(new Message.Request(2, new HostRequest.ConfirmView()));
+        });
+    return transport;
   }
 }

@@ -34,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -92,18 +93,7 @@ final class ReportWriter {
       if (!errors.isEmpty()) {
         fields.put("errors", errors);
       }
-      var incidents =
-          new IncidentIndex(
-              report.watches().stream()
-                  .flatMap(watch -> requireNonNull(watch.incidents()).stream())
-                  .toList());
-      FullReport.write(
-          debugger,
-          report,
-          (watch, page) ->
-              amend(watch, page).stream().map(found -> found.in(incidents.find(found))).toList(),
-          fields,
-          System.out);
+      FullReport.write(debugger, report, this::amenderOfAll, fields, System.out);
     } else {
       if (options.explain) {
         printExplained(debugger, page(report, 1));
@@ -212,6 +202,16 @@ final class ReportWriter {
     return options.baseline == null && watch.knownCount() == 0 && onlyIncident == null
         ? debugger.detections(run, watch.name(), options.after, count)
         : findings(watch).mostPressing().stream().limit(count).toList();
+  }
+
+  /** It must be given each of the watch's detections, in order. */
+  private UnaryOperator<Reported> amenderOfAll(WatchReport watch) {
+    var ahead =
+        new OverlapsAhead(
+            new DetectionPages(debugger, run, watch)::next, some -> overlaps.settle(watch, some));
+    var review = new WatchReview(watch, options.baseline);
+    var incidents = new IncidentIndex(requireNonNull(watch.incidents()));
+    return found -> review.mark(ahead.settle(found)).in(incidents.find(found));
   }
 
   private List<Reported> amend(WatchReport watch, List<Reported> page) {

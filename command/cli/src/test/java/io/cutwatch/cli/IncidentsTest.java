@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.api.Incident;
 import io.cutwatch.api.Incidents;
 import io.cutwatch.api.Json;
 import io.cutwatch.api.RunFinish;
@@ -17,6 +18,7 @@ import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.Probe;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +97,23 @@ class IncidentsTest {
         .containsExactly("1", "4", "7");
     assertThatThrownBy(() -> Incidents.having(node, "r", 10))
         .hasMessageEndingWith("has no incident 10");
+  }
+
+  @Test
+  void aRearmedWatchKeepsWhatIsKnownAndItsIncidents() {
+    node.addWatches("r", List.of(CLASH.named("filed").expecting(null, List.of(Map.of("x", "b")))));
+    node.rearmWatch("r", "filed", null);
+    probes.forEach(Probe::close);
+    node.finishRun("r", RunFinish.of(List.of("a", "b", "c")));
+    assertThat(node.awaitVerdicts("r", Duration.ofMinutes(1))).isTrue();
+
+    assertThat(node.report("r", 0).watches().get(1).knownCount()).isEqualTo(6);
+    assertThat(node.incidents("r", 0, 9).incidents())
+        .last()
+        .extracting(Incident::summary)
+        .asString()
+        .startsWith("6 detections on 3 keys")
+        .endsWith("all known");
   }
 
   @Test

@@ -1,37 +1,33 @@
 package io.cutwatch.api;
 
-import io.cutwatch.model.CutEntry;
 import io.cutwatch.os.Daemons;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all the detections that a report counts for a watch, in flat memory. */
 public final class DetectionPages {
   private static final int PAGE = 2_000;
-  private static final long INTERVAL_BYTES = 600;
-  private static final long CLOCK_ENTRY_BYTES = 12;
 
   private final Debugger debugger;
   private final String run;
   private final String watch;
   private long left;
-  private CompletableFuture<List<Reported>> coming;
+  private @Nullable CompletableFuture<List<Reported>> coming;
 
   public DetectionPages(Debugger debugger, String run, WatchReport watch) {
     this.debugger = debugger;
     this.run = run;
     this.watch = watch.name();
     left = watch.detectionCount();
-    coming = CompletableFuture.completedFuture(page(0, left));
   }
 
   /** An empty page is the last. The next is fetched while the caller uses this one. */
   public List<Reported> next() {
     List<Reported> page;
     try {
-      page = coming.join();
+      page = coming == null ? page(0, left) : coming.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
@@ -45,24 +41,6 @@ public final class DetectionPages {
               wanted == 0 ? Runnable::run : task -> Daemons.start("report", task));
     }
     return page;
-  }
-
-  /** As many pages as take about a sixteenth of the heap, or 64 MiB if that is less. */
-  List<Reported> nextBatch() {
-    long room = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
-    List<Reported> batch = new ArrayList<>();
-    while (room > 0 && left > 0) {
-      for (Reported found : next()) {
-        batch.add(found);
-        for (CutEntry entry : found.detection().cut()) {
-          room -=
-              INTERVAL_BYTES
-                  + CLOCK_ENTRY_BYTES * entry.clock().size()
-                  + (entry.note() == null ? 0 : entry.note().length());
-        }
-      }
-    }
-    return batch;
   }
 
   private List<Reported> page(long after, long wanted) {

@@ -8,7 +8,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Writes a report as JSON with every detection in it, in flat memory, however many there are. */
 public final class FullReport {
@@ -21,18 +22,18 @@ public final class FullReport {
   /** Returns the report that was written, without its detections. */
   public static Report write(Debugger debugger, String run, OutputStream out) throws IOException {
     Report report = debugger.report(run, 0);
-    write(debugger, report, (watch, page) -> page, Map.of(), out);
+    write(debugger, report, watch -> found -> found, Map.of(), out);
     return report;
   }
 
   /**
-   * Writes this report, with each batch of a watch's detections as {@code amend} returns it, and
-   * with further fields after the watches.
+   * Writes this report, with each detection as its watch's amender returns it, and with further
+   * fields after the watches.
    */
   public static void write(
       Debugger debugger,
       Report report,
-      BiFunction<WatchReport, List<Reported>, List<Reported>> amend,
+      Function<WatchReport, UnaryOperator<Reported>> amenders,
       Map<String, ?> fields,
       OutputStream out)
       throws IOException {
@@ -42,10 +43,11 @@ public final class FullReport {
       openWithFieldsExcept("watches", report.withGapsUpTo(0), json);
       for (WatchReport watch : report.watches()) {
         openWithFieldsExcept("detections", watch, json);
-        // In batches, since to amend may take a pass over the histories.
+
+        UnaryOperator<Reported> amend = amenders.apply(watch);
         var pages = new DetectionPages(debugger, report.run(), watch);
-        for (List<Reported> page = pages.nextBatch(); !page.isEmpty(); page = pages.nextBatch()) {
-          for (Reported detection : watch.besideBreaches(amend.apply(watch, page))) {
+        for (List<Reported> page = pages.next(); !page.isEmpty(); page = pages.next()) {
+          for (Reported detection : watch.besideBreaches(page.stream().map(amend).toList())) {
             WRITER.writeValue(json, detection);
           }
         }
