@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where one watch stands.
  *
- * @param expect and {@code known} are as in {@link WatchSpec}
+ * @param expect and {@code known} are as in {@link io.cutwatch.model.WatchSpec}
  * @param gaps what is missing, whatever the verdict
  * @param terms how often each term has held so far
  * @param takeovers after at least so many deaths, a match was ruled out by taking a start that came
