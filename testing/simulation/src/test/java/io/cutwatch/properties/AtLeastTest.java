@@ -1,5 +1,6 @@
 package io.cutwatch.properties;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Conclusion;
@@ -59,6 +60,12 @@ class AtLeastTest {
     assertThat(detections.sum()).isGreaterThan(300);
     assertThat(neverHeld.sum()).isGreaterThan(100);
   }
+
+@Test
+void soTheyDoUnderAtMostWhileReplicasMove() {
+Seeds.check(150, MovingReplicas::generate, (scenario, seed) -> requireFirstEachTime(scenario, StampKind.DIRECT, seed));
+assertThat(detections.sum()).isGreaterThan(50);
+assertThat(neverHeld.sum()).isGreaterThan(50); }
 
   void requireFirstEachTime(Scenario scenario, StampKind kind, long seed) {
     var trial = new Trial(scenario, Recording.of(scenario, kind), Oracle::answers);

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.holds;
 
+import java.util.stream.IntStream;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Key;
@@ -29,6 +30,10 @@ import java.util.Objects;
  * at every process of the glob.
  */
 public final class Quorums {
+// Words of a tail: the rise of the holder that it relieved, and of the one that that relieved; or 0.
+private static final int RELIEVED = KeyRows.LATEST;
+private static final int RELIEVED_BEFORE = KeyRows.KEY;
+
   private final WatchContext watch;
   private final RunIndex run;
   private final Interest counted;
@@ -88,22 +93,24 @@ public final class Quorums {
     if (!row.select(change.key())) {
       row.create(change.key());
     }
-    for (int holder = row.tails() - 1; holder >= 0; holder--) {
-      if (row.timeline(holder) == change.timeline()) {
-        row.removeTail(holder);
-      }
-    }
-    if (change.raises()) {
-      row.set(row.addTail(), KeyRows.START, PackedPoint.of(change.timeline(), change.time()));
-      return false;
-    }
-    if (row.tails() == 0) {
-      row.free();
-      return false;
-    }
-    newcomer.arrive(change);
-    return followsEnough();
-  }
+long rise = 0; long inherited = 0;
+for (int holder = row.tails() - 1; holder >= 0; holder--) {
+ if (row.timeline(holder) == change.timeline()) { rise = row.get(holder, KeyRows.START); inherited = row.get(holder, RELIEVED); row.removeTail(holder); } }
+if (change.raises()) {
+ int holder = row.addTail();
+ row.set(holder, KeyRows.START, PackedPoint.of(change.timeline(), change.time()));
+ row.set(holder, RELIEVED, 0);
+ return false; }
+if (row.tails() == 0) { row.free(); return false; }
+newcomer.arrive(change);
+handOver(change, rise, inherited);
+return followsEnough(); }
+
+/** The latest holder has relieved one that fell after its rise. */
+private void handOver(Change fall, long rise, long inherited) {
+int latest = 0;
+for (int holder = 1; holder < row.tails(); holder++) { latest = row.startTime(holder) > row.startTime(latest) ? holder : latest; }
+if (watch.handoffs().follows(fall.timeline(), fall.time(), row.timeline(latest), row.startTime(latest))) { row.set(latest, RELIEVED, rise); row.set(latest, RELIEVED_BEFORE, inherited); } }
 
   /** Whether the index's newcomer completes no match under this binding. */
   public boolean stands(Binding binding) {
@@ -115,13 +122,25 @@ public final class Quorums {
     for (int holder = 0; lacking > 0 && holder + lacking <= row.tails(); holder++) {
       Timeline process = run.numbered(row.timeline(holder));
       long rise = row.startTime(holder);
-      lacking -= isStillUp(process, rise) && newcomer.excludes(process, rise) ? 1 : 0;
+      lacking -= lastsUntilItsFall(process, rise) && (newcomer.excludes(process, rise) || followsOneRelievedBy(holder)) ? 1 : 0;
     }
     return lacking == 0;
   }
 
-  /** The flag is also down on a namesake, after a restart, and in an outage. */
-  private boolean isStillUp(Timeline process, long rise) {
+/** A cut that has such a rise has that holder up, or else its fall and so the next one's rise. */
+private boolean followsOneRelievedBy(int holder) {
+long relieved = row.get(holder, RELIEVED);
+long before = row.get(holder, RELIEVED_BEFORE);
+return countsByItself(relieved) && (isBehindNewcomer(relieved) || (countsByItself(before) && isBehindNewcomer(before))); }
+
+private boolean isBehindNewcomer(long rise) { return watch.handoffs().follows(newcomer.process().number(), newcomer.start(), PackedPoint.timeline(rise), PackedPoint.time(rise)); }
+
+private boolean countsByItself(long rise) {
+int timeline = PackedPoint.timeline(rise);
+return rise != 0 && lastsUntilItsFall(run.numbered(timeline), PackedPoint.time(rise)) && IntStream.range(0, row.tails()).noneMatch(holder -> row.timeline(holder) == timeline); }
+
+/** The flag is also down on a namesake, after a restart, and in an outage. */
+  private boolean lastsUntilItsFall(Timeline process, long rise) {
     return process.breaks().nextSplit(rise) == Breaks.NEVER
         && !(watch.limits().findsOutages() && process.hasEnded())
         && run.named(process.process()).size() == 1;
