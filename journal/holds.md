@@ -38,7 +38,11 @@ The figures are counted effort for each message, with 600 processes, 100,000 cha
 `AT LEAST 11` without `HOLDS` did not get through four seconds of that last load in thirty.
 
 `AT MOST n` is `AT LEAST m-n NOT`, under which every fall looks at all `m` processes. Its dual is cheap: a start that follows `n + 1` standing rises completes no match.
+Where replicas move, a start has often heard only of a holder that has since been relieved. Those few went to the sweep, and the effort was 16.7. Once each holder inherited the rises of the last two that it relieved, it was 7.8.
 Read literally, a replica that moved to another host would be two processes without the flag, and raise a false alarm. So a name counts once.
+
+Samples of one checker's own threads over 12 s, on a shared and overloaded machine, were 1,673 for the plain lock, 1,747 for holds, 1,424 for `TWICE` and 2,627 for the replicas.
+The process's CPU time, with the compiler's, ranged from 1.1 to 1.8 times the lock's for holds, 0.9 to 1.6 for `TWICE` and 1.4 to 2.0 for the permits, and was 1.6 for the replicas.
 
 ## What `TWICE` keeps
 

@@ -1,6 +1,5 @@
 package io.cutwatch.properties;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Conclusion;
@@ -31,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -61,11 +61,15 @@ class AtLeastTest {
     assertThat(neverHeld.sum()).isGreaterThan(100);
   }
 
-@Test
-void soTheyDoUnderAtMostWhileReplicasMove() {
-Seeds.check(150, MovingReplicas::generate, (scenario, seed) -> requireFirstEachTime(scenario, StampKind.DIRECT, seed));
-assertThat(detections.sum()).isGreaterThan(50);
-assertThat(neverHeld.sum()).isGreaterThan(50); }
+  @Test
+  void soTheyDoUnderAtMostWhileReplicasMove() {
+    Seeds.check(
+        150,
+        MovingReplicas::generate,
+        (scenario, seed) -> requireFirstEachTime(scenario, StampKind.DIRECT, seed));
+    assertThat(detections.sum()).isGreaterThan(50);
+    assertThat(neverHeld.sum()).isGreaterThan(50);
+  }
 
   void requireFirstEachTime(Scenario scenario, StampKind kind, long seed) {
     var trial = new Trial(scenario, Recording.of(scenario, kind), Oracle::answers);

@@ -1,15 +1,18 @@
 package io.cutwatch.properties;
 
-import io.cutwatch.oracle.Step;
-import io.cutwatch.oracle.Watch;
-import java.util.Random;
-import java.util.List;
 import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
-import java.util.ArrayList;
+import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
 import io.cutwatch.oracle.Watch.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 
-/** The copies of a shard move between processes. The old one mostly goes only once it has heard of the new one. */
+/**
+ * The copies of a shard move between processes. The old one mostly goes only once it has heard of
+ * the new one.
+ */
 final class MovingReplicas {
   private static final List<String> ROSTER = List.of("w-0", "w-1", "w-2", "w-3", "w-4");
   private static final FlagId COPY = new FlagId("copy", "7");
@@ -23,8 +26,13 @@ final class MovingReplicas {
     int copies = random.nextInt(1, 4);
     var run = new MovingReplicas();
     run.play(random, new ArrayList<>(ROSTER.subList(0, copies)));
-    List<Term> terms = List.of(new Term(false, copies, false, "copy", "$k", "w-*", Term.Count.FEWER), new Term(false, false, "checking", "$k", "$a"));
-    return new Scenario(run.steps, List.of(new Watch("few", terms, null, null), new Watch("lately", terms, 20L, null)));
+    List<Term> terms =
+        List.of(
+            new Term(false, copies, false, "copy", "$k", "w-*", Term.Count.FEWER),
+            new Term(false, false, "checking", "$k", "$a"));
+    return new Scenario(
+        run.steps,
+        List.of(new Watch("few", terms, null, null), new Watch("lately", terms, 20L, null)));
   }
 
   private void play(Random random, List<String> holders) {
@@ -50,5 +58,7 @@ final class MovingReplicas {
     add(to, new Step.Receive(message));
   }
 
-  private void add(String process, Step.Op op) { steps.add(new Step(process, op, 1_000_000 + 10L * steps.size())); }
+  private void add(String process, Step.Op op) {
+    steps.add(new Step(process, op, 1_000_000 + 10L * steps.size()));
+  }
 }

@@ -60,6 +60,7 @@ final class Timed {
     }
     return (interval.startMicros() == null || interval.startMicros() <= micros)
         && (interval.isOpen()
+            || micros.equals(interval.startMicros())
             || micros < interval.endMicros() + (interval.endedByItself() ? 0 : 1));
   }
 }

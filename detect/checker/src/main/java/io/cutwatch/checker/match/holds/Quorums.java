@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.holds;
 
-import java.util.stream.IntStream;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.Key;
@@ -23,6 +22,7 @@ import io.cutwatch.watch.AllBut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * Who has each key raised, for a term {@code AT MOST n flag@glob}. A start that follows the rises
@@ -30,9 +30,10 @@ import java.util.Objects;
  * at every process of the glob.
  */
 public final class Quorums {
-// Words of a tail: the rise of the holder that it relieved, and of the one that that relieved; or 0.
-private static final int RELIEVED = KeyRows.LATEST;
-private static final int RELIEVED_BEFORE = KeyRows.KEY;
+  // Words of a tail: the rise of the holder that it relieved, and of the one that that relieved; or
+  // 0.
+  private static final int RELIEVED = KeyRows.LATEST;
+  private static final int RELIEVED_BEFORE = KeyRows.KEY;
 
   private final WatchContext watch;
   private final RunIndex run;
@@ -93,24 +94,43 @@ private static final int RELIEVED_BEFORE = KeyRows.KEY;
     if (!row.select(change.key())) {
       row.create(change.key());
     }
-long rise = 0; long inherited = 0;
-for (int holder = row.tails() - 1; holder >= 0; holder--) {
- if (row.timeline(holder) == change.timeline()) { rise = row.get(holder, KeyRows.START); inherited = row.get(holder, RELIEVED); row.removeTail(holder); } }
-if (change.raises()) {
- int holder = row.addTail();
- row.set(holder, KeyRows.START, PackedPoint.of(change.timeline(), change.time()));
- row.set(holder, RELIEVED, 0);
- return false; }
-if (row.tails() == 0) { row.free(); return false; }
-newcomer.arrive(change);
-handOver(change, rise, inherited);
-return followsEnough(); }
+    long rise = 0;
+    long inherited = 0;
+    for (int holder = row.tails() - 1; holder >= 0; holder--) {
+      if (row.timeline(holder) == change.timeline()) {
+        rise = row.get(holder, KeyRows.START);
+        inherited = row.get(holder, RELIEVED);
+        row.removeTail(holder);
+      }
+    }
+    if (change.raises()) {
+      int holder = row.addTail();
+      row.set(holder, KeyRows.START, PackedPoint.of(change.timeline(), change.time()));
+      row.set(holder, RELIEVED, 0);
+      return false;
+    }
+    if (row.tails() == 0) {
+      row.free();
+      return false;
+    }
+    newcomer.arrive(change);
+    handOver(change, rise, inherited);
+    return followsEnough();
+  }
 
-/** The latest holder has relieved one that fell after its rise. */
-private void handOver(Change fall, long rise, long inherited) {
-int latest = 0;
-for (int holder = 1; holder < row.tails(); holder++) { latest = row.startTime(holder) > row.startTime(latest) ? holder : latest; }
-if (watch.handoffs().follows(fall.timeline(), fall.time(), row.timeline(latest), row.startTime(latest))) { row.set(latest, RELIEVED, rise); row.set(latest, RELIEVED_BEFORE, inherited); } }
+  /** The latest holder has relieved one that fell after its rise. */
+  private void handOver(Change fall, long rise, long inherited) {
+    int latest = 0;
+    for (int holder = 1; holder < row.tails(); holder++) {
+      latest = row.startTime(holder) > row.startTime(latest) ? holder : latest;
+    }
+    if (watch
+        .handoffs()
+        .follows(fall.timeline(), fall.time(), row.timeline(latest), row.startTime(latest))) {
+      row.set(latest, RELIEVED, rise);
+      row.set(latest, RELIEVED_BEFORE, inherited);
+    }
+  }
 
   /** Whether the index's newcomer completes no match under this binding. */
   public boolean stands(Binding binding) {
@@ -122,24 +142,41 @@ if (watch.handoffs().follows(fall.timeline(), fall.time(), row.timeline(latest),
     for (int holder = 0; lacking > 0 && holder + lacking <= row.tails(); holder++) {
       Timeline process = run.numbered(row.timeline(holder));
       long rise = row.startTime(holder);
-      lacking -= lastsUntilItsFall(process, rise) && (newcomer.excludes(process, rise) || followsOneRelievedBy(holder)) ? 1 : 0;
+      lacking -=
+          lastsUntilItsFall(process, rise)
+                  && (newcomer.excludes(process, rise) || followsOneRelievedBy(holder))
+              ? 1
+              : 0;
     }
     return lacking == 0;
   }
 
-/** A cut that has such a rise has that holder up, or else its fall and so the next one's rise. */
-private boolean followsOneRelievedBy(int holder) {
-long relieved = row.get(holder, RELIEVED);
-long before = row.get(holder, RELIEVED_BEFORE);
-return countsByItself(relieved) && (isBehindNewcomer(relieved) || (countsByItself(before) && isBehindNewcomer(before))); }
+  /** A cut that has such a rise has that holder up, or else its fall and so the next one's rise. */
+  private boolean followsOneRelievedBy(int holder) {
+    long relieved = row.get(holder, RELIEVED);
+    long before = row.get(holder, RELIEVED_BEFORE);
+    return countsByItself(relieved)
+        && (isBehindNewcomer(relieved) || (countsByItself(before) && isBehindNewcomer(before)));
+  }
 
-private boolean isBehindNewcomer(long rise) { return watch.handoffs().follows(newcomer.process().number(), newcomer.start(), PackedPoint.timeline(rise), PackedPoint.time(rise)); }
+  private boolean isBehindNewcomer(long rise) {
+    return watch
+        .handoffs()
+        .follows(
+            newcomer.process().number(),
+            newcomer.start(),
+            PackedPoint.timeline(rise),
+            PackedPoint.time(rise));
+  }
 
-private boolean countsByItself(long rise) {
-int timeline = PackedPoint.timeline(rise);
-return rise != 0 && lastsUntilItsFall(run.numbered(timeline), PackedPoint.time(rise)) && IntStream.range(0, row.tails()).noneMatch(holder -> row.timeline(holder) == timeline); }
+  private boolean countsByItself(long rise) {
+    int timeline = PackedPoint.timeline(rise);
+    return rise != 0
+        && lastsUntilItsFall(run.numbered(timeline), PackedPoint.time(rise))
+        && IntStream.range(0, row.tails()).noneMatch(holder -> row.timeline(holder) == timeline);
+  }
 
-/** The flag is also down on a namesake, after a restart, and in an outage. */
+  /** The flag is also down on a namesake, after a restart, and in an outage. */
   private boolean lastsUntilItsFall(Timeline process, long rise) {
     return process.breaks().nextSplit(rise) == Breaks.NEVER
         && !(watch.limits().findsOutages() && process.hasEnded())
