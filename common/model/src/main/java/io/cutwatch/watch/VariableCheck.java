@@ -3,6 +3,7 @@ package io.cutwatch.watch;
 import io.cutwatch.model.BadInputException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Refuses a condition whose variables could not be bound. */
@@ -14,10 +15,11 @@ final class VariableCheck {
     Set<Variable> keys = new HashSet<>();
     Set<Variable> used = new LinkedHashSet<>();
     for (Term term : condition.terms()) {
-      Set<Variable> seen = term.negated() || term.process() instanceof AllBut ? used : bound;
+      boolean binds = !term.negated() && !(term.process() instanceof AllBut);
+      Set<Variable> seen = binds ? bound : used;
       for (Term side : term.sides()) {
         seen.addAll(side.keyVariables());
-        keys.addAll(side.keyVariables());
+        keys.addAll(binds ? side.keyVariables() : List.of());
         if (side.process() instanceof Variable process) {
           seen.add(process);
         }
@@ -51,7 +53,7 @@ final class VariableCheck {
     for (Variable variable : order.variables()) {
       if (!keys.contains(variable)) {
         throw new BadInputException(
-            order + " compares keys, but " + variable + " stands only for a process");
+            order + " compares keys, but " + variable + " is bound only as a process");
       }
     }
   }

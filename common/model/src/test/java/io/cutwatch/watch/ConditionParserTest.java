@@ -198,7 +198,8 @@ class ConditionParserTest {
           a[$x,$y]@p AND $x < $y-1 => put a space before the -
           a[$x,$y]@p AND $x < $y + $x => only a whole number can be added
           a[$x,$y]@p AND $x != $y + 1 => as text
-          a[$x]@$p AND $x < $p => $p stands only for a process
+          a[$x]@$p AND $x < $p => $p is bound only as a process
+          a@$p AND NOT b[$p]@q AND $p < 1 => $p is bound only as a process
           a[$x,]@p => expected a key
           a[$x,"1,2"]@p => a part cannot have one
           a[$x]@p AND NOT a[$x,$y]@p => $y must occur
