@@ -41,8 +41,19 @@ class KeyPartsTest {
     assertThat(conclude(FENCE + " AND " + conjunct).gaps()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "limit@b"})
+  void aGaugesKeyIsAGapToo(String other) {
+    a.probe().keyedGauge("depth").set("k,none", 5);
+    b.probe().gauge("limit").set(1);
+
+    assertThat(conclude("depth[$k,$x]@a > " + other + " AND $x > 0").gaps())
+        .singleElement()
+        .matches(gap -> gap.reason().endsWith("depth[k,none]"));
+  }
+
   @Test
-  void norIfItEndedBeforeTheArming() {
+  void itIsNoneIfItEndedBeforeTheArming() {
     set(a, "writing", "k,early", true);
     set(a, "writing", "k,across", true);
     set(a, "writing", "k,early", false);

@@ -27,10 +27,15 @@ class TokensEffortTest {
     /** One token at the start is greater than all that follow. */
     OUTLIER,
     /** Tokens are drawn from a few, in no order. */
-    SHUFFLED
+    SHUFFLED,
+    /** Each write also sets two gauges. */
+    GAUGES
   }
 
-  /** The last column says how many changes of each write the watch reads. */
+  /**
+   * The last column says how many changes of each write the watch reads. A gauge that gets or loses
+   * its value is a change of a derived flag too.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -47,6 +52,7 @@ class TokensEffortTest {
         "writing[$k,$x]@$a AND writing[$k,$y]@$b AND $x != $y; SHUFFLED; 2",
         "wrote[$k,$x]@$a AND wrote[$j,$x]@$b AND $k != $j; STAMPED; 1",
         "copied[$k,$x]@$a AND copied[$j,$x]@$b AND $k != $j; STAMPED; 2",
+        "size[$k,$x]@$a != stored[$k,$y]@$b AND $x < $y; GAUGES; 6",
         "sending[$x]@$a AND sent[$y]@$b AND $x < $y; STAMPED; 3",
       })
   void aChangeCostsAtMostHalfAsMuchAgainAsOneOfALock(String condition, Story story, int changes) {
@@ -110,6 +116,11 @@ class TokensEffortTest {
       String account = "eu-" + token % 2;
       String key = account + "," + (story == Story.SHUFFLED ? random.nextInt(5) : token);
       send(all.get(0), client);
+      if (story == Story.GAUGES) {
+        client.probe().keyedGauge("size").set(key, token);
+        client.probe().keyedGauge("stored").set(key, token);
+        client.probe().keyedGauge("size").clear(key);
+      }
       for (boolean up : new boolean[] {true, false}) {
         set(client, "lock", account, up);
         set(client, "writing", key, up);

@@ -74,7 +74,7 @@ class ArchitectureTest {
     "checker.match, families,    pattern elimination retention changes keys",
     "checker.match, variables,   pattern elimination results retention changes keys families quotas gauges holds",
     "checker.match, holds,       pattern elimination retention changes keys variables quotas",
-    "checker.match, gauges,      pattern elimination results retention changes keys variables quotas",
+    "checker.match, gauges,      pattern elimination results retention changes keys families variables quotas",
     "checker.match, quotas,      pattern elimination results retention keys variables",
   })
   void aPackageFollowsOnlyItsArrows(String part, String name, @Nullable String allowed) {

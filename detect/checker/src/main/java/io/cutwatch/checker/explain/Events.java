@@ -71,7 +71,9 @@ final class Events {
     String name = flags.name(event.flag());
     String changed =
         Names.spell(HistoryFormat.shownName(name))
-            + (FlagNames.isKeyed(event.flag()) ? "[" + Names.spell(event.key().text()) + "]" : "");
+            + (FlagNames.isKeyed(event.flag())
+                ? "[" + Names.spellKey(event.key().text()) + "]"
+                : "");
     if (event.hasValue() && !HistoryFormat.isGaugeFlag(name)) {
       return (event.value() > 0 ? "began another hold of " : "ended one hold of ") + changed;
     }

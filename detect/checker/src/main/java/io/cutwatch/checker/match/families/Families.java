@@ -6,6 +6,7 @@ import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
 import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Lookup;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.scratch.Loader;
@@ -133,15 +134,19 @@ public final class Families {
     return null;
   }
 
-  /** Begins a search for the keys that the atom can have beside the newcomer. */
-  public FamilySearch search(Atom atom, Known known) {
+  /**
+   * Begins a search for the keys that the atom can have beside the newcomer. Null if every lookup
+   * of the atom needs more to be bound.
+   */
+  public @Nullable FamilySearch search(Atom atom, Binding binding) {
+    var known = new KnownBinding(binding);
     for (Lookup lookup : lookups) {
       FamilySearch search = lookup.atom().term() == atom.term() ? newSearch(lookup) : null;
       if (search != null && search.begin(atom, known)) {
         return search;
       }
     }
-    throw new IllegalStateException("no lookup was planned for " + pattern.termOf(atom));
+    return null;
   }
 
   FamilySearch newSearch(Lookup lookup) {

@@ -10,6 +10,8 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.WatchContext;
+import io.cutwatch.checker.match.families.Families;
+import io.cutwatch.checker.match.families.FamilySearch;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
@@ -61,6 +63,8 @@ final class Pairing implements ValueTracks.Holder {
   private final int[] sharedVariables;
   private final boolean mayShareAProcess;
   private final boolean bindsAll;
+  private final boolean comparesKeys;
+  private final Families families;
   private final Binding binding;
   private final Rivals rivals;
   private final PairMiss miss;
@@ -89,6 +93,12 @@ final class Pairing implements ValueTracks.Holder {
     sharedVariables = BitSet.valueOf(new long[] {left & right}).stream().toArray();
     bindsAll = Long.bitCount(left | right) == pattern.variables().size();
     mayShareAProcess = atoms.stream().anyMatch(atom -> atom.process() != null);
+    families = context.families();
+    comparesKeys =
+        atoms.stream().allMatch(pattern::hasFamilies)
+            && pattern
+                .shapeOf(atoms.get(LEFT))
+                .isComparedWith(pattern.shapeOf(atoms.get(RIGHT)), pattern.constraints());
     binding = new Binding(pattern);
     rivals = new Rivals(watch.shard(), tracks, this::compare);
     miss = new PairMiss(tracks, term);
@@ -110,11 +120,33 @@ final class Pairing implements ValueTracks.Holder {
     long right = record(change, RIGHT);
     if (left != NULL) {
       newcomer.arrive(change);
-      rivals.visit(left, sought(RIGHT, change.value()));
+      visitRivals(left, RIGHT, change);
     }
     if (right != NULL) {
       newcomer.arrive(change);
-      rivals.visit(right, sought(LEFT, change.value()));
+      visitRivals(right, LEFT, change);
+    }
+  }
+
+  /** Where conjuncts compare the two keys, as with tokens, those rule out more than values do. */
+  private void visitRivals(long track, int facing, Change change) {
+    Sought sought = sought(facing, change.value());
+    binding.undo(0);
+    FamilySearch search =
+        comparesKeys && siteOf(track).bind(binding)
+            ? families.search(atoms.get(facing), binding)
+            : null;
+    if (search == null) {
+      rivals.visit(track, sought);
+    }
+    while (search != null && !search.isFinished()) {
+      long rival =
+          search.step()
+              ? tracks.find(search.holder().number(), facing, Key.of(search.key()))
+              : NULL;
+      if (rival != NULL) {
+        compare(track, rival, sought, false);
+      }
     }
   }
 
@@ -129,6 +161,13 @@ final class Pairing implements ValueTracks.Holder {
     }
     long track = tracks.find(change.timeline(), side, change.key());
     track = track == NULL && change.hasValue() ? create(change, side) : track;
+    Atom atom = atoms.get(side);
+    if (track == NULL
+        && pattern.hasFamilies(atom)
+        && pattern.shapeOf(atom).lacksNumber(change.key(), pattern.constraints())) {
+      // It is in no instance, but may be a gap.
+      listener.changed(change.derive(atom.flag(), change.key(), change.hasValue()));
+    }
     boolean wasSet = track != NULL && tracks.isSet(track);
     if (track == NULL
         || (wasSet

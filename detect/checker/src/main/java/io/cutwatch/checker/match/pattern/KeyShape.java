@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
+import io.cutwatch.watch.Names;
 import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The parts of a term's key. A name or a variable for the whole key is a single part. */
 public final class KeyShape {
@@ -74,6 +76,26 @@ public final class KeyShape {
       }
     }
     return -1;
+  }
+
+  /** Whether a conjunct compares one of its variables with one of the other's. */
+  public boolean isComparedWith(KeyShape other, Constraints constraints) {
+    return Arrays.stream(variables)
+        .anyMatch(
+            each ->
+                each != NO_VARIABLE && (constraints.comparedWith(each) & other.variables()) != 0);
+  }
+
+  /**
+   * Whether the key has the right number of parts, but no whole number where an order needs one.
+   */
+  public boolean lacksNumber(Key key, Constraints constraints) {
+    Key[] parts = size() == 1 ? new Key[] {key} : key.parts();
+    return parts.length == size()
+        && IntStream.range(0, size())
+            .filter(
+                place -> variables[place] != NO_VARIABLE && constraints.isOrdered(variables[place]))
+            .anyMatch(place -> Names.wholeNumber(parts[place].text()) == null);
   }
 
   /** As bits. */

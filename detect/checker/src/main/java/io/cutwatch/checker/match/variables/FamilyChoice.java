@@ -1,15 +1,13 @@
 package io.cutwatch.checker.match.variables;
 
-import io.cutwatch.checker.index.Key;
-import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.families.FamilySearch;
-import io.cutwatch.checker.match.families.Known;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Binds an atom to each key of its family, and its holder, that may overlap the newcomer. */
-final class FamilyChoice implements Choice, Known {
+final class FamilyChoice implements Choice {
   private final Binding binding;
   private final Atom atom;
   private final boolean isLoose;
@@ -20,7 +18,8 @@ final class FamilyChoice implements Choice, Known {
     this.binding = binding;
     this.atom = atom;
     isLoose = context.pattern().isLoose(atom);
-    search = context.families().search(atom, this);
+    search =
+        Objects.requireNonNull(context.families().search(atom, binding), "an unforeseen lookup");
   }
 
   @Override
@@ -35,16 +34,5 @@ final class FamilyChoice implements Choice, Known {
     }
     last = key;
     return Step.CHOSEN;
-  }
-
-  @Override
-  public @Nullable Key key(int variable) {
-    String text = binding.text(variable);
-    return text == null ? null : Key.of(text);
-  }
-
-  @Override
-  public @Nullable Timeline process(int variable) {
-    return binding.process(variable);
   }
 }
