@@ -38,7 +38,7 @@ A Fenwick tree of ranges over blocks of 16 values finds it, or under `=` a hash 
 A collector has thousands of rivals. It keeps a tree with the range that each has left, so that a change visits only the feeds that it has passed. Where both sides are many and their ranges overlap, as in `n@$a > n@$b` over a thousand processes, a change still visits each.
 
 Which match to report cannot be decided without waiting. With the matches (1, 2) and (2, 1), one checker may have read only the first, and another only the second. Lamport time would wait for ever for an idle process.
-So, as for `AT LEAST`, the first by the wall clock is taken, and a shipper's sighting ends the wait.
+So, as for `AT LEAST`, the first by the wall clock is taken, and a shipper's sighting ends the wait. A doubtful match waits too. At first it left its gap at once, and late history could then show a match that came first.
 
 ## Figures
 
@@ -51,5 +51,5 @@ So, as for `AT LEAST`, the first by the wall clock is taken, and a shipper's sig
 
 ## Left to do
 
-Values that overlap and match, while another term is false, cost a proposal each: 6 to 50 times a lock's change in counted work, though still linear.
+Values that overlap and match, while another term is false, cost a proposal for each change and rival. With eight rivals that was six times a lock's change in counted work, though still linear.
 The interval numbers of a part with flags beside a paired gauge are counted in one turn.

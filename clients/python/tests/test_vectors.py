@@ -152,6 +152,14 @@ def play(words: list[str], processes: dict[str, Process]) -> str:
 
 
 class VectorsTest(unittest.TestCase):
+    def test_a_gauge_refuses_what_a_history_cannot_hold(self) -> None:
+        process = Process("a", "demo", "direct", "1", "0")
+        gauge = process.probe.gauge("n")
+        before = bytes(process.sink.written)
+        for value, error in (1 << 63, OverflowError), (-(1 << 63) - 1, OverflowError), (1.5, TypeError):
+            self.assertRaises(error, gauge.set, value)
+        self.assertEqual(process.sink.written, before)
+
     def test_every_line_gives_its_bytes(self) -> None:
         scripts = re.findall(r"```vectors\n(.*?)```", PAGE.read_text("utf-8"), re.DOTALL)
         self.assertEqual(len(scripts), 6)

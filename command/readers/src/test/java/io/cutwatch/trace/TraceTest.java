@@ -100,6 +100,22 @@ class TraceTest {
   }
 
   @Test
+  void aWatchMustHaveEachNameAsTheKindThatTheTraceHas() throws IOException {
+    Trace trace =
+        read(
+            json(
+                "{'p':'a','op':'set','flag':'n','value':1,'t':1}|"
+                    + "{'p':'a','op':'set','flag':'n','value':1}|"
+                    + "{'p':'b','op':'set','flag':'f','value':true}|"
+                    + "{'p':'b','op':'set','flag':'n','value':2}"));
+    assertThatCode(() -> check(trace, "n@a > 0 FOR 1s")).doesNotThrowAnyException();
+    assertThatThrownBy(() -> check(trace, "n@a > n@b WITHIN 1s")).hasMessageStartingWith("t:4: ");
+    assertThatThrownBy(() -> check(trace, "n@a")).hasMessageContaining("n is used as a flag");
+    assertThatThrownBy(() -> check(trace, "n@a > f@b"))
+        .hasMessageContaining("f is used as a gauge");
+  }
+
+  @Test
   void withinNeedsATimeOnlyWhereAWatchedFlagChanges() throws IOException {
     Trace trace =
         read(

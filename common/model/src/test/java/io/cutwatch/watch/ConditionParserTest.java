@@ -219,6 +219,8 @@ class ConditionParserTest {
           ALL a@* > b@q => only with a number
           NOT a@p > b@q => write the opposite
           a@p > b@q AND b@q > c@r => NP-complete
+          a@p > b@q AND AT LEAST 2 c@* => a count of its own
+          a[$x]@p > b[$y]@p => compared with every key
           a@$p AND $p IN => expected a glob
           """)
   void refusesWithTheCause(String condition, String cause) {

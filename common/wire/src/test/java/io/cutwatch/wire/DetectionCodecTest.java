@@ -12,6 +12,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DetectionCodecTest {
+  @Test
+  void valuesKeepAllTheirBits() {
+    List<CutEntry> cut =
+        Stream.of(Map.of("low", Long.MIN_VALUE, "high[k]", Long.MAX_VALUE), Map.<String, Long>of())
+            .map(
+                values ->
+                    new CutEntry(
+                        "p", "1", 1, false, 1, 2, Map.of(), false, true, false, null, null, null, 0,
+                        values))
+            .toList();
+    var detection = new Detection("w", "0", Map.of(), cut, null, true, List.of());
+    assertThat(DetectionCodec.decode("0", DetectionCodec.encode(detection))).isEqualTo(detection);
+  }
+
   @ParameterizedTest
   @CsvSource({",,1", "true,,2", "true,true,6"})
   void onlyADetectionUnderWhileAliveNeedsALaterFormat(

@@ -38,6 +38,11 @@ public final class Scenarios {
     return generate(seed, shape, (generator, i) -> generator.generateCounting("watch-" + i));
   }
 
+  /** Turns most of its flags into gauges, and its terms into comparisons. */
+  public static Scenario withGauges(Scenario plain, Random random) {
+    return new GaugeScenarios(random, plain).generate();
+  }
+
   private static Scenario generate(
       long seed, Shape shape, BiFunction<WatchGenerator, Integer, Watch> watches) {
     // Random's first values barely differ between neighbouring seeds.
@@ -51,7 +56,7 @@ public final class Scenarios {
     }
     if (seed >= WITH_GAUGES) {
       long plainSeed = seed - WITH_GAUGES + (seed % 5 == 4 ? WITH_TOKENS : 0);
-      return new GaugeScenarios(random, generate(plainSeed, shape, watches)).generate();
+      return withGauges(generate(plainSeed, shape, watches), random);
     }
     Vocabulary vocabulary = Vocabulary.draw(random, shape);
     List<Step> steps = new StepGenerator(random, vocabulary, shape).generate();

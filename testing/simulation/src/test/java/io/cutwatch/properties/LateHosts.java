@@ -2,6 +2,7 @@ package io.cutwatch.properties;
 
 import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
+import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import io.cutwatch.oracle.Watch.Term;
@@ -57,8 +58,10 @@ final class LateHosts {
   static Scenario generate(long seed, List<List<Term>> forms) {
     var maker = new LateHosts(seed);
     maker.takeTurns();
-    return new Scenario(
-        maker.steps, IntStream.range(0, 4).mapToObj(i -> maker.watch("w" + i, forms)).toList());
+    var plain =
+        new Scenario(
+            maker.steps, IntStream.range(0, 4).mapToObj(i -> maker.watch("w" + i, forms)).toList());
+    return seed >= Scenarios.WITH_GAUGES ? Scenarios.withGauges(plain, maker.random) : plain;
   }
 
   private Watch watch(String name, List<List<Term>> forms) {

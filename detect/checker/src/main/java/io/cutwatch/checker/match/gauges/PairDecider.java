@@ -10,6 +10,7 @@ import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
+import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
@@ -79,7 +80,7 @@ final class PairDecider implements Decisions {
     if (watch.isDetected(instance)) {
       return true;
     }
-    if (!pairing.hasSuspects(binding)) {
+    if (!pairing.hasSuspects(binding) || !instance.parts().stream().allMatch(this::mayHold)) {
       return false;
     }
     Newcomer newcomer = context.index().newcomer();
@@ -93,6 +94,19 @@ final class PairDecider implements Decisions {
     retries.renew(entry);
     retries.makeReady(entry);
     return false;
+  }
+
+  /** A join looks at each raised flag alone, so a flag under NOT would bring a sweep each time. */
+  private boolean mayHold(List<Literal> part) {
+    if (part.stream().noneMatch(Literal::negated)) {
+      return true;
+    }
+    Timeline process = part.get(0).process();
+    long through = context.indexedThrough().applyAsLong(process);
+    var flags = new TrackedIntervals(part, context.index(), through);
+    flags.moveTo(flags.lastExcluded(context.index().newcomer()));
+    flags.paceBy(effort);
+    return flags.findHead() || flags.isPaused() || process.breaks().isInGap(through);
   }
 
   private @Nullable SweepPosition get(long entry, int at) {
@@ -139,9 +153,7 @@ final class PairDecider implements Decisions {
     PairSweep.Outcome outcome = first == null ? PairSweep.Outcome.NONE : sweep.from(first);
     SweepPosition undecided =
         SweepPosition.earlier(resume == null ? null : get(entry, BEGIN), sweep.passedOver());
-    Timeline awaited = outcome == PairSweep.Outcome.MATCHED ? sweep.laggard() : sweep.awaited();
     if (outcome == PairSweep.Outcome.MATCHED
-        && awaited == null
         && report(sweep, instance, binding, undecided != null)) {
       return true;
     }
@@ -155,7 +167,7 @@ final class PairDecider implements Decisions {
       return true;
     }
     pending.suspend(entry, words);
-    await(entry, outcome, awaited);
+    await(entry, outcome, sweep.awaited());
     return false;
   }
 
@@ -165,7 +177,8 @@ final class PairDecider implements Decisions {
     } else if (!outset.leavesToWatch(awaited)) {
       retries.park(entry);
       retries.wakeAt(entry, outcome == PairSweep.Outcome.UNDECIDED ? elimination.unseen() : null);
-      String why = outcome == PairSweep.Outcome.MATCHED ? ", in case it has an earlier match" : "";
+      String why =
+          outcome == PairSweep.Outcome.PREMATURE ? ", in case it has an earlier match" : "";
       waitingFor = awaited == null ? "" : "more history from " + awaited.describe() + why;
     }
   }

@@ -30,6 +30,8 @@ final class PairSweep {
     MATCHED,
     /** More history must come before the present start can be decided. */
     UNDECIDED,
+    /** A process may yet show a match that comes first. A gap waits for that as a match does. */
+    PREMATURE,
     INTERRUPTED
   }
 
@@ -85,7 +87,7 @@ final class PairSweep {
     return passedOver;
   }
 
-  /** After UNDECIDED, a history that would help. */
+  /** After UNDECIDED or PREMATURE, a history that would help. */
   @Nullable Timeline awaited() {
     return awaited;
   }
@@ -178,6 +180,10 @@ final class PairSweep {
   }
 
   private Outcome eliminate() {
+    awaited = parts.stream().allMatch(Intervals::findHead) ? laggard() : null;
+    if (awaited != null) {
+      return Outcome.PREMATURE;
+    }
     Elimination.Outcome outcome = Elimination.Outcome.INTERRUPTED;
     while (outcome == Elimination.Outcome.INTERRUPTED) {
       outcome =
@@ -202,10 +208,10 @@ final class PairSweep {
   }
 
   /**
-   * After MATCHED: a process that may yet show a start before the match's last, or null. In a
-   * breach, a clock may take any time to get there, so nothing waits for that.
+   * A process that may yet show a start before the present one, or null. In a breach, a clock may
+   * take any time to get there, so nothing waits for that.
    */
-  @Nullable Timeline laggard() {
+  private @Nullable Timeline laggard() {
     long wall = position.wall();
     if (!watch.run().clocks().breachesIn(wall, wall).isEmpty() || isAllRead()) {
       return null;
