@@ -20,7 +20,7 @@ class DetectionCodecTest {
                 values ->
                     new CutEntry(
                         "p", "1", 1, false, 1, 2, Map.of(), false, true, false, null, null, null, 0,
-                        values))
+                        values, null))
             .toList();
     var detection = new Detection("w", "0", Map.of(), cut, null, true, List.of());
     assertThat(DetectionCodec.decode("0", DetectionCodec.encode(detection))).isEqualTo(detection);

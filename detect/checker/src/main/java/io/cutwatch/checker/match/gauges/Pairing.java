@@ -62,7 +62,6 @@ final class Pairing implements ValueTracks.Holder {
   private final int[] sources;
   private final int[] sharedVariables;
   private final boolean mayShareAProcess;
-  private final boolean bindsAll;
   private final boolean comparesKeys;
   private final Families families;
   private final Binding binding;
@@ -91,7 +90,6 @@ final class Pairing implements ValueTracks.Holder {
     long left = pattern.variablesOf(atoms.get(LEFT));
     long right = pattern.variablesOf(atoms.get(RIGHT));
     sharedVariables = BitSet.valueOf(new long[] {left & right}).stream().toArray();
-    bindsAll = Long.bitCount(left | right) == pattern.variables().size();
     mayShareAProcess = atoms.stream().anyMatch(atom -> atom.process() != null);
     families = context.families();
     comparesKeys =
@@ -288,7 +286,7 @@ final class Pairing implements ValueTracks.Holder {
     binding.undo(0);
     return !siteOf(track).bind(binding)
         || !siteOf(rival).bind(binding)
-        || (bindsAll && watch.isDetected(new Instance(pattern, binding)));
+        || (pattern.atoms().stream().allMatch(binding::covers) && watch.isDetected(new Instance(pattern, binding)));
   }
 
   private Site siteOf(long track) {
