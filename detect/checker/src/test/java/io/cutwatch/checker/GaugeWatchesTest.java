@@ -74,6 +74,19 @@ class GaugeWatchesTest {
     assertThat(only.values()).isEqualTo(Map.of("n", 7L));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"AT LEAST 2 HOLDS lock[$k]@*", "TWICE lock[$k]@*"})
+  void aComparisonCountsBesideHolds(String holds) {
+    watch(holds + " AND n@b > 10");
+    set(b, 1, 50);
+    a.probe().keyedFlag("lock").hold("k");
+    a.probe().keyedFlag("lock").hold("k");
+
+    run.conclude(a, b);
+    assertThat(run.detections).hasSize(1);
+    assertThat(run.detections.get(0).cut()).extracting(CutEntry::values).contains(Map.of("n", 50L));
+  }
+
   @Test
   void aFlagIsNoGauge() {
     watch("n@a > 0");

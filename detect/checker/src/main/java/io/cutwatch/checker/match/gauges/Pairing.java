@@ -286,7 +286,8 @@ final class Pairing implements ValueTracks.Holder {
     binding.undo(0);
     return !siteOf(track).bind(binding)
         || !siteOf(rival).bind(binding)
-        || (pattern.atoms().stream().allMatch(binding::covers) && watch.isDetected(new Instance(pattern, binding)));
+        || (pattern.atoms().stream().allMatch(binding::covers)
+            && watch.isDetected(new Instance(pattern, binding)));
   }
 
   private Site siteOf(long track) {

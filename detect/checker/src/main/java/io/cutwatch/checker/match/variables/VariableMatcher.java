@@ -369,10 +369,11 @@ public final class VariableMatcher implements Matcher {
 
   private void take(Change change) {
     effort.spend(CHANGE_EFFORT);
-    if (holds != null && holds.take(change)) {
+    // Gauges come first: holds drop every change that is of no flag of the pattern.
+    if (gauges != null && gauges.take(change)) {
       return;
     }
-    if (gauges != null && gauges.take(change)) {
+    if (holds != null && holds.take(change)) {
       return;
     }
     if (change.clearsFlags()) {
