@@ -122,7 +122,7 @@ The whole checker gains only 7 to 8% at 10,030 processes, where the lock watches
 
 **What is left.** The lock watches take about 1.8 times their live CPU in such a backlog, probably since rows are longer and a pass outgrows the caches. The index is cheaper there by about as much.
 Watches without variables that are added afterwards still walk through blocks, each for itself: 2,000 of them had not finished 20M messages in 35 s. Their searches during a host's outage are as they were.
-In thread dumps of a busy node, decode tasks waited for the scratch's lock in `Blocks.start`.
+A live node had [further causes](own-backlog.md), which no replay showed. Its passes are now 128 bytes for each history.
 
 ## Each shortcut switched off
 
