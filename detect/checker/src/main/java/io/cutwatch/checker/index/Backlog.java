@@ -43,6 +43,7 @@ final class Backlog {
   final BitSet slightlyBehind = new BitSet();
   final BitSet farBehind = new BitSet();
 
+  private final BitSet lagged = new BitSet();
   private boolean swamped;
   private long readAheadBytes;
 
@@ -69,6 +70,11 @@ final class Backlog {
 
   boolean isSwamped() {
     return swamped;
+  }
+
+  /** Whether a pass has left some of the history unread, since the checker was swamped. */
+  boolean hasLagged(int timeline) {
+    return lagged.get(timeline);
   }
 
   long unreadBytes() {
@@ -206,6 +212,11 @@ final class Backlog {
         swamped
             && !farBehind.isEmpty()
             && (unreadBytes() <= run.passBytes() || hasOverThirdsOfRun(1));
+    if (swamped) {
+      lagged.or(farBehind);
+    } else {
+      lagged.clear();
+    }
     if (!farBehind.isEmpty() || readBytes > run.passBytes()) {
       span = nextSpan(span, readBytes, run.passBytes());
     }

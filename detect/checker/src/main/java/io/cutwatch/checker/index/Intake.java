@@ -47,8 +47,10 @@ final class Intake {
   private final Queue<PiecesByTimeline.Page> pages = new ArrayDeque<>();
   private final Backlog backlog;
 
-  /** What has come while it is swamped. It takes no note of these until they leave. */
-  private final Queue<Pieces> setAside = new ArrayDeque<>();
+  /**
+   * Pages that have come while it is swamped. The histories that are behind know nothing of them.
+   */
+  private final Queue<PiecesByTimeline.Page> setAside = new ArrayDeque<>();
 
   private long queuedBytes;
   private long queuedMemory;
@@ -79,36 +81,56 @@ final class Intake {
 
   /** If too many pages wait, only the lengths are kept. The bytes are then read from the store. */
   void offer(Pieces pieces) {
+    int[] numbers = run.numbers().ofEach(pieces.histories(), pieces.count());
+    run.addNamedTimelines();
+    long bytes = 0;
+    for (int i = 0; i < numbers.length; i++) {
+      bytes += pieces.lengths()[i];
+    }
+    var page = new PiecesByTimeline.Page(pieces, numbers, bytes);
     if (backlog.isSwamped()) {
-      // A backlog that grew with each page would never end: each pass would fetch a few bytes of
-      // every history.
-      setAside.add(pieces);
-      queuedMemory += memoryOf(pieces);
-      if (queuedMemory > maxQueued()) {
-        takeSetAside();
-      }
+      putAside(page);
     } else {
-      take(pieces, pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(pieces)));
+      take(page, pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(page)));
+    }
+  }
+
+  /**
+   * A backlog that grew with each page would never end, and each pass would fetch a few bytes of
+   * every history.
+   */
+  private void putAside(PiecesByTimeline.Page page) {
+    Pieces pieces = page.pieces();
+    for (int i = 0; i < pieces.count(); i++) {
+      if (!backlog.hasLagged(page.numbers()[i])) {
+        grew(
+            pieces.histories()[i],
+            pieces.offsets()[i] + pieces.lengths()[i],
+            pieces.aliveMicros()[i]);
+      }
+    }
+    setAside.add(page);
+    queuedMemory += memoryOf(pieces);
+    if (queuedMemory > maxQueued()) {
+      takeSetAside();
     }
   }
 
   /** Afterwards every timeline knows its confirmed length. */
   void takeSetAside() {
-    for (Pieces pieces; (pieces = setAside.poll()) != null; ) {
-      queuedMemory -= memoryOf(pieces);
-      take(pieces, !backlog.isSwamped() && !isBurst(pieces));
+    for (PiecesByTimeline.Page page; (page = setAside.poll()) != null; ) {
+      queuedMemory -= memoryOf(page.pieces());
+      take(page, !backlog.isSwamped() && !isBurst(page));
     }
   }
 
-  private void take(Pieces pieces, boolean kept) {
-    int[] numbers = run.numbers().ofEach(pieces.histories(), pieces.count());
-    run.addNamedTimelines();
+  private void take(PiecesByTimeline.Page page, boolean kept) {
+    Pieces pieces = page.pieces();
+    int[] numbers = page.numbers();
     var counts = new ByteCounts(run.tables());
-    long bytes = 0;
     for (int i = 0; i < numbers.length; i++) {
       counts.moveTo(numbers[i]);
       long end = pieces.offsets()[i] + pieces.lengths()[i];
-      bytes += pieces.lengths()[i];
       counts.grew(end, pieces.aliveMicros()[i]);
       if (kept && pieces.lengths()[i] > 0) {
         counts.offered(end);
@@ -117,20 +139,16 @@ final class Intake {
       }
     }
     if (kept && numbers.length > 0) {
-      pages.add(new PiecesByTimeline.Page(pieces, numbers, bytes));
-      queuedBytes += bytes;
+      pages.add(page);
+      queuedBytes += page.bytes();
       queuedMemory += memoryOf(pieces);
     }
     run.changed();
   }
 
   /** Pages are read in order, so a burst of a few histories would hold up all others behind it. */
-  private static boolean isBurst(Pieces pieces) {
-    long bytes = 0;
-    for (int i = 0; i < pieces.count(); i++) {
-      bytes += pieces.lengths()[i];
-    }
-    return bytes > (long) BURST_BYTES_PER_PIECE * pieces.count();
+  private static boolean isBurst(PiecesByTimeline.Page page) {
+    return page.bytes() > (long) BURST_BYTES_PER_PIECE * page.numbers().length;
   }
 
   /** A long backlog is read faster from the store, where each history is in one piece. */
@@ -239,7 +257,7 @@ final class Intake {
   long unreadBytes() {
     return queuedBytes
         + backlog.unreadBytes()
-        + setAside.stream().mapToLong(pieces -> pieces.bytes().length).sum();
+        + setAside.stream().mapToLong(PiecesByTimeline.Page::bytes).sum();
   }
 
   /** How many receives and events have been read since this checker was made or restored. */
