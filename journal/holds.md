@@ -44,6 +44,8 @@ Read literally, a replica that moved to another host would be two processes with
 Samples of one checker's own threads over 12 s, on a shared and overloaded machine, were 1,673 for the plain lock, 1,747 for holds, 1,424 for `TWICE` and 2,627 for the replicas.
 The process's CPU time, with the compiler's, ranged from 1.1 to 1.8 times the lock's for holds, 0.9 to 1.6 for `TWICE` and 1.4 to 2.0 for the permits, and was 1.6 for the replicas.
 
+Three real nodes on the same machine, in one run each, took 32.3 s of CPU for the lock, 34.4 for holds, 30.8 for `TWICE` and 34.5 for the replicas.
+
 ## What `TWICE` keeps
 
 Any key may come again, so nothing less than one entry for each key will do.
@@ -62,4 +64,5 @@ An entry has a hash in place of the key's text. The second hold brings the text,
 - A key's log goes into lanes whole when it is first crowded. That is done in slices, but under `[*]` with no retention it delays the first detection in step with the run's length.
 - Each change looks at every tail of its key, so a count in the thousands is slow.
 - `AT MOST n NOT` has no fast path.
+- The diagram gives each further hold of a process a row of its own, but does not line its ends up with that process's events.
 - `verify` calls a `TWICE` detection unproven if its first hold has been trimmed.

@@ -209,12 +209,12 @@ final class DetectionLayout {
 
   private <T> void caveat(
       String text, List<T> all, Predicate<T> applies, Function<T, String> name) {
-    List<T> affected = all.stream().filter(applies).toList();
+    List<String> affected = all.stream().filter(applies).map(name).distinct().toList();
     if (!affected.isEmpty()) {
       int others = affected.size() - MAX_NAMES;
       page.sentence(
           text
-              + affected.stream().limit(MAX_NAMES).map(name).collect(joining(", "))
+              + affected.stream().limit(MAX_NAMES).collect(joining(", "))
               + (others > 0 ? " and " + Units.number(others) + " more." : "."));
     }
   }
