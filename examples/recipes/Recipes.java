@@ -1,0 +1,199 @@
+import io.cutwatch.locks.StampStore;
+import io.cutwatch.locks.StampedLocks;
+import io.cutwatch.probe.Flag;
+import io.cutwatch.probe.Key;
+import io.cutwatch.probe.KeyedFlag;
+import io.cutwatch.probe.Probe;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A small program for each recipe in docs/recipes.md. Its processes are probes in one JVM.
+ * Arguments: the recipe's name, and "correct" or "broken".
+ */
+public final class Recipes {
+  private final Map<String, Probe> probes = new LinkedHashMap<>();
+  private final boolean broken;
+
+  private Recipes(boolean broken) {
+    this.broken = broken;
+  }
+
+  public static void main(String[] args) throws InterruptedException {
+    if (args.length != 2 || !args[1].matches("correct|broken")) {
+      throw new IllegalArgumentException("usage: java Recipes.java NAME correct|broken");
+    }
+    var recipes = new Recipes(args[1].equals("broken"));
+    switch (args[0]) {
+      case "leader" -> recipes.leader(false);
+      case "leader-with-heartbeats" -> recipes.leader(true);
+      case "lock" -> recipes.lock();
+      case "fencing" -> recipes.fencing();
+      case "paid-once" -> recipes.paidOnce();
+      case "replicas" -> recipes.replicas();
+      case "outage" -> recipes.outage();
+      default -> throw new IllegalArgumentException("there is no recipe " + args[0]);
+    }
+    recipes.probes.values().forEach(Probe::close);
+  }
+
+  private Probe process(String name) {
+    return probes.computeIfAbsent(name, Probe::open);
+  }
+
+  /** Broken: the leader names its successor before it has stepped down. */
+  private void leader(boolean stampsHeartbeats) {
+    Probe probe = process("a");
+    Probe successor = process("b");
+    Flag leader = probe.flag("leader");
+    leader.set(true);
+    byte[] tooEarly = probe.stamp();
+    leader.set(false);
+    byte[] handover = probe.stamp();
+
+    if (stampsHeartbeats) {
+      successor.accept(probe.stamp());
+    }
+    handover = broken ? tooEarly : handover;
+    successor.accept(handover);
+    successor.flag("leader").set(true);
+  }
+
+  /** Stands for Redis: one lock with a lease, on a clock that the program moves, and the stamps. */
+  private static final class Database implements StampStore {
+    private final Map<String, Set<String>> stamps = new HashMap<>();
+    private int now;
+    private int leasedUntil;
+
+    synchronized boolean tryLock(int seconds) {
+      boolean free = leasedUntil <= now;
+      leasedUntil = free ? now + seconds : leasedUntil;
+      return free;
+    }
+
+    synchronized void unlock() {
+      leasedUntil = now;
+    }
+
+    synchronized void pass(int seconds) {
+      now += seconds;
+    }
+
+    @Override
+    public synchronized List<String> exchange(String lock, String added, List<String> removed) {
+      Set<String> entries = stamps.computeIfAbsent(lock, absent -> new HashSet<>());
+      entries.add(added);
+      removed.forEach(entries::remove);
+      return List.copyOf(entries);
+    }
+  }
+
+  /** Broken: the lease is shorter than the work, so a second thread gets the lock. */
+  private void lock() {
+    var database = new Database();
+    Consumer<Runnable> first = worker(process("worker-1"), database);
+    Consumer<Runnable> second = worker(process("worker-2"), database);
+    first.accept(
+        () -> {
+          database.pass(20);
+          CompletableFuture.runAsync(() -> first.accept(() -> database.pass(1))).join();
+        });
+    second.accept(() -> database.pass(1));
+  }
+
+  private Consumer<Runnable> worker(Probe probe, Database database) {
+    int leaseSeconds = broken ? 10 : 60;
+    String account = "acct-3";
+    var locks = new StampedLocks(probe, "lock", database);
+    return work -> {
+      if (database.tryLock(leaseSeconds)) {
+        try (var held = locks.acquired(account, database::unlock)) {
+          work.run();
+        }
+      }
+    };
+  }
+
+  /** Keeps one account. Broken: it does not look at tokens. */
+  private final class Store {
+    private final KeyedFlag writing = process("store").keyedFlag("writing");
+    private final KeyedFlag wrote = process("store").keyedFlag("wrote");
+    private long lastToken;
+    private long version;
+
+    /** The account's new version, or 0 if the write is refused. */
+    long write(String account, long token) {
+      if (token < lastToken && !broken) {
+        return 0;
+      }
+      writing.set(Key.of(account, token), true);
+      wrote.set(Key.of(account, lastToken), false);
+      wrote.set(Key.of(account, token), true);
+      writing.set(Key.of(account, token), false);
+      lastToken = token;
+      return ++version;
+    }
+  }
+
+  /** The first client is paused past its lease, and writes again when it wakes. */
+  private void fencing() {
+    var store = new Store();
+    String account = "acct-3";
+    for (long token : new long[] {1, 2, 1}) {
+      KeyedFlag accepted = process("client-" + token).keyedFlag("accepted");
+      long version = store.write(account, token);
+      if (version > 0) {
+        accepted.set(Key.of(account, token, version), true);
+      }
+    }
+  }
+
+  /** A payment is delivered again, to another worker. Broken: each remembers only its own. */
+  private void paidOnce() {
+    Set<String> shared = new HashSet<>();
+    for (String worker : List.of("worker-1", "worker-2")) {
+      KeyedFlag settled = process(worker).keyedFlag("settled");
+      Set<String> done = broken ? new HashSet<>() : shared;
+      for (String payment : List.of("only-for-" + worker, "redelivered")) {
+        if (done.add(payment)) {
+          settled.mark(payment);
+        }
+      }
+    }
+  }
+
+  /** A follower has an entry of an old term. Broken: it commits that, and not the leader's. */
+  private void replicas() {
+    List<Integer> leadersTerms = List.of(1, 2, 2);
+    commit(process("n1"), leadersTerms);
+    commit(process("n2"), broken ? List.of(1, 1) : leadersTerms);
+  }
+
+  private static void commit(Probe probe, List<Integer> terms) {
+    KeyedFlag committed = probe.keyedFlag("committed");
+    int index = 0;
+    for (int term : terms) {
+      index++;
+      committed.set(Key.of(index, term), true);
+    }
+  }
+
+  /** The primary exits. Broken: the standby is slow to notice. */
+  private void outage() throws InterruptedException {
+    Flag testing = process("driver").flag("testing");
+    Flag primary = process("db-2").flag("primary");
+    process("db-1").flag("primary").set(true);
+    testing.set(true);
+    process("db-1").close();
+    Thread.sleep(broken ? 7_000 : 100);
+    primary.set(true);
+    testing.set(false);
+  }
+}
