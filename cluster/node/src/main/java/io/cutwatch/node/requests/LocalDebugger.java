@@ -279,7 +279,8 @@ public class LocalDebugger implements Debugger {
         left.isNegative() ? Duration.ZERO : left,
         WAIT_SLICE,
         slice -> {
-          boolean settled = parts.changes().await(() -> Reports.isSettled(view.run(run)), slice);
+          boolean settled =
+              parts.changes().await(run, () -> Reports.isSettled(view.run(run)), slice);
           if (!settled) {
             failIfHopeless(run);
           }
@@ -317,7 +318,7 @@ public class LocalDebugger implements Debugger {
   /** Waits until this node has a later detection. Returns false if the time ran out. */
   public boolean awaitDetections(String run, long afterSequence, Duration timeout) {
     Inputs.checkRange("a sequence number", afterSequence, 0, Long.MAX_VALUE);
-    return parts.changes().await(() -> extent(run).count() > afterSequence, timeout);
+    return parts.changes().await(run, () -> extent(run).count() > afterSequence, timeout);
   }
 
   /**
