@@ -12,6 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what history a checker still needs. Any thread asks, and the checker's own answers. */
@@ -44,7 +45,7 @@ final class NeedsRequests {
   }
 
   /** Call just after a step of the checker. Returns whether there is more to do at once. */
-  boolean work(Share share, Checker checker, Outbox outbox) {
+  boolean work(Supplier<Share> share, Checker checker, Outbox outbox) {
     if (current == null) {
       if (isAsked()) {
         begin(checker, outbox);
@@ -58,7 +59,7 @@ final class NeedsRequests {
         survey = null;
       }
     } else if (uncommitted != null && committed.getAsBoolean()) {
-      current.answer.complete(new Peer.Survey(share, watchIds, uncommitted));
+      current.answer.complete(new Peer.Survey(share.get(), watchIds, uncommitted));
     }
     return survey != null && survey.hasJustAdvanced();
   }

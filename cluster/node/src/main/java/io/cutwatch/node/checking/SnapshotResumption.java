@@ -263,7 +263,7 @@ final class SnapshotResumption implements Resumption {
   @Override
   public boolean step(Run run, boolean busy, long nowNanos) throws IOException {
     Open current = requireNonNull(open);
-    boolean more = needsRequests.work(job.shareIn(run), current.checker(), current.outbox());
+    boolean more = needsRequests.work(() -> job.shareIn(run), current.checker(), current.outbox());
     unreadableTries = busy ? unreadableTries : 0;
     long stepNanos = config.scheduler().nanoTime() - nowNanos;
     workSinceSnapshotNanos += stepNanos;

@@ -103,15 +103,17 @@ final class Stopwatch {
   /** The first page of its history that was sent after it started, if that is remembered. */
   private Inbox.@Nullable PageTimes pageOf(CutEntry entry) {
     long history = HistoryIds.parse(entry.history());
-    if (start(entry) > forgottenMicros) {
-      for (var pages = newestFirst.descendingIterator(); pages.hasNext(); ) {
-        Page page = pages.next();
-        if (page.times().shippedMicros() >= start(entry) && page.has(history)) {
-          return page.times();
+    long startMicros = start(entry);
+    Inbox.PageTimes first = null;
+    for (Page page : newestFirst) {
+      if (page.has(history)) {
+        if (page.times().shippedMicros() < startMicros) {
+          break;
         }
+        first = page.times();
       }
     }
-    return null;
+    return startMicros > forgottenMicros ? first : null;
   }
 
   private synchronized void keep(Timing timing) {
