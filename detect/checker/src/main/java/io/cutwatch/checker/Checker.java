@@ -301,6 +301,11 @@ public final class Checker {
     return !busy && !run.hasBacklog();
   }
 
+  /** Whether it has been told of more history than it has read, or is reading in this step. */
+  public boolean hasUnreadHistory() {
+    return run.hasBacklog();
+  }
+
   /** The history that it has been told of, and that its slowest watch has yet to go through. */
   public long lagBytes() {
     Stream<WatchChecker> all = watches.all().flatMap(watch -> watch.shares.stream());

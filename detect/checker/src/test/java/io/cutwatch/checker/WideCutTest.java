@@ -3,7 +3,9 @@ package io.cutwatch.checker;
 import static io.cutwatch.checker.ScriptedRun.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.ArrayList;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The clocks of a wide cut cost a few units of effort for each entry, however long the run. */
 class WideCutTest {
@@ -86,6 +90,39 @@ class WideCutTest {
       long lastRound = rounds - PROCESSES + i + 1L;
       assertThat(cut.get(i).clock()).hasSize(senders + 1).containsEntry("w-042", lastRound);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALL up[1]@*", "ALL up[$k]@*", "AT LEAST 200 up[$k]@*"})
+  void aLongSweepHoldsUpNoOtherWatch(String condition) {
+    run.checker.addWatch(new WatchSpec("wide", condition, null));
+    run.checker.addWatch(new WatchSpec("alarm", "alarm@w-000 AND alarm@w-001", null));
+    run.goBy(Clocks.EXACT);
+    for (ScriptedProbe probe : probes) {
+      talk(0, PROCESSES, 2_000);
+      run.ship(probes);
+      run.settle();
+      probe.probe().keyedFlag("up").set(1, true);
+    }
+    talk(0, PROCESSES, 10_000);
+    run.ship(probes);
+    run.stepWithoutTime();
+    for (ScriptedProbe probe : probes) {
+      probe.probe().keyedFlag("up").set(1, false);
+      probe.probe().flag("alarm").set(true);
+    }
+    run.ship(probes);
+    run.settle();
+    run.finish(List.of(), probes);
+    run.ship(probes);
+    run.settle();
+    run.checker.addWatch(new WatchSpec("afterwards", "ALL up[1]@*", null));
+    run.settle();
+
+    assertThat(run.detections).map(Detection::watch).containsExactly("alarm", "wide", "afterwards");
+    assertThat(run.detections.get(1).cut())
+        .map(CutEntry::clock)
+        .isEqualTo(run.detections.get(2).cut().stream().map(CutEntry::clock).toList());
   }
 
   private void talk(int from, int to, int messages) {

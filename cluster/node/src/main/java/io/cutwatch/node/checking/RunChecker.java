@@ -332,7 +332,8 @@ final class RunChecker implements Agent {
   }
 
   private Urgency urgency() {
-    if (context.scheduler().nanoTime() - levelNanos >= HURRY_NANOS) {
+    boolean inBurst = first && session != null && session.checker().hasUnreadHistory();
+    if (inBurst || context.scheduler().nanoTime() - levelNanos >= HURRY_NANOS) {
       return Urgency.BEHIND;
     }
     return first ? Urgency.FIRST : Urgency.TRAILING;

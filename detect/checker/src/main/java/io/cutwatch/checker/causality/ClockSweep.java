@@ -33,6 +33,11 @@ public final class ClockSweep {
   private static final int MAX_WITNESSES = 8;
   private static final int STEP_EFFORT = 8;
   private static final int STEPS_AT_ONCE = 256;
+
+  /** All other watches wait for a turn, so it is about as long as theirs are in a busy step. */
+  private static final long LEAST_TURN_EFFORT = 150_000;
+
+  private static final long TURN_EFFORT_PER_STRIDE = 50_000;
   private static final int REMEMBERED_SENDERS = 8;
   private static final int RECEIVES_AT_ONCE = 24;
   private static final int RECEIVES_PER_START = 5;
@@ -113,15 +118,20 @@ public final class ClockSweep {
     send(members.get(member).number(), time);
   }
 
-  /** Sweeps on, and returns true at its end, or false if the effort ran out first. */
+  /** Sweeps on, and returns true at its end, or false if the turn is over. */
   public boolean advance() {
     makeRoom();
+    long turnEnd =
+        effort.total() + Math.max(LEAST_TURN_EFFORT, TURN_EFFORT_PER_STRIDE * run.stride());
     while (true) {
       for (int left = STEPS_AT_ONCE; left > 0; left--) {
         if (!table.hasOpen() || messages.size() > MAX_MESSAGES) {
           return true;
         }
         step();
+      }
+      if (effort.total() >= turnEnd) {
+        effort.allow(0);
       }
       if (effort.exhausted()) {
         return false;

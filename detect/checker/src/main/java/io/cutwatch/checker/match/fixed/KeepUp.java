@@ -31,6 +31,12 @@ final class KeepUp {
   /** Bounds the short searches that a round makes in vain, as between groups that seldom talk. */
   private static final int PARTS_PER_FAILURE = 16;
 
+  /** Each part misses the cache several times, which effort does not count, and all others wait. */
+  private static final int LEAST_PARTS_PER_TURN = 256;
+
+  /** A round must end before the next landmark, which a backlog brings after six steps. */
+  private static final int MOST_TURNS = 5;
+
   private static final int DROP_EFFORT = 4;
 
   private final List<StreamedIntervals> parts;
@@ -78,7 +84,12 @@ final class KeepUp {
       due = true;
       nextPart = 0;
     }
+    int turnEnd = nextPart + Math.max(LEAST_PARTS_PER_TURN, parts.size() / MOST_TURNS + 1);
     while (due && nextPart < parts.size() && !effort.exhausted()) {
+      if (nextPart == turnEnd) {
+        effort.allow(0);
+        return;
+      }
       StreamedIntervals part = parts.get(nextPart);
       while (part.findHead() && !part.isOpen() && endsTooSoon(part)) {
         effort.spend(DROP_EFFORT);

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.variables;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.causality.Cones;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
@@ -47,6 +48,11 @@ final class Decider implements Decisions {
   private final RetryQueues retries;
   private final Elimination elimination;
   private final Outset outset;
+
+  /** A wide cut's proof that the end of a turn has left unfinished, and its pending instance. */
+  private @Nullable Proof unfinished;
+
+  private long beingProved = NULL;
 
   /** {@code shard} is that of the index, whose tracks link to pending instances. */
   Decider(
@@ -121,14 +127,45 @@ final class Decider implements Decisions {
       if (pendingInstances.isPending(pendingInstance)) {
         Binding binding = pendingInstances.binding(pendingInstance);
         Instance instance = new Instance(pattern, binding);
-        if (share.owns(instance, binding)) {
-          decide(instance, binding, pendingInstance, resume(instance, pendingInstance));
-        } else {
+        Proof begun = takeUnfinished(pendingInstance);
+        if (!share.owns(instance, binding)) {
           pendingInstances.close(pendingInstance);
+        } else if (begun != null) {
+          goOnProving(instance, binding, pendingInstance, begun);
+        } else {
+          decide(instance, binding, pendingInstance, resume(instance, pendingInstance));
         }
       }
     }
     return effort.exhausted();
+  }
+
+  private @Nullable Proof takeUnfinished(long pendingInstance) {
+    Proof taken = pendingInstance == beingProved ? unfinished : null;
+    if (taken != null) {
+      forgetUnfinished();
+    }
+    return taken;
+  }
+
+  @Override
+  public void forgetUnfinished() {
+    unfinished = null;
+    beingProved = NULL;
+  }
+
+  private void goOnProving(Instance instance, Binding binding, long pendingInstance, Proof proof) {
+    boolean needed = !watch.isDetected(instance) && !watch.needsNoProof(instance);
+    if (needed && proof.prepare()) {
+      unfinished = proof;
+      beingProved = pendingInstance;
+      retries.makeReady(pendingInstance);
+      return;
+    }
+    pendingInstances.close(pendingInstance);
+    if (needed) {
+      watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
+    }
   }
 
   @Override
@@ -182,6 +219,8 @@ final class Decider implements Decisions {
   private void decide(
       Instance instance, Binding binding, long known, List<TrackedIntervals> parts) {
 
+    takeUnfinished(known);
+    Proof begun = null;
     parts.forEach(part -> part.paceBy(effort));
     Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
     if (outcome == Outcome.STARVED && parts.size() > 1) {
@@ -201,6 +240,10 @@ final class Decider implements Decisions {
       Proof proof = watch.needsNoProof(instance) ? null : watch.startProof(parts);
       if (proof != null && !proof.number()) {
         outcome = Outcome.INTERRUPTED;
+      } else if (proof != null && mayTakeTurnsToProve(parts) && proof.prepare()) {
+        index.numbering().forgetIfFull();
+        outcome = Outcome.INTERRUPTED;
+        begun = proof;
       } else if (proof == null || !proof.isPremature()) {
         index.numbering().forgetIfFull();
         pendingInstances.close(known);
@@ -219,6 +262,10 @@ final class Decider implements Decisions {
       retries.renew(pendingInstance);
     }
     pendingInstances.suspend(pendingInstance, parts);
+    if (begun != null) {
+      unfinished = begun;
+      beingProved = pendingInstance;
+    }
     if (leftToWatch) {
       return; // It is not tried again, but its places may be from before the outset.
     }
@@ -230,6 +277,10 @@ final class Decider implements Decisions {
       retries.park(pendingInstance);
       retries.wakeAt(pendingInstance, outcome == Outcome.UNDECIDED ? elimination.unseen() : null);
     }
+  }
+
+  private boolean mayTakeTurnsToProve(List<TrackedIntervals> parts) {
+    return parts.size() > Cones.KEPT && unfinished == null;
   }
 
   /** A rise proposes the instance again, so it need not be kept. */

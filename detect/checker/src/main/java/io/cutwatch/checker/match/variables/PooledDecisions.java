@@ -116,6 +116,11 @@ final class PooledDecisions implements Decisions {
     return effort.exhausted();
   }
 
+  @Override
+  public void forgetUnfinished() {
+    deciders.values().forEach(Decider::forgetUnfinished);
+  }
+
   /** The queues that the matcher itself serves. */
   Stream<RetryQueues> ofStandIns() {
     return standIns.isEmpty() ? Stream.of() : deciders.values().stream().map(Decider::retries);
