@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * Divides a fixed amount of memory among the open checkers of a node. Each has a floor, and a part
- * of the rest by how many processes it has had at once. A checker that is not admitted waits.
+ * of the rest by its {@link CacheWeight}. A checker that is not admitted waits.
  * Thread-safe.
  */
 public final class MemoryAccount {
@@ -116,7 +116,7 @@ public final class MemoryAccount {
   final class Grant {
     private final Runnable changed;
     private int processes;
-    private int mostAlive;
+    private int busyProcesses;
     private long terms;
 
     /** With so many terms free, a watch that had to wait would fit. */
@@ -137,11 +137,11 @@ public final class MemoryAccount {
     }
 
     /** Asks to be admitted, or says that the run has grown. */
-    void ask(int processCount, int mostAliveAtOnce) {
+    void ask(int processCount, int cacheWeight) {
       synchronized (MemoryAccount.this) {
-        boolean grew = processCount != processes || mostAliveAtOnce != mostAlive;
+        boolean grew = processCount != processes || cacheWeight != busyProcesses;
         processes = processCount;
-        mostAlive = mostAliveAtOnce;
+        busyProcesses = cacheWeight;
         if (isTooLarge()) {
           waiting.remove(this);
         } else if ((!admitted.contains(this) && waiting.add(this)) || grew) {
@@ -255,7 +255,7 @@ public final class MemoryAccount {
     }
 
     private long weight() {
-      return Math.max(LEAST_WEIGHT, mostAlive);
+      return Math.max(LEAST_WEIGHT, busyProcesses);
     }
 
     /** Resizing has a cost, so a grant falls by more than it must, and rises only by much. */

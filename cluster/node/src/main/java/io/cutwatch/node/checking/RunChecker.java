@@ -64,6 +64,7 @@ final class RunChecker implements Agent {
   private final Feed feed;
   private final Stopwatch stopwatch;
   private final PaceMeter pace;
+  private final CacheWeight weight = new CacheWeight();
   private final Questions questions = new Questions();
   private final AtomicInteger failures = new AtomicInteger();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -263,6 +264,9 @@ final class RunChecker implements Agent {
     }
     boolean more = open.step(questions, nowNanos);
     pace.stepped(open.checker(), resumption::isSaved, nowNanos);
+    if (weight.count(open.checker().recordsRead(), nowNanos)) {
+      askForMemory();
+    }
     if (progressWanted.get() != null) {
       tellProgress(open.progress());
     }
@@ -298,7 +302,7 @@ final class RunChecker implements Agent {
 
   private long askForMemory() {
     processes = Math.max(processes, rosterSize);
-    memory.ask(processes, mostAlive == 0 ? processes : mostAlive);
+    memory.ask(processes, weight.of(mostAlive == 0 ? processes : mostAlive));
     return memory.bytes();
   }
 
