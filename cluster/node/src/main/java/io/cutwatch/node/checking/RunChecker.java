@@ -270,11 +270,12 @@ final class RunChecker implements Agent {
     if (progressWanted.get() != null) {
       tellProgress(open.progress());
     }
+    // A survey, a snapshot or a question may leave more to do for seconds, and is no backlog.
+    levelNanos = open.isLevel() ? nowNanos : levelNanos;
     if (more) {
       return 0;
     }
     if (open.isLevel()) {
-      levelNanos = nowNanos;
       countTheLiving(open);
       problem = admission.problem();
       failures.set(0);

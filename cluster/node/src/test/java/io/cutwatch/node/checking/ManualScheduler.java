@@ -62,6 +62,10 @@ final class ManualScheduler implements Scheduler {
     }
   }
 
+  void passWithNoStep(Duration time) {
+    nowNanos += time.toNanos();
+  }
+
   /** With time standing still, for what waits for a real disk. */
   void settleUntil(BooleanSupplier done) {
     while (!done.getAsBoolean() && !Thread.currentThread().isInterrupted()) {

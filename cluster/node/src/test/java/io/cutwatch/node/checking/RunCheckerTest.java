@@ -49,6 +49,7 @@ class RunCheckerTest {
   private Lenders lenders = Lenders.NONE;
   private Path root;
   private Workspace workspace;
+  private JobSnapshots saved;
 
   @BeforeEach
   void startRun(@TempDir Path root) {
@@ -90,6 +91,24 @@ class RunCheckerTest {
     time.pass(Duration.ofMillis(40));
 
     assertThat(ledger.held).hasSize(1);
+  }
+
+  @Test
+  void aCheckerIsNotBehindBecauseASurveyTakesLong() {
+    List<WatchSpec> watches =
+        IntStream.range(0, 100).mapToObj(i -> new WatchSpec("w" + i, "f" + i + "@a", null)).toList();
+    ledger.real.submit(new Command.StartRun("many", List.of("a"), List.of(), watches, 0)).join();
+    RunChecker checker = open("many", true);
+    time.settle();
+
+    var survey = saved.survey(checker.job, 0, 0);
+    for (int step = 0; step < 50; step++) {
+      time.passWithNoStep(Duration.ofMillis(100));
+      checker.step(time.nanoTime());
+    }
+
+    assertThat(survey).isNotDone();
+    assertThat(checker.health().behind()).isFalse();
   }
 
   @Test
@@ -336,7 +355,7 @@ class RunCheckerTest {
   }
 
   private RunChecker open(String run, boolean first) {
-    var saved =
+    saved =
         new JobSnapshots(
             new JobSnapshots.Config(ledger, histories, root, lenders, time, Runnable::run, true));
     var context = new NodeContext(time, ledger, histories, saved, memory);
