@@ -68,7 +68,7 @@ A wrong turn: the first way to find the server's doubt was a binary search for t
 | the check of each demand at a rise | two counts of one: 60 to over 83 µs a hold. But 2,000 terms: 41 million to 287,000 | for short parts |
 | a barrier at the last end, for many holders | fleet: 12.6, and no test fails. The cover has taken its place | **no** |
 | extra barriers after turns are interrupted | none | **no** |
-| the cover's augmenting paths; the elimination's quick first pass | none on these loads | for now: they were not tried on `quorums`, or on a long backlog |
+| the cover's augmenting paths; the elimination's quick first pass | none on these loads | yes: each [gains on another](bursts.md#four-shortcuts-that-had-shown-no-gain) |
 
 Asking no question while the cover may have another chain gave 12.6 for 12.7, and was left out.
 

@@ -140,5 +140,5 @@ Counted effort for each receive. Times were too noisy to use.
 | the first guess at a clock's entry | | 4.9 | 7.6 | 11.4 |
 | sorting a sender's rows, as a backlog | 10.9 against 4.7 | 5.0 against 4.7 | 7.4 against 7.4 | |
 
-Witnesses and the first guess gain nothing here. They stay for what these recordings may lack, a process that fell silent long ago and a consumer far behind its queue; they were not switched off on such a run.
+Witnesses and the first guess gain nothing here. They stay for what these recordings may lack, a process that fell silent long ago and a consumer far behind its queue, [where they do gain](bursts.md#four-shortcuts-that-had-shown-no-gain).
 Two shortcuts went with the rings: a change's guess at its last receive, and the slices of a pass.
