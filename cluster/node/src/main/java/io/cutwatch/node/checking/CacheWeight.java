@@ -38,7 +38,10 @@ final class CacheWeight {
   }
 
   int of(int processes) {
-    long busy = mostRecordsPerSecond == UNKNOWN ? processes : mostRecordsPerSecond / BUSY_RECORDS_PER_SECOND;
+    long busy =
+        mostRecordsPerSecond == UNKNOWN
+            ? processes
+            : mostRecordsPerSecond / BUSY_RECORDS_PER_SECOND;
     return (int) Math.max(processes / QUIET_PROCESSES_PER_BUSY, Math.min(processes, busy));
   }
 }

@@ -8,8 +8,7 @@ import java.util.Set;
 
 /**
  * Divides a fixed amount of memory among the open checkers of a node. Each has a floor, and a part
- * of the rest by its {@link CacheWeight}. A checker that is not admitted waits.
- * Thread-safe.
+ * of the rest by its {@link CacheWeight}. A checker that is not admitted waits. Thread-safe.
  */
 public final class MemoryAccount {
   /** With less, a checker would do little but read its scratch file. */

@@ -96,7 +96,9 @@ class RunCheckerTest {
   @Test
   void aCheckerIsNotBehindBecauseASurveyTakesLong() {
     List<WatchSpec> watches =
-        IntStream.range(0, 100).mapToObj(i -> new WatchSpec("w" + i, "f" + i + "@a", null)).toList();
+        IntStream.range(0, 100)
+            .mapToObj(i -> new WatchSpec("w" + i, "f" + i + "@a", null))
+            .toList();
     ledger.real.submit(new Command.StartRun("many", List.of("a"), List.of(), watches, 0)).join();
     RunChecker checker = open("many", true);
     time.settle();
