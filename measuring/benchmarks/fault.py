@@ -235,6 +235,7 @@ def main() -> int:
     parser.add_argument("--port", type=int, default=7500, help="the first port; each node takes three")
     parser.add_argument("--launcher", default=str(ROOT / "cutwatch"), help="that of another build")
     arguments, options = parser.parse_known_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     fault = FAULTS[arguments.fault]
     seconds = fault.seconds if arguments.seconds is None else arguments.seconds
     options += [*fault.options, f"--warm-up={arguments.warm_up}"]

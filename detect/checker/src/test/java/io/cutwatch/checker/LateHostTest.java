@@ -121,6 +121,22 @@ class LateHostTest {
     assertThat(locks.run.checker.effort() - before).isLessThan(outage / 4);
   }
 
+  @Test
+  void historiesThatMissedSomePagesDoNotWaitBehindAHostThatReturns() {
+    var locks = new Locks("alarm@p1");
+    locks.play(TICKS / 10, process -> false);
+    locks.play(TICKS, ONE_IN_THREE);
+    locks.play(TICKS / 4, process -> true);
+    locks.all[1].probe().flag("alarm").set(true);
+
+    locks.run.ship(locks.all);
+    locks.run.stepWithoutTime();
+    locks.run.stepWithoutTime();
+
+    assertThat(locks.run.detections).hasSize(1);
+    assertThat(locks.run.checker.hasLateHistory()).isTrue();
+  }
+
   /** Each lock goes from holder to holder by way of a third process. */
   private static final class Locks {
     static final long MEMORY_BYTES = 64 << 20;
