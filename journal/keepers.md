@@ -34,6 +34,13 @@ It took 0.18 to 0.20 cores, where other nodes with no job took 0.11 to 0.21. The
 
 Not tried: packing the pages; mirroring the run on the keeper, which would save up to 0.8 s; and warming its JVM with a rehearsal.
 
+One later play had 150,000 messages a second, and six nodes on four cores at a load average of 150. Every answer was right, but the longest delay was 15.8 s, of which about 10 passed before another node's first step.
+
+## Stepping in for no gain
+
+A third node stepped in after 15 s when a late host held both racers up. It had the same outage to go through, and began later. It now stays out while both name a host as their holdup.
+A racer whose store lacked copies also counted as behind. But a checker reads a mirror, which fetches what any store offers. So it now counts as behind only if no store offers the missing bytes.
+
 ## Wrong guesses
 
 - **A keeper that has missed some snapshots can add up their changes.** The second of those reuses pages of the kept one, so the manifest had to go first. A test in which every copy broke off left it with nothing. It now copies everything, beside the old one.

@@ -27,4 +27,6 @@ A filter cannot forget. So in a large table every addition counts towards the ne
 
 ## What is left
 
+The 10 s are not shown. The one play of `pile` had under one core of a busy machine, and was stopped. Pages then took 35% of the node's CPU, and the four shards' scans of the same events 17%.
+
 The gain ends once a sixteenth of the table outgrows the cache, at about 100 million keys with the default heap. An old key that is not in memory costs a page, as before.
