@@ -5,10 +5,12 @@ import static io.cutwatch.oracle.Vocabulary.pick;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Turns watches of any form into ones on the keys of {@link Tokens}, with conjuncts on those. */
 final class TokenWatches {
+  private static final int MAX_LINKED_KEYS = 6;
   private static final int MAX_INSTANCES = 1_500;
   private static final int MAX_COUNTING_INSTANCES = 60;
   private static final List<String> TOKENS = List.of("$x", "$y", "$x", "$y", "$z", "1");
@@ -33,11 +35,22 @@ final class TokenWatches {
       watch = constrain(watch.withTerms(divide(watch.terms(), counts)));
       if (watch.isValidFor(unwatched.roster())
           && watch.terms().stream().anyMatch(term -> term.key() != null)
+          && linkedKeys(watch) <= MAX_LINKED_KEYS
           && Instances.areAtMost(
               counts ? MAX_COUNTING_INSTANCES : MAX_INSTANCES, execution, uncounted(watch))) {
         return watch;
       }
     }
+  }
+
+  /** The product refuses a watch with too many. */
+  private static long linkedKeys(Watch watch) {
+    return watch.terms().stream()
+        .filter(term -> !term.negated() && term.keyParts().size() > 1)
+        .map(term -> Set.copyOf(term.keyParts().stream().filter(Watch::isVariable).toList()))
+        .filter(variables -> !variables.isEmpty())
+        .distinct()
+        .count();
   }
 
   private static Watch uncounted(Watch watch) {
