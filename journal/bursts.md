@@ -64,6 +64,14 @@ Each was switched off on an input like the one that it was built for. All four s
 | the first guess at a clock's entry | `ProofEffortTest`, a consumer behind its queue | under 12,000, and 14,159. The other three were off too |
 | the elimination's quick pass | the standard load's narrow watches, while a third of the processes are late | 0.1, 0.2; the shards took 24 and 30 ns. Nothing on backlogs |
 
+## A semaphore that still stalls
+
+Ten permits of one key each go from holder to holder by way of a third process, among 600. `AT LEAST 11` did not get through five seconds of that in 35. It is the form `holders` of `measuring/benchmarks/tokens`.
+
+Shortest paths first, 16,384 questions in place of 64, and 256 spare holds in place of 8 did not help. The cover first failed at the 176th rise, with nearly all its questions left.
+The likely cause is that a chain is begun after two questions while there is room, and no path ever starts from such a head.
+It then never recovers: newcomers take the oldest tail, so none grows old enough to be closed, and each rise goes to the join. The [chains of holds](holds.md) cope with this load, so they should replace the cover.
+
 ## Left
 
 - What a burst's longest task is in a live node was not found. A pool of over 16 members has only four parts, where a watch has sixteen, which fits the gap between 20 watches and 1,000.

@@ -43,6 +43,8 @@ public final class TokenRun {
     HOLDS("AT LEAST 2 HOLDS lock[$k]@*", 2),
     /** Ten accounts in a row are the permits of one semaphore. */
     PERMITS("AT LEAST 11 HOLDS permit[$k]@*", 2),
+    /** The same with a plain flag, which is up while its process has any permit. */
+    HOLDERS("AT LEAST 11 permit[$k]@*", 2),
     /** No key repeats. */
     TWICE("TWICE paid[$k]@*", 2),
     /**
@@ -52,6 +54,10 @@ public final class TokenRun {
 
     final String condition;
     final int changes;
+
+    boolean hasPermits() {
+      return this == PERMITS || this == HOLDERS;
+    }
 
     boolean hasGauges() {
       return condition.contains(" > ");
@@ -103,7 +109,7 @@ public final class TokenRun {
           handOver();
         }
       }
-      if (tick % TICKS_PER_PLANT == 0 && form != Form.PERMITS && form != Form.REPLICAS) {
+      if (tick % TICKS_PER_PLANT == 0 && !form.hasPermits() && form != Form.REPLICAS) {
         plant(world.random.nextInt(PROCESSES), next++);
       }
       world.tick();
@@ -173,7 +179,7 @@ public final class TokenRun {
   }
 
   private void use(int process, long account, long token, Runnable done) {
-    if (form == Form.HOLDS || form == Form.PERMITS || form == Form.TWICE) {
+    if (form == Form.HOLDS || form.hasPermits() || form == Form.TWICE) {
       Hold hold = hold(world.probe(process), account, token);
       world.later(
           () -> {
@@ -192,7 +198,7 @@ public final class TokenRun {
 
   private Hold hold(Probe probe, long account, long token) {
     return switch (form) {
-      case PERMITS -> probe.keyedFlag("permit").hold(account / 10);
+      case PERMITS, HOLDERS -> probe.keyedFlag("permit").hold(account / 10);
       case TWICE -> probe.keyedFlag("paid").hold(Math.max(account, token));
       default -> probe.keyedFlag("lock").hold(account);
     };
