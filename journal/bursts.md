@@ -69,8 +69,8 @@ Each was switched off on an input like the one that it was built for. All four s
 Ten permits of one key each go from holder to holder by way of a third process, among 600. `AT LEAST 11` did not get through five seconds of that in 35. It is the form `holders` of `measuring/benchmarks/tokens`.
 
 Shortest paths first, 16,384 questions in place of 64, and 256 spare holds in place of 8 did not help. The cover first failed at the 176th rise, with nearly all its questions left.
-The likely cause is that a chain is begun after two questions while there is room, and no path ever starts from such a head.
-It then never recovers: newcomers take the oldest tail, so none grows old enough to be closed, and each rise goes to the join. The [chains of holds](holds.md) cope with this load, so they should replace the cover.
+Why is not known. The guess was that a chain is begun after only two questions while there is room, but with no such limit it failed at the same rise.
+It then does not recover: the chains grow to 20 and more, and a fifth of all rises go to the join, at about 500,000 of effort each. The [chains of holds](holds.md) cope with this load, so they should replace the cover.
 
 ## Left
 
