@@ -42,7 +42,16 @@ So, as for `AT LEAST`, the first by the wall clock is taken, and a shipper's sig
 
 ## Figures
 
-`measuring/benchmarks/tokens 15 1500 3 "limit feeds shards"` replays 600 processes with 100,000 changes and about a million messages a second. These figures are from three cores of a busy, shared machine.
+`measuring/benchmarks/tokens 10 1500 3 "limit feeds shards"` replays 600 processes with 100,000 changes and about a million messages a second. These figures are from three cores of a busy, shared machine.
+
+| form | µs of CPU a change, with its ten messages, in three rounds | median, over the lock's |
+| --- | --- | --- |
+| `lock` | 12.5, 9.7, 7.6 | 1 |
+| `limit` | 9.3, 11.0, 6.8 | 0.96 |
+| `feeds` | 10.8, 14.1, 9.9 | 1.12 |
+| `shards` | 16.0, 14.3, 12.4 | 1.48 |
+
+The goal is 1.5. `shards` has no margin: its last round took 1.64 times the lock's.
 
 | step | effect |
 | --- | --- |
@@ -53,3 +62,5 @@ So, as for `AT LEAST`, the first by the wall clock is taken, and a shipper's sig
 
 Values that overlap and match, while another term is false, cost a proposal for each change and rival. With eight rivals that was six times a lock's change in counted work, though still linear.
 The interval numbers of a part with flags beside a paired gauge are counted in one turn.
+A watch names 16 doubtful matches at most. When a comparison has more, which of them are named can depend on when the histories arrived. The cuts agree. `ScoutsTest#stampsAreMissing` fails on this with `-Dseed=9000000000035`.
+No generator puts a gauge beside `HOLDS` or `TWICE`. `GaugeWatchesTest` has one case of each.
