@@ -4,6 +4,7 @@ import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.model.Pieces;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 
@@ -33,6 +34,7 @@ final class Intake {
   private static final int BYTES_PER_TASK = 48 << 10;
 
   private static final int BURST_BYTES_PER_PIECE = 16 << 10;
+  private static final int CATCHING_UP_BYTES_PER_PIECE = 1 << 10;
 
   /** Each goes through the table of every page. */
   private static final int MAX_TASKS = 32;
@@ -54,6 +56,7 @@ final class Intake {
 
   private long queuedBytes;
   private long queuedMemory;
+  private boolean overflowed;
 
   private long records;
 
@@ -91,6 +94,7 @@ final class Intake {
     if (backlog.isSwamped()) {
       putAside(page);
     } else {
+      overflowed |= queuedMemory >= maxQueued();
       take(page, pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(page)));
     }
   }
@@ -113,6 +117,21 @@ final class Intake {
     queuedMemory += memoryOf(pieces);
     if (queuedMemory > maxQueued()) {
       takeSetAside();
+    }
+  }
+
+  /**
+   * After an outage, the pages that fit the queue would take their histories far ahead of the rest.
+   */
+  private void dropCatchingUp() {
+    for (var queued = pages.iterator(); queued.hasNext(); ) {
+      PiecesByTimeline.Page page = queued.next();
+      if (page.bytes() > (long) CATCHING_UP_BYTES_PER_PIECE * page.numbers().length) {
+        queued.remove();
+        queuedBytes -= page.bytes();
+        queuedMemory -= memoryOf(page.pieces());
+        Arrays.stream(page.numbers()).forEach(backlog::add);
+      }
     }
   }
 
@@ -168,6 +187,10 @@ final class Intake {
 
   /** Reads one step's bytes, in one pass over the histories. */
   void read(TaskRunner tasks) {
+    if (overflowed) {
+      overflowed = false;
+      dropCatchingUp();
+    }
     if (hasBacklog()) {
       run.changes().beginStep();
       readPass(tasks, passBytes());

@@ -45,20 +45,35 @@ class BacklogEffortTest {
 
   @Test
   void aCheckerThatStoodStillInALiveRunCatchesUpCheaplyAndReturnsToPages() {
-    assertThat(effortWithPause(true)).isLessThan(effortWithPause(false) * 5 / 4);
+    long live = effortWith(Pause.NONE, 3);
+
+    assertThat(effortWith(Pause.OF_THE_CHECKER, 3)).isLessThan(live * 5 / 4);
+    assertThat(effortWith(Pause.OF_THE_CLUSTER, 12)).isLessThan(live * 5 / 4);
   }
 
-  private static long effortWithPause(boolean pauses) {
+  private enum Pause {
+    NONE,
+    OF_THE_CHECKER,
+    OF_THE_CLUSTER
+  }
+
+  private static long effortWith(Pause pause, int hosts) {
     var relay = new Relay(new Shape(1_000, 100, 4, 8, 5));
-    var shipping = new Shipping(relay.actors, 0, Shipping.Mode.PAGES, 3, 0);
+    var shipping = new Shipping(relay.actors, 0, Shipping.Mode.PAGES, hosts, 0);
     var checking = new Checking(shipping, 64 << 20, TaskRunner.inOrder(4));
     checking.watch(Relay.TWO_HOLDERS);
     for (int tick = 0; tick < 150; tick++) {
       relay.play(32);
-      checking.shipAll();
-      if (!pauses) {
+      boolean paused = pause != Pause.NONE && tick >= 10 && tick < 34;
+      if (!paused || pause == Pause.OF_THE_CHECKER) {
+        checking.shipAll();
+      }
+      if (!paused && pause == Pause.OF_THE_CHECKER) {
+        checking.step();
+      } else if (pause == Pause.NONE) {
         checking.catchUp();
-      } else if (tick < 10 || tick >= 34) {
+      } else if (!paused) {
+        checking.step();
         checking.step();
       }
     }
