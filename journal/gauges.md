@@ -58,6 +58,13 @@ The goal is 1.5. `shards` has no margin: its last round took 1.64 times the lock
 | ruling out a leaf's old values whenever it had no sought one | wrong guess. `=` needs it, and there it cut counted work from 6.7M to 1.3M in the test with 400 feeds. But done with full searches, for every relation, it asked many questions whose answer is no: `feeds` had an effort of 250 a message. Now only `=` does it, by quick searches, and `feeds` has 8.1 |
 | fetching a batch's tracks, groups and last blocks together | `shards` went from about 1.6 to about 1.1 times the lock's CPU time, in single runs |
 
+## Sides that can change places
+
+`term@$a = term@$b` reported each pair twice, since an instance's id told the left side from the right. The oracle did the same, so it took a second judge, written apart from both, to see it.
+
+Hashing both sides alike was not enough. Whichever binding came first was then decided, and the least one was reported. With a retention, a base's count was looked up under the wrong side, and the interval number was too low.
+With a third process, two checkers could also choose different cuts. So only the least binding's way round is decided. The shared id still lets one detection settle both.
+
 ## Left to do
 
 Values that overlap and match, while another term is false, cost a proposal for each change and rival. With eight rivals that was six times a lock's change in counted work, though still linear.

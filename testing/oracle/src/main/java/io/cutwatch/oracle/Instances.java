@@ -76,7 +76,10 @@ final class Instances {
     if (next == variables.size()) {
       Map<String, String> named = new TreeMap<>();
       binding.forEach((variable, value) -> named.put(variable.substring(1), value));
-      found.computeIfAbsent(facts, same -> new ArrayList<>()).add(named);
+      Set<Fact> swapped = Pairs.withSidesSwapped(facts);
+      found
+          .computeIfAbsent(found.containsKey(swapped) ? swapped : facts, same -> new ArrayList<>())
+          .add(named);
       return;
     }
     String variable = variables.get(next);

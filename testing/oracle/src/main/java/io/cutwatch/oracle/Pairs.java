@@ -2,6 +2,7 @@ package io.cutwatch.oracle;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -62,6 +63,30 @@ final class Pairs {
         .filter(match -> least.stream().noneMatch(other -> precedes(other, match)))
         .sorted(Comparator.comparingLong(Pairs::lastStart))
         .toList();
+  }
+
+  /** The same instance with {@code b = a} for {@code a = b}, and so too for {@code !=}. */
+  static Set<Fact> withSidesSwapped(Set<Fact> facts) {
+    Fact left = side(facts, GaugeTest.Role.LEFT);
+    Fact right = side(facts, GaugeTest.Role.RIGHT);
+    if (left == null || right == null) {
+      return facts;
+    }
+    GaugeTest test = Objects.requireNonNull(GaugeTest.named(left.flag().name()));
+    if (test.constant() != 0
+        || !Set.of("=", "!=").contains(test.relation())
+        || !test.gauge().equals(GaugeTest.sourcesOf(right.flag()).get(0).name())) {
+      return facts;
+    }
+    Set<Fact> swapped = new HashSet<>(facts);
+    swapped.removeAll(Set.of(left, right));
+    swapped.add(moved(left, right));
+    swapped.add(moved(right, left));
+    return swapped;
+  }
+
+  private static Fact moved(Fact side, Fact to) {
+    return new Fact(to.process(), new FlagId(side.flag().name(), to.flag().key()), true);
   }
 
   private static @Nullable Fact side(Set<Fact> facts, GaugeTest.Role role) {

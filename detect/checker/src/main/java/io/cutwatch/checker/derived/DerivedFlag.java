@@ -40,8 +40,8 @@ public sealed interface DerivedFlag permits LocalTest, PairedGauge {
     }
     String rest = name.substring(2);
     return switch (name.charAt(1)) {
-      case 'L' -> new PairedGauge(true, rest);
-      case 'R' -> new PairedGauge(false, rest);
+      case PairedGauge.LEFT, PairedGauge.RIGHT, PairedGauge.MIRROR ->
+          new PairedGauge(name.charAt(1), rest);
       default -> new LocalTest(ConditionParser.parse(rest).terms().get(0));
     };
   }

@@ -34,8 +34,7 @@ public final class FlagsOnly {
     if (!term.comparesProcesses()) {
       return Stream.of(as(term.negated(), new LocalTest(term).name(), LocalTest.subjectOf(term)));
     }
-    return term.sides().stream()
-        .map(side -> as(false, new PairedGauge(side.equals(term), side.flag()).name(), side));
+    return term.sides().stream().map(side -> as(false, PairedGauge.of(term, side).name(), side));
   }
 
   private static Term as(boolean negated, String flag, Term side) {

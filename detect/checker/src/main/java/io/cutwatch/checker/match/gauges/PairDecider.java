@@ -80,7 +80,10 @@ final class PairDecider implements Decisions {
     if (watch.isDetected(instance)) {
       return true;
     }
-    if (!pairing.hasSuspects(binding) || !instance.parts().stream().allMatch(this::mayHold)) {
+    // An instance whose sides can change places is proposed both ways round.
+    if (!pairing.hasSuspects(binding)
+        || !instance.parts().stream().allMatch(this::mayHold)
+        || LeastBinding.swapsSides(pattern, instance, binding)) {
       return false;
     }
     Newcomer newcomer = context.index().newcomer();

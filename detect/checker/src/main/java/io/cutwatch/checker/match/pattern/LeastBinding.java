@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.pattern;
 
+import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.watch.KeyParts;
 import java.util.ArrayList;
@@ -76,6 +77,24 @@ public final class LeastBinding {
       values.put(variable, Objects.requireNonNull(least.text(values.size())));
     }
     return values;
+  }
+
+  /**
+   * Whether the instance's least binding has the two sides of its comparison the other way round.
+   */
+  public static boolean swapsSides(Pattern pattern, Instance instance, Binding binding) {
+    Atom right = pattern.pairedAtoms().get(1);
+    Binding least =
+        PairedGauge.isMirror(right.flagName())
+            ? find(pattern, instance, term -> List.of(unmirrored(term)), List.of())
+            : null;
+    return least != null && !least.ground(right).equals(binding.ground(right));
+  }
+
+  private static Object unmirrored(Object term) {
+    return term instanceof Literal side && PairedGauge.isNamed(side.flagName())
+        ? List.of(side.process(), PairedGauge.unmirrored(side.flagName()), side.key())
+        : term;
   }
 
   /** Null if the pattern, which must have few variables and terms, has no such instance. */

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.derived.DerivedFlag;
+import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.Hashes;
 import io.cutwatch.checker.index.Timeline;
@@ -15,7 +16,7 @@ public record Literal(Timeline process, boolean negated, int flag, String flagNa
   long hash(long seed) {
     int kind = (negated ? 2 : 0) + (FlagNames.isKeyed(flag) ? 1 : 0);
     long start = Hashes.mix(seed + (process.history() << 2) + kind);
-    return Hashes.of(Hashes.of(start, flagName), key);
+    return Hashes.of(Hashes.of(start, PairedGauge.unmirrored(flagName)), key);
   }
 
   // A record's own methods go through method handles, which are slow in code that seldom runs.
