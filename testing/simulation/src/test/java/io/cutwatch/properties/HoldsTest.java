@@ -33,6 +33,12 @@ class HoldsTest {
   enum Kind {
     TINY(200, seed -> Scenarios.generate(Scenarios.WITH_HOLD_WATCHES + seed, Shape.TINY)),
     SMALL(60, seed -> Scenarios.generate(Scenarios.WITH_HOLD_WATCHES + seed, Shape.SMALL)),
+    BESIDE_GAUGES(
+        100,
+        seed ->
+            Scenarios.generate(
+                Scenarios.WITH_HOLD_WATCHES + Scenarios.WITH_GAUGES + seed % Scenarios.WITH_TOKENS,
+                Shape.TINY)),
     PERMITS(30, PermitServer::generate);
 
     final int count;
