@@ -43,7 +43,8 @@ public record Baseline(String run, Map<String, long[]> sortedIdsByWatch) {
       while (json.nextToken() != JsonToken.END_ARRAY) {
         String id = context.readValue(json, StoredDetection.class).id();
         if (id == null) {
-          throw JsonMappingException.from(json, "a detection has no id");
+          throw JsonMappingException.from(
+              json, "a detection has no id, as in the reports of 0.3.0; write that report again");
         }
         ids.add(HexFormat.fromHexDigitsToLong(id));
       }
