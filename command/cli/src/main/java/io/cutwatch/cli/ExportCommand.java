@@ -66,10 +66,14 @@ final class ExportCommand implements Callable<Integer> {
     draft.toFile().deleteOnExit();
     try {
       try (OutputStream out = Files.newOutputStream(draft)) {
+        if (Files.exists(file)) { // It has every key and note, so a private file stays private.
+          Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(file));
+        }
         debugger.export(run, out);
       }
       requireWhole(draft);
       Files.move(draft, file, ATOMIC_MOVE);
+      Directories.sync(file.resolveSibling("."));
     } finally {
       Files.deleteIfExists(draft);
     }

@@ -9,6 +9,7 @@ import io.cutwatch.wire.Address;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,6 +59,31 @@ class ExportIT {
     try (Running unused = open(again)) {
       assertThat(ask("report", run, "--json").json().get("watches")).hasSize(3);
     }
+  }
+
+  @Test
+  void anOpenedRunIgnoresTheUsersProjectAndSaysThatItTakesNoCredential() throws Exception {
+    String run = runAndExport().get("run").asText();
+    Path credential = directory.resolve("cluster.p12");
+    Outcome.of("credential", credential).expect(0);
+
+    try (Running unused = open(file)) {
+      assertThat(ask("runs", "--project", "pay").out()).contains(run);
+      ask("verify", run, "--project", "pay").expect(0);
+      assertThat(ask("runs", "--credential", credential).expect(2).err())
+          .contains("takes no credential");
+    }
+  }
+
+  @Test
+  void aPrivateFileStaysPrivateWhenItIsReplaced() throws Exception {
+    var ownerOnly = PosixFilePermissions.fromString("rw-------");
+    Files.createFile(file, PosixFilePermissions.asFileAttribute(ownerOnly));
+
+    runAndExport();
+
+    assertThat(file).isNotEmptyFile();
+    assertThat(Files.getPosixFilePermissions(file)).isEqualTo(ownerOnly);
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketException;
 import java.security.cert.CertificateException;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -18,6 +19,9 @@ final class CredentialTrouble {
 
   /** In words, or null if the credential is not the cause. */
   static @Nullable String behind(IOException failure, Address node, boolean usedTls) {
+    if (usedTls && gotPlainText(failure)) {
+      return "it takes no credential: leave out --credential, and unset CUTWATCH_CREDENTIAL";
+    }
     if (usedTls) {
       return isUntrusted(failure)
           ? "the credential is wrong: it is not of this node's cluster"
@@ -27,6 +31,12 @@ final class CredentialTrouble {
     return hungUp && speaksTls(node)
         ? "a credential is missing: give --credential FILE, or set CUTWATCH_CREDENTIAL"
         : null;
+  }
+
+  /** The JDK tells this only in its message. */
+  private static boolean gotPlainText(IOException failure) {
+    return failure instanceof SSLException
+        && String.valueOf(failure.getMessage()).contains("unrecognized SSL message");
   }
 
   private static boolean isUntrusted(IOException failure) {

@@ -22,6 +22,7 @@ public final class EmbeddedServer implements AutoCloseable {
             listen,
             null,
             List.of(
+                ProjectGuard::ignoreProjects,
                 EmbeddedServer::refuseNewRuns,
                 readOnly ? api.withoutChanges() : api,
                 new DetectionStream(node, memory, () -> true),

@@ -11,6 +11,8 @@ import io.javalin.http.HandlerType;
 
 /** Keeps a request that is made within a project from the runs of all others. */
 public final class ProjectGuard implements Routes {
+  private static final String NO_PROJECTS = "no-projects";
+
   private final LocalDebugger debugger;
   private final LedgerView ledger;
 
@@ -19,7 +21,15 @@ public final class ProjectGuard implements Routes {
     this.ledger = ledger;
   }
 
+  /** For a server of one run, which a user may ask whatever their own project is. */
+  static void ignoreProjects(RoutesConfig routes) {
+    routes.before(request -> request.attribute(NO_PROJECTS, true));
+  }
+
   static String project(Context request) {
+    if (request.attribute(NO_PROJECTS) != null) {
+      return Projects.NONE;
+    }
     String asked = Projects.noneIfNull(Routes.optionalText(request, "project"));
     return asked.isEmpty() ? AccessGuard.bearer(request).project() : Projects.check(asked);
   }
