@@ -58,11 +58,17 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [many-watches](many-watches.md) | a thousand watches: sleeping, and shared matchers | |
 | | [deadlines](deadlines.md), [key-table](key-table.md) | every clause on the path of turns, and rows against a flat table | |
 | | [forgetting-counts](forgetting-counts.md) | a base forgets the keys that have rested | |
+| | [key-parts](key-parts.md), [gauges](gauges.md), [holds](holds.md) | tokens, numbers, threads and `TWICE`, with no pairs of values | |
+| | [catching-up](catching-up.md), [waiting-keys](waiting-keys.md) | what a late host's return cost, and new keys in a table on disk | |
+| | [bursts](bursts.md) | where the live fleet's time goes, and caches by rate | |
+| | [evidence](evidence.md), [retention-and-churn](retention-and-churn.md) | explaining a detection after its trim, and trimming while processes come and go | |
+| teams | [projects](projects.md), [credentials](credentials.md) | hosts and runs kept apart; roles, revocation and the log of acts | |
+| | [nightly-jobs](nightly-jobs.md), [incidents](incidents.md), [exports](exports.md) | what a job expects, grouping detections, and a run in one file | |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |
 | | [spreading](spreading.md), [token](token.md) | lanes that each read a mirror, and neither lanes that ask indexers nor a token | lanes within a node, by [shards](shards.md); wide lanes and spreading under way, by [shares](spreading.md#from-lanes-to-shares) |
 | | [node-loop](node-loop.md) | checking as a state machine, a second checker that trails, one memory account, and G1 | |
 | | [finishing](finishing.md) | every host lists its histories before `never-held` | |
-| | [access](access.md) | one credential for a cluster | |
+| | [access](access.md) | one credential for a cluster | roles, by [credentials](credentials.md) |
 | | [tuning](tuning.md) | a node's compilers and heap | its heap, by [node-loop](node-loop.md) |
 | | [jvm](jvm.md) | the JVM's flags, tried one by one | |
 | | [keepers](keepers.md), [splitting](splitting.md) | a third node's copy of each snapshot, and splitting a live share | |
@@ -88,3 +94,4 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [auditing-moves](auditing-moves.md) | the audit's scenarios for copies and work that move | |
 | | [jet](jet.md) | the race against Hazelcast Jet | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
+| | [thousand-machines](thousand-machines.md) | a thousand hosts, the wait for causes, and the headroom of three and twelve nodes | |
