@@ -4,9 +4,7 @@ import io.cutwatch.model.Pieces;
 import io.cutwatch.store.bytes.BlockPool;
 import io.cutwatch.store.bytes.Coverage;
 import io.cutwatch.store.bytes.GrowthListener;
-import io.cutwatch.store.bytes.Memtable;
 import io.cutwatch.store.bytes.Read;
-import io.cutwatch.store.bytes.RecentBytes;
 import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageCursor;
@@ -28,7 +26,7 @@ public final class Mirror {
   public final Coverage coverage = new Coverage();
 
   /** Pages of other stores, and what has been fetched from them. For any thread. */
-  public final RecentBytes cache;
+  public final MirrorCache cache;
 
   private final String run;
   private final GrowthListener listener;
@@ -44,7 +42,7 @@ public final class Mirror {
     this.number = number;
     this.fetched = fetched;
     this.listener = listener;
-    cache = new RecentBytes(pool, null);
+    cache = new MirrorCache(pool);
   }
 
   /** Hands on a page, less any pieces that follow a hole or bring nothing new. */
@@ -125,10 +123,7 @@ public final class Mirror {
 
   /** Fills in what is cached. Any thread may call this. */
   public void read(Read read, boolean queuedPagesToo) {
-    if (queuedPagesToo) {
-      cache.transpose();
-    }
-    cache.read(read);
+    cache.read(read, queuedPagesToo);
   }
 
   /** Keeps what another store has sent for a read. */
@@ -157,12 +152,9 @@ public final class Mirror {
   /** Transposes the cache's new pages, and drops its older half if it is full or old. */
   public void tend(long nowMillis) {
     cache.transpose();
-    Memtable older = cache.frozen();
-    long newerBytes = cache.bytes() - (older == null ? 0 : older.size());
-    if (2 * newerBytes > cacheCapacity() || nowMillis >= ageAtMillis) {
+    if (2 * cache.newerBytes() > cacheCapacity() || nowMillis >= ageAtMillis) {
       ageAtMillis = nowMillis + MAX_CACHE_MILLIS;
-      cache.dropFrozen();
-      cache.freeze();
+      cache.age();
     }
   }
 }
