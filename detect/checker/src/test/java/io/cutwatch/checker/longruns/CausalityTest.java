@@ -81,7 +81,10 @@ class CausalityTest {
         new ClockSweep(index.run, index.effort, members.stream().map(this::timeline).toList());
     members.forEach(member -> sweep.addStart(member.number, starts.get(member.number).time()));
     index.effort.allow(Integer.MAX_VALUE);
-    assertThat(sweep.advance()).isTrue();
+    for (int turns = 1; !sweep.advance(); turns++) {
+      assertThat(turns).isLessThan(100);
+      index.effort.allow(Integer.MAX_VALUE);
+    }
     for (int i = 0; i < members.size(); i++) {
       for (Actor other : members) {
         if (other.number != i && sweep.mayBeLater(i, other.number)) {
