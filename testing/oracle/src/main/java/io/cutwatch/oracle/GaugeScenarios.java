@@ -10,7 +10,7 @@ import java.util.Random;
 
 /** Turns most of a scenario's flags into gauges, and its terms into comparisons. */
 final class GaugeScenarios {
-  private static final List<String> RELATIONS = List.of(">", "<", ">", "<", ">=", "<=", "=", "!=");
+  static final List<String> RELATIONS = List.of(">", "<", ">", "<", ">=", "<=", "=", "!=");
   private static final List<String> GAUGES = List.of("gauge-lock", "gauge-leader", "gauge-leader");
 
   /** The oracle tries every pair of values. */

@@ -37,7 +37,9 @@ record HoldScenarios(Random random) {
     return new Scenario(steps, plain.watches());
   }
 
-  /** Each watch keeps its clauses, and perhaps its terms on named processes. */
+  /**
+   * Each watch keeps its clauses, and may get terms on named processes, and comparisons of gauges.
+   */
   Scenario withHoldWatches(Scenario plain) {
     List<FlagId> flags =
         plain.steps().stream()
@@ -46,16 +48,31 @@ record HoldScenarios(Random random) {
                     step.op() instanceof Step.SetFlag set && !set.flag().isGauge()
                         ? Stream.of(set.flag())
                         : Stream.empty())
-            .filter(flag -> flag.key() == null || flag.key().matches("[^$*]*"))
+            .filter(HoldScenarios::hasPlainKey)
+            .toList();
+    List<Step> values =
+        plain.steps().stream()
+            .filter(
+                step ->
+                    step.op() instanceof Step.SetFlag set
+                        && set.flag().isGauge()
+                        && set.value()
+                        && hasPlainKey(set.flag()))
             .toList();
     return flags.isEmpty()
         ? plain
         : new Scenario(
             plain.steps(),
-            plain.watches().stream().map(watch -> counting(watch, flags, plain.roster())).toList());
+            plain.watches().stream()
+                .map(watch -> counting(watch, flags, values, plain.roster()))
+                .toList());
   }
 
-  private Watch counting(Watch plain, List<FlagId> flags, List<String> roster) {
+  private static boolean hasPlainKey(FlagId flag) {
+    return flag.key() == null || flag.key().matches("[^$*]*");
+  }
+
+  private Watch counting(Watch plain, List<FlagId> flags, List<Step> values, List<String> roster) {
     Term lead = holds(pick(flags), roster, true);
     boolean hasKey = Holding.KEY.equals(lead.key());
     List<Term> terms = new ArrayList<>(List.of(lead));
@@ -76,6 +93,9 @@ record HoldScenarios(Random random) {
               hasKey && flag.key() != null && random.nextBoolean() ? Holding.KEY : flag.key(),
               all ? "*" : pick(roster)));
     }
+    for (int more = values.isEmpty() ? 0 : random.nextInt(3); more > 0; more--) {
+      terms.add(comparison(pick(values), hasKey, plain.forMicros() == null));
+    }
     Watch watch =
         plain
             .withTerms(terms.stream().distinct().toList())
@@ -86,6 +106,27 @@ record HoldScenarios(Random random) {
     return terms.stream().anyMatch(term -> term.count() == Term.Count.TWICE)
         ? watch.withLimits(null, null, false, plain.sinceMicros())
         : watch;
+  }
+
+  /** Compares the step's gauge with the value that it is given there. */
+  private Term comparison(Step step, boolean hasKey, boolean mayNegate) {
+    var set = (Step.SetFlag) step.op();
+    FlagId gauge = set.flag();
+    var test =
+        new GaugeTest(
+            GaugeTest.Role.LOCAL,
+            gauge.name(),
+            pick(GaugeScenarios.RELATIONS),
+            null,
+            null,
+            set.number());
+    boolean all = random.nextInt(8) == 0;
+    return new Term(
+        all,
+        mayNegate && random.nextInt(3) == 0,
+        test.name(),
+        hasKey && gauge.key() != null && random.nextBoolean() ? Holding.KEY : gauge.key(),
+        all ? "*" : step.process());
   }
 
   private Term holds(FlagId flag, List<String> roster, boolean mayHaveVariable) {
