@@ -36,7 +36,7 @@ Wrong guesses:
 - The absentees were first only those that one round had waited for. A quiet process of the same host joins them later, so now any late history does that has not grown since the outset.
 
 If one absentee comes back and another does not, a pair that was passed over may have become provable. The scout then starts again from the watch.
-At first a host that merely paused while it returned looked the same, and the replay sent out five scouts in a row, each for a pass over the outage. Now none starts while late bytes wait to be read, nor within 5 s of the last bytes of a long outage.
+At first a host that merely paused while it returned looked the same, and the replay sent out five scouts in a row, each for a pass over the outage. So none started while late bytes waited to be read, nor within 5 s of the last bytes of a long outage. That rule was [too broad](#a-scout-that-was-kept-too-long).
 
 ## What each change gained
 
@@ -77,5 +77,23 @@ A scout now stays while its absentees have not grown. A pool's is saved too, wit
 `LateHostTest.aScoutGoesOnWhereItWas` counts the work.
 
 One case remains. When one of two late hosts returns, pairs that the scout passed over may have become provable, and only a new pass can find them.
+
+## A scout that was kept too long
+
+`DamageTest.historiesThatAreCutOff` with seed 20000000000006 missed matches that no fault touched, some within one process. Switching off the newest changes to scouts, the backlog and proofs did nothing, since the cause was older.
+A dump of the idle checker showed it. One history was late, but the scouts still did without four. Three of those had come back whole, and a scout takes no change of an absentee.
+
+The 5 s of waiting were the run's, not a host's. Once any history had been late for 5 s, each byte of any late history put off every new scout for 5 s more.
+So beside a lost host, another's short pause made its matches 5 s late. Beside a host that stayed behind but kept shipping, no new scout ever came.
+
+| option | outcome |
+| --- | --- |
+| A new scout at each change | It is the five passes above again |
+| Count the 5 s for each host | Not built. A host that ships a little and is then lost still holds matches for 5 s, to save a pass of microseconds |
+| Wait only while a host is on its way back, and then in proportion to the pass | Chosen |
+
+A scout whose absentees have changed now gives way after 0.2 s, unless a host that has shipped since is still late. In that case it waits 10 µs for each event that the watch is behind, or until the old rule ends the wait.
+The 10 µs are an estimate of ten times a pass, and were not tuned. A scout must have been level once before it gives way early, or a slow checker might start scouts and finish none.
+`LateHostTest.AfterALongOutageOfTwoHosts` has both cases. The change was not timed on real nodes.
 
 [Catching up](catching-up.md) has what was done next for the speed of the return.

@@ -252,6 +252,60 @@ class LateHostTest {
   }
 
   @Nested
+  class AfterALongOutageOfTwoHosts {
+    private static final int TICKS_ON_TIME = 50;
+
+    private final ScriptedRun run = new ScriptedRun(Locks.MEMORY_BYTES, PAIR);
+    private final ScriptedProbe punctual = run.openLive("punctual", "host1");
+    private final ScriptedProbe back = run.openLive("back", "host2");
+    private final ScriptedProbe away = run.openLive("away", "host3");
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100_000})
+    void aMatchOfTheOneThatIsBackIsOnTime(int holdsMeanwhile) {
+      playOutage(holdsMeanwhile);
+
+      run.ship(back);
+      IntStream.range(0, TICKS_ON_TIME).forEach(tick -> run.pass(TICK_MICROS * 1_000L));
+
+      assertThat(run.detections).hasSize(1);
+    }
+
+    @Test
+    void evenIfTheOtherKeepsShippingALittle() {
+      int shipped = playOutage(1);
+
+      run.ship(back);
+      for (int tick = 1; tick <= TICKS_ON_TIME; tick++) {
+        run.ship(away.id(), Arrays.copyOf(away.bytes(), shipped + 10 * tick));
+        run.pass(TICK_MICROS * 1_000L);
+      }
+
+      assertThat(run.checker.hasLateHistory()).isTrue();
+      assertThat(run.detections).hasSize(1);
+    }
+
+    /** Returns how much the host that stays away had shipped. */
+    private int playOutage(int holds) {
+      List.of(back, away).forEach(each -> each.probe().flag("started").set(true));
+      run.ship(punctual, back, away);
+      int shipped = away.bytes().length;
+      ScriptedProbe hearer = run.openLive("hearer", "host1");
+      IntStream.range(0, 2_000).forEach(i -> back.probe().flag("busy").set(i % 2 == 0));
+      back.probe().keyedFlag("lock").set("k", true);
+      ScriptedRun.send(back, punctual);
+      IntStream.range(0, 1_000).forEach(i -> away.probe().flag("busy").set(i % 2 == 0));
+      ScriptedRun.send(away, hearer);
+      IntStream.range(0, holds).forEach(i -> hold(hearer, "own"));
+      punctual.probe().keyedFlag("lock").set("k", true);
+      run.ship(punctual, hearer);
+      IntStream.range(0, 600).forEach(tick -> run.pass(TICK_MICROS * 1_000L));
+      assertThat(run.detections).isEmpty();
+      return shipped;
+    }
+  }
+
+  @Nested
   class WhileAHistoryIsLate {
     private final ScriptedRun run = new ScriptedRun(1 << 20, PAIR);
     private final ScriptedProbe a = run.open("a");

@@ -11,6 +11,7 @@ import io.cutwatch.checker.scratch.Saver;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /**
  * The late histories that a scout does without. Their unread records may have carried any earlier
@@ -100,7 +101,19 @@ public final class Absentees {
     return changed;
   }
 
-  /** Whether they are returning, and other histories have meanwhile become late. */
+  /** Whether a host that is still late has shipped some of what the scout does without. */
+  public boolean areReturning() {
+    var shipping =
+        absent.stream()
+            .mapToObj(run::numbered)
+            .filter(
+                each -> lacks(each.number(), each.known()) || each.readProgress().unreadBytes() > 0)
+            .map(Timeline::host)
+            .collect(Collectors.toSet());
+    return run.watermark().late().anyMatch(each -> shipping.contains(run.numbered(each).host()));
+  }
+
+  /** Whether they have changed, and other histories have meanwhile become late. */
   public boolean crowdOthersOut() {
     return changed && othersAreLate;
   }

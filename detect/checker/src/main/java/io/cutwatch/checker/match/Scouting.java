@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * histories and reports the matches that they cannot affect. It is dropped once the watch is level.
  */
 final class Scouting {
-  private record Scout(WatchChecker checker, Absentees absentees) {}
+  private record Scout(WatchChecker checker, Absentees absentees, Renewal renewal) {}
 
   private final Shard shard;
   private final Function<Shard, WatchChecker> blankCopy;
@@ -35,10 +35,9 @@ final class Scouting {
     }
     Watermark watermark = shard.run().watermark();
     boolean held = watermark.hasLate() && shard.absentees() == null && watch.isHeld();
-    // What has come since it set out may prove a match that it passed over.
     if (scout != null
         && (held
-            ? watermark.isStalled() && scout.absentees.haveChanged()
+            ? mustGiveWay(scout, watch, nowNanos)
             : !working && !scout.absentees.areStillAway())) {
       recall();
     }
@@ -49,17 +48,30 @@ final class Scouting {
       absentees.review();
       send(shard.scratch().fork(), absentees, new Loader(state.finish()));
     }
-    // It would take those others' changes out of order, at many times the cost.
-    if (scout == null || scout.absentees.crowdOthersOut()) {
+    if (scout == null) {
       return false;
     }
-    return scout.checker.step(nowNanos, allowedEffort);
+    // It would take those others' changes out of order, at many times the cost.
+    boolean busy = !scout.absentees.crowdOthersOut() && scout.checker.step(nowNanos, allowedEffort);
+    if (!busy) {
+      scout.renewal.scoutIsLevel();
+    }
+    return busy;
+  }
+
+  /** What has come since it set out may be in a match, or prove one that it passed over. */
+  private boolean mustGiveWay(Scout old, WatchChecker watch, long nowNanos) {
+    // Copying the watch costs about an event for each history.
+    int histories = shard.run().all().size();
+    return old.absentees.haveChanged()
+        && (shard.run().watermark().isStalled()
+            || old.renewal.isDue(old.absentees, () -> histories + watch.eventsBehind(), nowNanos));
   }
 
   private void send(Scratch scratch, Absentees absentees, Loader state) {
     var own =
         new Shard(shard.run(), scratch, shard.effort(), shard.handoffs(), shard.wake(), absentees);
-    scout = new Scout(blankCopy.apply(own), absentees);
+    scout = new Scout(blankCopy.apply(own), absentees, new Renewal());
     scout.checker.load(state);
   }
 

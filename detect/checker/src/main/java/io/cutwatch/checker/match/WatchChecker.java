@@ -212,7 +212,11 @@ public final class WatchChecker {
 
   /** Of the history that the index has read, about how much it has yet to go through. */
   public long lagBytes() {
-    return BYTES_PER_EVENT * matchers.values().stream().mapToLong(Matcher::eventsBehind).sum();
+    return BYTES_PER_EVENT * eventsBehind();
+  }
+
+  long eventsBehind() {
+    return matchers.values().stream().mapToLong(Matcher::eventsBehind).sum();
   }
 
   /** Does a slice of work, and returns whether it has more to do at once. */
