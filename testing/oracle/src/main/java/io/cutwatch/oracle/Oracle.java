@@ -33,6 +33,18 @@ public final class Oracle {
         scenario, execution, new ClockSearch(execution), (interval, cut) -> interval, downtime);
   }
 
+  /**
+   * For a live run. Unlike in a trace, a process whose history is unfinished may have died since it
+   * was last seen, so WHILE ALIVE counts its life only until then.
+   */
+  public static Map<String, Answer> liveAnswers(Scenario scenario) {
+    List<Step> steps = new ArrayList<>(scenario.steps());
+    scenario.unfinished().forEach(process -> steps.add(new Step(process, new Step.End(), null)));
+    Execution seen = new Execution(new Scenario(steps, List.of()));
+    var downtime = new Downtime(scenario, seen, UnaryOperator.identity(), Deaths.EXACT);
+    return answers(scenario, seen, new ClockSearch(seen), (interval, cut) -> interval, downtime);
+  }
+
   /** For a live run whose processes are all {@link Kills killed}, by what is known of them. */
   public static Map<String, Answer> certainAnswers(Scenario scenario) {
     Execution execution = new Execution(scenario);

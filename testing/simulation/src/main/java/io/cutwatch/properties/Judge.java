@@ -33,8 +33,19 @@ public final class Judge {
   private final Map<List<String>, Match> matchesById = new HashMap<>();
 
   public Judge(Scenario scenario) {
-    steps = scenario.steps();
-    answers = Oracle.answers(scenario);
+    this(scenario.steps(), Oracle.answers(scenario));
+  }
+
+  /** For a recording that may be of a live run. */
+  public Judge(Scenario scenario, Recording recording) {
+    this(
+        scenario.steps(),
+        recording.isLive() ? Oracle.liveAnswers(scenario) : Oracle.answers(scenario));
+  }
+
+  private Judge(List<Step> steps, Map<String, Answer> answers) {
+    this.steps = steps;
+    this.answers = answers;
   }
 
   public static List<WatchSpec> watches(Scenario scenario) {

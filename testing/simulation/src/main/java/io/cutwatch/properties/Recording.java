@@ -138,6 +138,10 @@ public final class Recording {
     return Objects.requireNonNullElse(micros, HistoryFormat.NO_WALL);
   }
 
+  boolean isLive() {
+    return live;
+  }
+
   /** In the order of the scenario's roster. */
   public List<History> histories() {
     return histories;

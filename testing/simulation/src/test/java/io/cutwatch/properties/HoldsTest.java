@@ -209,7 +209,7 @@ class HoldsTest {
 
     /** Returns the cuts. */
     private Set<String> judge() {
-      var judge = new Judge(scenario);
+      var judge = new Judge(scenario, recording);
       Set<String> cuts = new TreeSet<>();
       for (Detection detection : found) {
         judge.answer(detection.watch()).matchOf(detection.bindings());

@@ -66,7 +66,7 @@ class RetentionTest {
 
   void agreesWithOracle(Scenario scenario, StampKind kind, long seed) {
     var recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
-    var judge = new Judge(scenario);
+    var judge = new Judge(scenario, recording);
     List<Verifier.Claim> found = new ArrayList<>();
     var host = new TrimmingHost[1];
     host[0] =

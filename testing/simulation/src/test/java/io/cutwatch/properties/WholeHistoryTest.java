@@ -7,6 +7,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Scenarios;
@@ -155,7 +156,7 @@ class WholeHistoryTest {
       random = Seeds.random(seed);
       backlog = seed % 4 == 1;
       recording = new Recording(scenario, kind, new RandomFaults(seed, Set.of(), 1));
-      judge = new Judge(scenario);
+      judge = new Judge(scenario, recording);
     }
 
     void run() {
@@ -207,15 +208,18 @@ class WholeHistoryTest {
     }
 
     /**
-     * Only an outage or a comparison between processes waits for the finish, and only a match with
-     * ALL for the roster.
+     * Only an outage, a comparison between processes, or a match that the rest of a trace could
+     * rule out by a death waits for the finish, and only a match with ALL for the roster.
      */
     private void requireAllMatches(boolean rosterKnown) {
       for (Watch watch : scenario.watches()) {
         if (!Runs.findsOutages(watch)
             && !watch.comparesProcesses()
             && (rosterKnown || watch.terms().stream().noneMatch(Watch.Term::all))) {
-          assertThat(judge.missed(watch.name())).as("missed by %s", watch.name()).isEmpty();
+          Answer answer = judge.answer(watch.name());
+          assertThat(judge.missed(watch.name()))
+              .as("missed by %s", watch.name())
+              .allMatch(match -> Runs.needsMoreOfALife(scenario, answer, match));
         }
       }
     }
