@@ -44,7 +44,7 @@ final class RunChecker implements Agent {
   private static final long LAST_COMMIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The inbox's part of the job's memory. */
-  private static final int INBOX_DIVISOR = 32;
+  private static final int INBOX_DIVISOR = 16;
 
   private enum State {
     RESTING,

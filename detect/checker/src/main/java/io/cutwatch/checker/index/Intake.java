@@ -25,8 +25,11 @@ final class Intake {
 
   private static final int MIN_PASS_BYTES = 128 << 10;
 
-  /** About a second of a busy run. */
-  private static final int QUEUE_BYTES_PER_HISTORY = 8 << 10;
+  /** Enough for the seconds that a busy run loses to a cold start, or to a snapshot. */
+  private static final int QUEUE_BYTES_PER_HISTORY = 64 << 10;
+
+  /** Pages may take so many times the intake's memory, since they do so only for seconds. */
+  private static final int QUEUE_FACTOR = 4;
 
   private static final int MIN_QUEUE_BYTES = 8 << 20;
 
@@ -60,7 +63,7 @@ final class Intake {
 
   private long records;
 
-  /** The intake may hold so much in pages, and as much again in bytes that it has fetched. */
+  /** The intake may hold so much in bytes that it has fetched, beside its pages. */
   Intake(RunIndex run, long memoryBytes) {
     this.run = run;
     this.memoryBytes = memoryBytes;
@@ -170,10 +173,11 @@ final class Intake {
     return page.bytes() > (long) BURST_BYTES_PER_PIECE * page.numbers().length;
   }
 
-  /** A long backlog is read faster from the store, where each history is in one piece. */
+  /** With thousands of histories, reading from the store is far slower than from pages. */
   private long maxQueued() {
     return Math.min(
-        memoryBytes, Math.max(MIN_QUEUE_BYTES, (long) QUEUE_BYTES_PER_HISTORY * run.liveCount()));
+        QUEUE_FACTOR * memoryBytes,
+        Math.max(MIN_QUEUE_BYTES, (long) QUEUE_BYTES_PER_HISTORY * run.liveCount()));
   }
 
   long passBytes() {
