@@ -36,3 +36,33 @@ The first two rows are of one run, which switched between them every ten seconds
 
 A second run lost the first racer's machine: the longest delay was 351 ms, though no plant fell in the second after the loss. Then ten shippers were stopped for 15 s. After their return the checker read nothing for over ten seconds,
 while its watches took nine times their usual effort, and every detection was up to 11 s late.
+
+That had a cause of its own, which [is mended](catching-up.md). The same fault then cost at most 1.1 s.
+
+## The run
+
+A cluster of 1,000 machines was refused: 500 was the most to be had. So each host's machine got two shippers and twenty processes. [Scaling](../docs/scaling.md#a-thousand-hosts) has the figures.
+
+- **One core was too little for twenty processes on sockets.** The tunnel and the kernel took most of it, and some machines were full. So some host was late in about one second of five, and scouts kept setting out.
+  At a quarter of the rate, the p99 fell from 969 to 372 ms. The rehearsal, in memory, could not show that.
+- **The median does not follow the rate.** At 0.4M its stages were 20 ms in the spool, 11 to the confirmation, 33 for causes, 17 in the search and 19 in the commit. A racer's own thread never rested, since each step pays for every history and wide watch.
+- **Hosts that were cut off for 30 s cost far more than ones stopped for 15 s.** On their return one step took 3.9 s, and reading paused. Why is not known. One racer was new, and the other had lost its partner a minute before.
+- No plant fell between 2 and 38 s after the node's loss, so that stretch was not measured.
+- `verify` had printed nothing after 45 s on the third run, and was stopped.
+
+## Headroom
+
+Every large run starts some seconds behind, on cold JVMs. What followed was measured in four rounds, each on the same machines. Figures are of single runs.
+
+| build | three nodes at 9M, cold: p50 | twelve at 15M, cold | where decode tasks spent their time |
+| --- | --- | --- | --- |
+| as it was | 11 s | no plant in time (one share) | a quarter to three quarters at the lock of the mirror's cache |
+| a cache for each group | 6.2 s | no plant in time (six shares) | three nodes: 47% in opening, reading and closing segments, 16% at the directories' lock. Twelve: 90% waiting for other nodes |
+| that, and pages queue for up to 64 KiB a history, not 8 | 1.3 s, and level twice | a third of the plants in time; p50 0.1 to 5 s | |
+
+The last build, warm, was 6 s behind at 9M in the next round, so the gain there is within the spread between runs. Both changes stay, as the second removed a wait that the profile showed, and the third alone let twelve nodes report anything at 15M.
+
+**The trap is the store's layout.** A segment holds under a second of a large run, so a read of one history's last five seconds opens five files, and 10,030 histories need that each. One thread of each holder does it for eleven other nodes.
+A checker that reads so gets through 2 to 3M records a second, and one that reads pages through over 15M. Release 0.3.0 held 15M on such nodes, in a run whose checkers presumably never left their pages. So this is a step back.
+
+What should end it is a backlog in pages: a holder keeps its confirmed pages in order, for a minute or more, and a mirror or a checker that is behind asks for them by number. A stream now keeps them for 0.3 s. That was not built.

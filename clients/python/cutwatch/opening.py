@@ -43,6 +43,7 @@ def open_probe(
     spool: str | Path | None = None,
     stamps: str | None = None,
     spool_limit: int | None = None,
+    context: Callable[[], str | None] | None = None,
 ) -> Probe:
     """Opens a probe. A setting that is not given comes from its CUTWATCH_ environment variable.
 
@@ -65,7 +66,7 @@ def open_probe(
         opener = _Opener(_run_directory(root, run), run, process, kind == "direct", limit)
         origin = forebears.Origin(this_process(), run, kind, process)
         recorder = opener.open(forebears.stamps(origin, opener.has_history))
-        probe = Probe(recorder, open_in_child=opener.open_child, on_close=forebears.note_close)
+        probe = Probe(recorder, open_in_child=opener.open_child, on_close=forebears.note_close, context=context)
         forebears.note_open(probe, origin, recorder.trace if recorder else None)
         return probe
 

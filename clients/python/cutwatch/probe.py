@@ -50,11 +50,13 @@ class Probe(_Handle):
         enabled: bool = True,
         open_in_child: Callable[[], Recorder | None] = lambda: None,
         on_close: Callable[["Probe"], None] = lambda probe: None,
+        context: Callable[[], str | None] | None = None,
     ) -> None:
         self.enabled = enabled
         """Whether a run is configured. If not, stamps are empty."""
         self._open_in_child = open_in_child
         self._on_close = on_close
+        self._context = context
         self._flag_type, self._keyed_flag_type = Flag, KeyedFlag
         self._gauge_type, self._keyed_gauge_type = Gauge, KeyedGauge
         self._hold_type = Hold
@@ -148,8 +150,17 @@ class Probe(_Handle):
             self._names[normal] = None
         return normal
 
+    def _whole_note(self, note: str | None) -> str | None:
+        try:
+            added = self._context() if self._context else None
+        except Exception as error:  # The change itself must not be lost.
+            added = f"no context: {type(error).__name__}"
+        if added:
+            note = str(added) if note is None else f"{added}: {note}"
+        return None if note is None else storable(note)
+
     def _set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
-        text = None if note is None else storable(note)
+        text = None if note is None and self._context is None else self._whole_note(note)
         try:
             self._doubt_unseen()
             self._call(lambda life: life.set(name, key, value, text))
@@ -159,7 +170,7 @@ class Probe(_Handle):
             raise
 
     def _hold(self, hold: "Hold", begins: bool, note: str | None) -> "Hold":
-        flag, text = (hold._name, hold._key), None if note is None else storable(note)
+        flag, text = (hold._name, hold._key), self._whole_note(note)
         try:
             self._doubt_unseen()
             self._call(lambda life: life.hold(flag, hold, begins, text))

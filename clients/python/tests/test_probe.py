@@ -46,6 +46,15 @@ class ProbeTest(unittest.TestCase):
     def histories(self) -> list[Path]:
         return list(self.root.glob("*.run/*.spool"))
 
+    def test_the_context_goes_before_each_note_and_its_failure_loses_no_change(self) -> None:
+        traces = iter(["trace-1", "trace-2", "trace-3"])
+        with open_probe("a", run="r", spool=self.root, context=lambda: next(traces)) as probe:
+            probe.flag("leader").set(True)
+            probe.keyed_flag("lock").hold(7, "taken").close("let go")
+            probe.flag("leader").set(False, "deposed")
+        for note in (b"trace-1", b"trace-2: taken", b"trace-3: let go", b"no context: StopIteration: deposed"):
+            self.assertIn(note, self.histories()[0].read_bytes())
+
     def test_after_a_partial_stamp_a_doubt_precedes_each_change_and_stamp(self) -> None:
         probe = self.open("b")
         probe.accept_text(self.open("a").stamp_text() + "~")

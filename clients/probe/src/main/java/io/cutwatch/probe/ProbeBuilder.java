@@ -1,6 +1,7 @@
 package io.cutwatch.probe;
 
 import io.cutwatch.probe.internal.IdleProbe;
+import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Texts;
 import io.cutwatch.probe.spool.Host;
 import io.cutwatch.probe.spool.Spool;
@@ -9,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class ProbeBuilder {
   private @Nullable Path spool;
   private @Nullable StampKind stamps;
   private @Nullable Long spoolLimit;
+  private @Nullable Supplier<@Nullable String> context;
 
   ProbeBuilder(String process, Map<String, String> environment) {
     this.process = process;
@@ -60,6 +63,12 @@ public final class ProbeBuilder {
     return this;
   }
 
+  /** Asked at each change, on its thread, for text to put before the note, such as a trace id. */
+  public ProbeBuilder context(Supplier<@Nullable String> ofEachChange) {
+    context = ofEachChange;
+    return this;
+  }
+
   /**
    * Opens the probe. If a dead process of the same name and run left its spool here since the host
    * booted, the probe continues that history and inherits its clock.
@@ -81,7 +90,11 @@ public final class ProbeBuilder {
     Path root = spool != null ? spool : Spool.defaultRoot(environment);
     boolean interrupted = Thread.interrupted(); // It would fail a channel.
     try {
-      return new Spool(root).openProbe(run, name, kind, limit);
+      Probe probe = new Spool(root).openProbe(run, name, kind, limit);
+      if (context != null && probe instanceof RecordingProbe recording) {
+        recording.addToNotes(context);
+      }
+      return probe;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a spool in " + root + ": " + e, e);
     } finally {

@@ -76,7 +76,7 @@ final class DetectionLayout {
             .toList();
     Table table = new Table("process", "interval", "values", "from", "to", "proof", "note");
     for (CutEntry entry : cut.subList(0, Math.min(cut.size(), maxRows))) {
-      table.add(
+      table.addNoted(
           entry.process(),
           number(entry),
           entry.values().entrySet().stream()
@@ -198,7 +198,9 @@ final class DetectionLayout {
             && cut.stream().allMatch(entry -> entry.unstamped() == 0 && heardOfNoOther(entry));
     if (strangers && Boolean.FALSE.equals(detection.overlappedOnWallClock())) {
       page.sentence(
-          "None had heard of another by a stamp, so an ordering by any other means is hidden.");
+          "None had heard of another by a stamp, so an ordering by any other means is hidden."
+              + " If a lock in a database orders them, take it through StampedLocks."
+              + " If only time does, add `WITHIN 0ms`.");
     }
   }
 

@@ -87,7 +87,7 @@ final class ExplanationLayout {
     if (!noted.isEmpty()) {
       page.heading("Notes at the intervals' ends");
       var table = new Table("process", "ended by");
-      noted.stream().limit(maxRows).forEach(table::add);
+      noted.stream().limit(maxRows).forEach(table::addNoted);
       page.table(table);
       Layout.more(page, noted.size() - maxRows);
     }
@@ -175,7 +175,7 @@ final class ExplanationLayout {
     var table = new Table("what held", "from", "to", "note");
     for (Interval interval : List.of(earlier, later)) {
       Event began = interval.start();
-      table.add(
+      table.addNoted(
           String.join(" AND ", interval.terms()),
           began == null ? "the start" : when(began),
           interval.end() == null ? "open" : when(interval.end()),

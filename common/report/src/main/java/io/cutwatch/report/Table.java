@@ -18,6 +18,16 @@ public final class Table {
     rows.add(Arrays.stream(cells).map(SafeText::of).toList());
   }
 
+  /** The same for a row that ends in a note, each further line of which gets a row of its own. */
+  void addNoted(String... cells) {
+    String[] row = cells.clone();
+    for (String line : cells[cells.length - 1].stripTrailing().split("\\R", -1)) {
+      row[row.length - 1] = line.replace("\t", "  ");
+      add(row);
+      Arrays.fill(row, "");
+    }
+  }
+
   /** The headings and then the rows, without the columns that are empty in every row. */
   public List<List<String>> cells() {
     int[] used =

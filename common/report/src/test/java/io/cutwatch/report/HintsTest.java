@@ -9,7 +9,7 @@ import io.cutwatch.model.TermCount;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What a {@code never-held} says of the things that it cannot see. */
+/** What a report says beside its verdicts. */
 class HintsTest {
   private static final WatchReport WATCH =
       new WatchReport(
@@ -29,6 +29,15 @@ class HintsTest {
     assertThat(TextReport.of(new Report("r", true, true, 0, List.of(WATCH), List.of())))
         .contains("lock@$a  900 times  796 times, a second thread raised it while true")
         .contains("no watch sees two threads that set it overlap");
+  }
+
+  @Test
+  void aNoteOfSeveralLinesKeepsToItsColumn() {
+    var table = new Table("process", "note");
+    table.addNoted("a", "timed out\r\n\tat Lease.renew\n");
+
+    assertThat(table.text(""))
+        .isEqualTo("process  note\na        timed out\n           at Lease.renew\n");
   }
 
   @Test

@@ -66,7 +66,7 @@ class ReportsTest {
 
   @Test
   void usersTextCannotControlATerminalOrAPage() {
-    assertThat(TextReport.of(report(HOSTILE))).contains("<b>&]]>\\u001b[2J\\u000a\\u202e\\u0000");
+    assertThat(TextReport.of(report(HOSTILE))).contains("<b>&]]>\\u001b[2J\n" + " ".repeat(40), " \\u202e\\u0000\n");
     assertThat(HtmlReport.of(report(HOSTILE), List.of(new RunError(HOSTILE, HOSTILE))))
         .contains("&lt;b&gt;&amp;")
         .doesNotContain("<b>");
@@ -126,6 +126,7 @@ class ReportsTest {
   @CsvSource({
     "false, 2, Messages came with no stamp",
     "false, 0, None had heard of another by a stamp",
+    "false, 0, add `WITHIN 0ms`",
     "true, 2,",
     "true, 0,"
   })

@@ -68,7 +68,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
 
   @Override
   public void set(boolean value, @Nullable String note) {
-    String storableNote = storableNote(note);
+    String storableNote = probe.storableNote(note);
     RecordingProbe owner = probe;
     owner.aboutToBeUsed();
     if (owner.tryLock() || lockUnless(race(value, storableNote))) {
@@ -100,9 +100,9 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     String text = Texts.storable(key);
     long decimal = Texts.decimal(text);
     if (decimal == Texts.NOT_DECIMAL) {
-      setKey(text.hashCode(), text, value, storableNote(note));
+      setKey(text.hashCode(), text, value, probe.storableNote(note));
     } else {
-      setKey(decimal, null, value, storableNote(note));
+      setKey(decimal, null, value, probe.storableNote(note));
     }
   }
 
@@ -111,7 +111,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     if (key == Texts.NOT_DECIMAL) {
       set(Long.toString(key), value, note);
     } else {
-      setKey(key, null, value, storableNote(note));
+      setKey(key, null, value, probe.storableNote(note));
     }
   }
 
@@ -168,7 +168,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
   }
 
   private Hold beginHold(Object key, @Nullable String note) {
-    String storableNote = storableNote(note);
+    String storableNote = probe.storableNote(note);
     probe.aboutToBeUsed();
     Hold hold;
     probe.lock();
@@ -302,9 +302,5 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
       keys.free(unlinked);
     }
     return done;
-  }
-
-  static @Nullable String storableNote(@Nullable String note) {
-    return note == null ? null : Texts.storable(note);
   }
 }

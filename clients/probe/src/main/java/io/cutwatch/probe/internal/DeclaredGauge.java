@@ -51,7 +51,7 @@ record DeclaredGauge(RecordingProbe probe, DeclaredFlag flag) implements Gauge, 
 
   private void change(
       long key, @Nullable String text, boolean sets, long value, @Nullable String note) {
-    String storableNote = DeclaredFlag.storableNote(note);
+    String storableNote = probe.storableNote(note);
     probe.aboutToBeUsed();
     probe.lock();
     try {

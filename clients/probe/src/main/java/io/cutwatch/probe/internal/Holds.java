@@ -169,7 +169,7 @@ final class Holds {
 
     @Override
     public void close(@Nullable String note) {
-      String storableNote = DeclaredFlag.storableNote(note);
+      String storableNote = probe.storableNote(note);
       probe.aboutToBeUsed();
       probe.lock();
       try {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   private boolean changedAfterClose;
   private boolean unborn;
+  private @Nullable Supplier<@Nullable String> context;
   private volatile boolean lostAStamp;
 
   private volatile boolean hearsUnseen;
@@ -59,6 +61,28 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     super(sink, state, wallMicros);
     this.id = id;
     this.keys = RunKeys.of(run);
+  }
+
+  /** Call it before any other thread has the probe. */
+  public void addToNotes(Supplier<@Nullable String> ofEachChange) {
+    context = ofEachChange;
+  }
+
+  /** Call it without the lock, since it may run the application's code. */
+  final @Nullable String storableNote(@Nullable String note) {
+    String whole = context == null ? note : withContext(note, context);
+    return whole == null ? null : Texts.storable(whole);
+  }
+
+  private static @Nullable String withContext(
+      @Nullable String note, Supplier<@Nullable String> context) {
+    String added;
+    try {
+      added = context.get();
+    } catch (RuntimeException e) { // The change itself must not be lost.
+      added = "no context: " + e.getClass().getName();
+    }
+    return added == null || added.isEmpty() ? note : note == null ? added : added + ": " + note;
   }
 
   /** Makes a probe that goes on from {@code state}. Next, open, restart or end its history. */
