@@ -56,6 +56,33 @@ class SharedHoldsTest {
     agree(kind, 15, new Rules(7, 1, 3, 0, 1_500, 60), PERMITS);
   }
 
+  /** A holder's second thread repeats the raise, as it begins and as it ends. */
+  @ParameterizedTest
+  @EnumSource
+  void holdersWithTwoThreads(StampKind kind) {
+    Seeds.check(
+        40,
+        seed ->
+            withSecondThreads(
+                seed % 2 == 0
+                    ? generate(seed, new Rules(7, 1, 2, 0, 1_500, 60), PERMITS)
+                    : generate(seed, new Rules(8, 2, 5, 1, 1_500, 60), READ_AND_WRITE),
+                Seeds.random(seed)),
+        (scenario, seed) -> WholeHistoryTest.agreesWithOracle(scenario, kind, seed));
+  }
+
+  private static Scenario withSecondThreads(Scenario scenario, Random random) {
+    List<Step> steps = new ArrayList<>();
+    for (Step step : scenario.steps()) {
+      steps.add(step);
+      if (step.op() instanceof Step.SetFlag set && set.value() && random.nextInt(20) == 0) {
+        steps.add(new Step(step.process(), new Step.SetFlag(set.flag(), true, 1), null));
+        steps.add(new Step(step.process(), new Step.SetFlag(set.flag(), false, 1), null));
+      }
+    }
+    return new Scenario(steps, scenario.watches());
+  }
+
   /** The log fills, and is entered in the tracks, before the first writer comes. */
   @ParameterizedTest
   @EnumSource

@@ -119,6 +119,33 @@ class SharedHoldsEffortTest {
     assertThat(checking.detections).isEmpty();
   }
 
+  /** Each time, the search for a place in the chains has to fail. */
+  @ParameterizedTest
+  @CsvSource({"2, 600", "10, 600", "100, 800"})
+  void soDoesOneOfASemaphoreThatKeepsSlipping(int permits, long mostEffort) {
+    checking.watch("AT LEAST " + (permits + 1) + " permit[$k]@*");
+    for (int round = 0; round < 200; round++) {
+      holdTogether("permit", 0, round % 4 == 0 ? permits + 1 : permits);
+    }
+    assertThat(effortToCheck() / (200 * permits)).isLessThan(mostEffort);
+  }
+
+  /** As a probe does for a second thread's hold. Neither a log nor its cover may count it. */
+  @ParameterizedTest
+  @CsvSource({"AT LEAST 4 read[$k]@*", "write[$k]@$w AND read[$k]@$a"})
+  void aRepeatedRaiseLeavesNoHoldOpen(String watch) {
+    checking.watch(watch);
+    for (int round = 0; round < 500; round++) {
+      Actor reader = grant("read", 0, List.of());
+      reader.set("read", "0".getBytes(UTF_8), true, null);
+      release(grant("read", 0, List.of(reader)), "read", 0);
+      release(reader, "read", 0);
+      holdTogether("write", 0, 1);
+    }
+    assertThat(effortToCheck() / 1_000).isLessThan(500);
+    assertThat(checking.detections).isEmpty();
+  }
+
   @Test
   void holdersAreNotCountedAgainOnceThereHaveBeenTooMany() {
     checking.watch("AT LEAST 3 permit@*");

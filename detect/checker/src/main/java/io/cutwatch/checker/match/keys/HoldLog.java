@@ -34,7 +34,7 @@ import org.agrona.collections.LongArrayList;
  * <pre>
  * header:  a word for {@link Groups}, newest chunk, holds, first listed, first not in a track, open holds,
  *          {@link Clearings} seen, {@link Readers}' cover, first that it does not cover, bound, its deadline
- * chunk:   the chunk before, then holds
+ * chunk:   the chunk before, the nearest before it that may have an open hold, then holds
  * hold:    {@link PackedPoint holder and start}, or 0 if it has gone; link, is in a track, end (0 if open);
  *          with deadlines, its own, and a point that follows all that it stands for
  * </pre>
@@ -51,6 +51,9 @@ final class HoldLog {
   private static final int BOUND = 9;
   private static final int BOUND_DEADLINE = 10;
   static final int HEADER_WORDS = 11;
+
+  private static final int OPEN_CHUNK_BEFORE = 1;
+  private static final int FIRST_HOLD = 2;
 
   private static final int DEADLINE = 2;
   private static final int PREDECESSOR = 3;
@@ -120,7 +123,7 @@ final class HoldLog {
       long start = startOf(index);
       long cleared = start == 0 || endOf(index) != 0 ? 0 : clearings.firstAfter(start);
       if (cleared != 0) {
-        close(index, cleared, deadlines.end(group, clearings.lastWall(start)));
+        close(address(index), cleared, deadlines.end(group, clearings.lastWall(start)));
       }
     }
   }
@@ -154,7 +157,7 @@ final class HoldLog {
     long start = tracks.time(track, tracks.count(track) - (up ? 1 : 2));
     long end = up ? 0 : tracks.lastTime(track);
     append(PackedPoint.of(tracks.timeline(track).number(), start), IN_TRACK | end);
-    setDeadline(count - 1, deadlines.ofEnded(group));
+    setDeadline(address(count - 1), deadlines.ofEnded(group));
     countOpen(up ? 1 : 0);
   }
 
@@ -169,7 +172,7 @@ final class HoldLog {
     groups.setRecord(group, Groups.HOLD_LOG, NULL);
   }
 
-  /** Adds an open hold, and returns its index. */
+  /** Adds an open hold of a process that has none, and returns its index. */
   long add(int holder, long start) {
     if (count - scratch.get(header + FIRST_PENDING) >= MAX_PENDING) {
       enterInTracks();
@@ -181,8 +184,9 @@ final class HoldLog {
 
   private void append(long start, long end) {
     if (count % PER_CHUNK == 0) {
-      long chunk = space.allocate(Arena.TURNS, 1 + PER_CHUNK * holdWords);
+      long chunk = space.allocate(Arena.TURNS, FIRST_HOLD + PER_CHUNK * holdWords);
       scratch.set(chunk, scratch.get(header + NEWEST_CHUNK));
+      scratch.set(chunk + OPEN_CHUNK_BEFORE, scratch.get(chunk));
       scratch.set(header + NEWEST_CHUNK, chunk);
       chunks.clear();
     }
@@ -205,37 +209,58 @@ final class HoldLog {
   }
 
   private long inChunk(long chunk, long index) {
-    return chunk + 1 + holdWords * (index & (PER_CHUNK - 1));
+    return chunk + FIRST_HOLD + holdWords * (index & (PER_CHUNK - 1));
   }
 
   /** Ends the holder's open hold. Returns true if that is all: its track need not be lowered. */
   boolean end(int holder, long time, long deadline) {
-    long unseen = scratch.get(header + OPEN);
-    for (long index = count - 1; unseen > 0; index--) {
-      long hold = address(index);
-      long start = scratch.get(hold);
-      long end = scratch.get(hold + 1);
-      if (start != 0 && PackedPoint.time(end) == 0) {
-        if (PackedPoint.timeline(start) == holder) {
-          close(index, time, deadline);
-          return (end & IN_TRACK) == 0;
-        }
-        unseen--;
-      }
+    long hold = openHoldOf(holder);
+    if (hold == NULL) {
+      return false;
     }
-    return false;
+    close(hold, time, deadline);
+    return (scratch.get(hold + 1) & IN_TRACK) == 0;
   }
 
-  private void close(long index, long time, long deadline) {
-    long word = address(index) + 1;
-    scratch.set(word, scratch.get(word) | time);
-    setDeadline(index, deadline);
+  boolean isHeldBy(int holder) {
+    return openHoldOf(holder) != NULL;
+  }
+
+  /** Its address, or NULL. Later calls skip the full chunks in which this one finds none open. */
+  private long openHoldOf(int holder) {
+    long later = NULL;
+    long chunk = scratch.get(header + NEWEST_CHUNK);
+    for (long unseen = scratch.get(header + OPEN); unseen > 0; ) {
+      boolean needed = later == NULL;
+      long hold = inChunk(chunk, later == NULL ? count - 1 : PER_CHUNK - 1);
+      for (; unseen > 0 && hold >= inChunk(chunk, 0); hold -= holdWords) {
+        long start = scratch.get(hold);
+        if (start != 0 && PackedPoint.time(scratch.get(hold + 1)) == 0) {
+          if (PackedPoint.timeline(start) == holder) {
+            return hold;
+          }
+          unseen--;
+          needed = true;
+        }
+      }
+      later = needed ? chunk : later;
+      chunk = scratch.get(chunk + OPEN_CHUNK_BEFORE);
+      if (!needed) {
+        scratch.set(later + OPEN_CHUNK_BEFORE, chunk);
+      }
+    }
+    return NULL;
+  }
+
+  private void close(long hold, long time, long deadline) {
+    scratch.set(hold + 1, scratch.get(hold + 1) | time);
+    setDeadline(hold, deadline);
     countOpen(-1);
   }
 
-  private void setDeadline(long index, long deadline) {
+  private void setDeadline(long hold, long deadline) {
     if (deadlines.apply()) {
-      scratch.set(address(index) + DEADLINE, deadline);
+      scratch.set(hold + DEADLINE, deadline);
     }
   }
 
@@ -275,7 +300,7 @@ final class HoldLog {
         countOpen(endOf(index) == 0 ? -1 : 0);
         scratch.set(address(index), predecessor);
         scratch.set(address(index) + 1, IN_TRACK | PackedPoint.time(predecessor));
-        setDeadline(index, deadlines.ofEnded(group));
+        setDeadline(address(index), deadlines.ofEnded(group));
         any = true;
       }
     }

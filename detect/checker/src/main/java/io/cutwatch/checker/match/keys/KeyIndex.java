@@ -263,6 +263,10 @@ public final class KeyIndex {
   }
 
   private long raiseInLog(Change rise, long group, Rivalry rivalry) {
+    // A further thread's hold repeats the raise, and so does a probe that has forgotten the key.
+    if (log.isHeldBy(rise.timeline())) {
+      return NULL;
+    }
     boolean followsWriters = followsAny(rivalry.otherTwins, rise.key());
     log.select(group);
     if (shared.add(group, rise.flag()) || followsWriters) {
