@@ -64,13 +64,13 @@ Each was switched off on an input like the one that it was built for. All four s
 | the first guess at a clock's entry | `ProofEffortTest`, a consumer behind its queue | under 12,000, and 14,159. The other three were off too |
 | the elimination's quick pass | the standard load's narrow watches, while a third of the processes are late | 0.1, 0.2; the shards took 24 and 30 ns. Nothing on backlogs |
 
-## A semaphore that still stalls
+## A semaphore that stalled
 
 Ten permits of one key each go from holder to holder by way of a third process, among 600. `AT LEAST 11` did not get through five seconds of that in 35. It is the form `holders` of `measuring/benchmarks/tokens`.
 
 Shortest paths first, 16,384 questions in place of 64, and 256 spare holds in place of 8 did not help. The cover first failed at the 176th rise, with nearly all its questions left.
-Why is not known. The guess was that a chain is begun after only two questions while there is room, but with no such limit it failed at the same rise.
-It then does not recover: the chains grow to 20 and more, and a fifth of all rises go to the join, at about 500,000 of effort each. The [chains of holds](holds.md) cope with this load, so they should replace the cover.
+The guess was that a chain is begun after only two questions while there is room, but with no such limit it failed at the same rise.
+It then did not recover: the chains grew to 20 and more, and a fifth of all rises went to the join, at about 500,000 of effort each. The causes were [found later](passed-permits.md).
 
 ## Left
 

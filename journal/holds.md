@@ -35,7 +35,7 @@ The figures are counted effort for each message, with 600 processes, 100,000 cha
 | | no such limit, and only the latest hold of a chain that fits is tried, since no earlier one can do better | 322 |
 | | short paths and quick searches first; a tail that a landmark shows needs no search; a process's own tail is no longer preferred | 23.8 |
 
-`AT LEAST 11` without `HOLDS` did not get through four seconds of that last load in thirty.
+`AT LEAST 11` without `HOLDS` did not get through four seconds of that last load in thirty, until [its cover was mended](passed-permits.md).
 
 `AT MOST n` is `AT LEAST m-n NOT`, under which every fall looks at all `m` processes. Its dual is cheap: a start that follows `n + 1` standing rises completes no match.
 Where replicas move, a start has often heard only of a holder that has since been relieved. Those few went to the sweep, and the effort was 16.7. Once each holder inherited the rises of the last two that it relieved, it was 7.8.

@@ -5,6 +5,7 @@ import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Shard;
 import java.util.BitSet;
 import org.agrona.collections.LongArrayList;
@@ -29,12 +30,21 @@ final class ChainCover {
   private static final int CLOSED = 1;
   private static final int LINKED = 4 * HoldLog.MAX_LISTED;
 
-  /** So many holds stay listed besides two for each chain, for augmenting paths to go through. */
+  /** So many holds stay listed besides two for each chain, so that tails seldom have to move. */
   private static final int SPARE_LISTED = 8;
 
+  private static final long NONE = -1;
   private static final int FEW_TAILS = 2;
   private static final int TURNS_BACK = 8;
-  private static final int MAX_QUESTIONS = 64;
+  private static final int MAX_QUICK_MOVES = 8;
+  private static final int MAX_MOVES = 256;
+  private static final int REACH_PER_CHAIN = 16;
+
+  /** To avoid the chain that is one too many, after which rises go to the join. */
+  private static final int MAX_QUESTIONS = 16_384;
+
+  /** For each holder that a match needs, while there are too many chains already. */
+  private static final int CROWDED_QUESTIONS = 32;
 
   /** For a place while another chain would do no harm, and for closing, which can wait. */
   private static final int MAX_IDLE_QUESTIONS = 2;
@@ -51,6 +61,12 @@ final class ChainCover {
   private final BitSet visited = new BitSet();
   private int questionsLeft;
 
+  /** The oldest hold that a path may go through. Retired holds keep their links. */
+  private long firstInReach;
+
+  /** Whether a question is given up unless its yes is quick to show. */
+  private boolean quick;
+
   ChainCover(Shard shard, HoldLog log, Newcomer newcomer) {
     run = shard.run();
     effort = shard.effort();
@@ -66,25 +82,32 @@ final class ChainCover {
   boolean add(long group, int holders) {
     int chains = findTails();
     long added = log.add(newcomer.timeline(), newcomer.start());
-    questionsLeft = chains + 1 < holders ? MAX_IDLE_QUESTIONS : MAX_QUESTIONS;
-    visited.clear();
-    long tail = endedTails.size() > FEW_TAILS ? placeByLookingBack(added) : -1;
-    tail = tail < 0 ? place(added) : tail;
-    if (tail < 0 && chains + 1 >= holders && log.expireLives()) {
+    long before = endedTails.size() > FEW_TAILS ? lookBack() : NONE;
+    before = before == NONE ? findPlace(added, chains, holders) : before;
+    if (before == NONE && chains + 1 >= holders && log.expireLives()) {
       chains = findTails() - 1;
-      questionsLeft = MAX_QUESTIONS;
-      tail = place(added);
+      before = findPlace(added, chains, holders);
     }
-    if (tail < 0) {
-      chains++;
-    } else if (log.link(tail) == LINKED + added - tail) {
-      newcomer.missed(
-          group, PackedPoint.timeline(log.endOf(tail)), PackedPoint.time(log.endOf(tail)));
+    if (before == NONE) {
+      chains += chains + 1 == holders && joinTwoChains(holders) ? 0 : 1;
+      log.setHead(added, true);
+    } else {
+      if (isTail(before)) {
+        long end = log.endOf(before);
+        newcomer.missed(group, PackedPoint.timeline(end), PackedPoint.time(end));
+      }
+      link(before, added);
     }
     boolean followsBound = log.isBoundPassed();
     questionsLeft = MAX_IDLE_QUESTIONS;
     for (int i = 0; followsBound && chains >= holders && i < endedTails.size(); i++) {
-      chains -= endedTails.getLong(i) != tail && close(endedTails.getLong(i), added) ? 1 : 0;
+      long tail = endedTails.getLong(i);
+      chains -= isTail(tail) && precedes(tail, added) && close(tail) ? 1 : 0;
+    }
+    // With far too many, the holders really overlap, and each search would fail.
+    boolean nearlyFewEnough = chains >= holders && chains < 2 * holders;
+    if (followsBound && nearlyFewEnough && before != NONE && closeByRelinking(added, holders)) {
+      chains--;
     }
     retireAllBut(2L * chains + SPARE_LISTED);
 
@@ -124,44 +147,120 @@ final class ChainCover {
 
   /**
    * Finds a tail for the newcomer with one short search back from it, where asking about each tail
-   * would get a costly no for every one whose end is still on its way. Returns -1 if it found none.
+   * would get a costly no for every one whose end is still on its way.
    */
-  private long placeByLookingBack(long added) {
+  private long lookBack() {
     Cone past = handoffs.cones().of(newcomer.process(), newcomer.start());
     for (int turn = 0; turn < TURNS_BACK && past.explore(found -> {}); turn++) {
       for (int i = 0; i < endedTails.size(); i++) {
         long end = log.endOf(endedTails.getLong(i));
         if (past.reached(run.numbered(PackedPoint.timeline(end))) >= PackedPoint.time(end)) {
-          link(endedTails.getLong(i), added);
           return endedTails.getLong(i);
         }
       }
     }
-    return -1;
+    return NONE;
   }
 
-  /** Links a hold after another. Returns the tail that this has used up, or -1 if it failed. */
-  private long place(long hold) {
+  /** Returns a hold that the newcomer can go after, or none. */
+  private long findPlace(long added, int chains, int holders) {
+    if (chains + 1 < holders) {
+      questionsLeft = MAX_IDLE_QUESTIONS;
+      return search(added, log.firstListed(), MAX_MOVES);
+    }
+    questionsLeft = chains < holders ? MAX_QUESTIONS : questionsWhileCrowded(holders);
+    long oldest = oldestInReach(holders);
+    long before = searchQuickly(added, oldest, holders);
+    return before == NONE ? search(added, oldest, MAX_MOVES) : before;
+  }
+
+  private long oldestInReach(int holders) {
+    return Math.max(0, log.count() - Math.min(HoldLog.MAX_LISTED, REACH_PER_CHAIN * holders));
+  }
+
+  /** While there was room, chains were begun with hardly a search. This makes up for one. */
+  private boolean joinTwoChains(int holders) {
+    firstInReach = oldestInReach(holders);
+    // What one head's search could not move, no other's can.
+    visited.clear();
+    for (long head = log.count() - 1; head >= firstInReach && !endedTails.isEmpty(); head--) {
+      long before = questionsLeft > 0 && log.isHead(head) ? vacate(head, MAX_MOVES) : NONE;
+      if (before != NONE) {
+        link(before, head);
+        log.setHead(head, false);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Newcomers keep all chains of a busy key going, though fewer would do, so none follows a second
+   * tail by chance. A second augmenting path frees one.
+   */
+  private boolean closeByRelinking(long added, int holders) {
+    findTails();
+    questionsLeft = questionsWhileCrowded(holders);
+    long freed = searchQuickly(added, log.firstListed(), holders);
+    if (freed == NONE) {
+      return false;
+    }
+    log.setLink(freed, TAIL);
+    return close(freed);
+  }
+
+  private static int questionsWhileCrowded(int holders) {
+    return Math.min(MAX_QUESTIONS, CROWDED_QUESTIONS * holders);
+  }
+
+  /** Most paths are short, and go through the latest holds by a message or two. */
+  private long searchQuickly(long added, long oldest, int holders) {
+    long before = NONE;
+    quick = true;
+    for (int moves = 1; before == NONE && moves <= MAX_QUICK_MOVES; moves++) {
+      before = search(added, Math.max(oldest, log.count() - (moves + 2L) * holders), moves);
+    }
+    quick = false;
+    return before;
+  }
+
+  private long search(long added, long oldest, int moves) {
+    firstInReach = oldest;
+    visited.clear();
+    return endedTails.isEmpty() ? NONE : vacate(added, moves);
+  }
+
+  /**
+   * Returns a hold before this one that is a tail, or whose successor it has moved, with at most so
+   * many moves in all. The caller must set its link. If it returns none, nothing has changed.
+   */
+  private long vacate(long hold, int moves) {
     for (int i = 0; i < endedTails.size(); i++) {
       if (precedes(endedTails.getLong(i), hold)) {
-        link(endedTails.getLong(i), hold);
         return endedTails.getLong(i);
       }
     }
-    long first = log.firstListed();
+    long first = moves > 0 ? firstInReach : log.count();
     for (long other = log.count() - 1; other >= first && questionsLeft > 0; other--) {
+      effort.spend(1);
       long next = other + log.link(other) - LINKED;
       boolean movable = log.link(other) > CLOSED && next >= first && log.startOf(next) != 0;
-      if (movable && next != hold && !visited.get((int) (other - first)) && precedes(other, hold)) {
+      if (!movable || next == hold || visited.get((int) (other - first))) {
+        continue;
+      }
+      if (visited.get((int) (next - first))) {
+        // Its successor could go only where a later one of the chain can.
         visited.set((int) (other - first));
-        long tail = place(next);
-        if (tail >= 0) {
-          link(other, hold);
-          return tail;
+      } else if (precedes(other, hold)) {
+        visited.set((int) (other - first));
+        long before = vacate(next, moves - 1);
+        if (before != NONE) {
+          link(before, next);
+          return other;
         }
       }
     }
-    return -1;
+    return NONE;
   }
 
   private void link(long hold, long next) {
@@ -182,11 +281,8 @@ final class ChainCover {
   }
 
   /** Closes a chain that the newcomer follows, if one bound can stand for it and the others. */
-  private boolean close(long tail, long added) {
+  private boolean close(long tail) {
     long end = log.endOf(tail);
-    if (!precedes(tail, added)) {
-      return false;
-    }
     if (log.bound() == 0 || follows(end, log.bound())) {
       log.setBound(end);
     } else if (!follows(log.bound(), end)) {
@@ -197,11 +293,11 @@ final class ChainCover {
   }
 
   private boolean follows(long point, long earlier) {
-    return handoffs.follows(
-        run.numbered(PackedPoint.timeline(point)),
-        PackedPoint.time(point),
-        run.numbered(PackedPoint.timeline(earlier)),
-        PackedPoint.time(earlier));
+    Timeline from = run.numbered(PackedPoint.timeline(point));
+    Timeline target = run.numbered(PackedPoint.timeline(earlier));
+    return quick
+        ? handoffs.plainlyFollows(from, PackedPoint.time(point), target, PackedPoint.time(earlier))
+        : handoffs.follows(from, PackedPoint.time(point), target, PackedPoint.time(earlier));
   }
 
   /** Tails always stay listed. There are fewer of them than are kept. */

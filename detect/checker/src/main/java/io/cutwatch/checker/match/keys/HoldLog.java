@@ -35,8 +35,8 @@ import org.agrona.collections.LongArrayList;
  * header:  a word for {@link Groups}, newest chunk, holds, first listed, first not in a track, open holds,
  *          {@link Clearings} seen, {@link Readers}' cover, first that it does not cover, bound, its deadline
  * chunk:   the chunk before, the nearest before it that may have an open hold, then holds
- * hold:    {@link PackedPoint holder and start}, or 0 if it has gone; link, is in a track, end (0 if open);
- *          with deadlines, its own, and a point that follows all that it stands for
+ * hold:    {@link PackedPoint holder and start}, or 0 if it has gone; link, begins a chain, is in a track,
+ *          end (0 if open); with deadlines, its own, and a point that follows all that it stands for
  * </pre>
  */
 final class HoldLog {
@@ -61,6 +61,8 @@ final class HoldLog {
   private static final int CHUNK_SHIFT = 4;
   private static final int PER_CHUNK = 1 << CHUNK_SHIFT;
   private static final long IN_TRACK = PackedPoint.of(1, 0);
+  private static final long HEAD = PackedPoint.of(2, 0);
+  private static final int LINK_SHIFT = 2;
 
   /** Bounds the work of one newcomer. */
   static final int MAX_LISTED = 4096;
@@ -389,13 +391,25 @@ final class HoldLog {
 
   /** A number for {@link ChainCover}, at first 0. */
   int link(long index) {
-    return PackedPoint.timeline(scratch.get(address(index) + 1)) >> 1;
+    return PackedPoint.timeline(scratch.get(address(index) + 1)) >> LINK_SHIFT;
   }
 
   void setLink(long index, int link) {
     long word = address(index) + 1;
     long old = scratch.get(word);
-    scratch.set(word, (old & IN_TRACK) | PackedPoint.of(link << 1, PackedPoint.time(old)));
+    scratch.set(
+        word,
+        (old & (IN_TRACK | HEAD)) | PackedPoint.of(link << LINK_SHIFT, PackedPoint.time(old)));
+  }
+
+  /** Whether {@link ChainCover} has begun a chain with it. */
+  boolean isHead(long index) {
+    return startOf(index) != 0 && (scratch.get(address(index) + 1) & HEAD) != 0;
+  }
+
+  void setHead(long index, boolean head) {
+    long word = address(index) + 1;
+    scratch.set(word, (scratch.get(word) & ~HEAD) | (head ? HEAD : 0));
   }
 
   /** Brings the group's tracks up to date. */
