@@ -60,6 +60,7 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [forgetting-counts](forgetting-counts.md) | a base forgets the keys that have rested | |
 | | [key-parts](key-parts.md), [gauges](gauges.md), [holds](holds.md) | tokens, numbers, threads and `TWICE`, with no pairs of values | |
 | | [catching-up](catching-up.md), [waiting-keys](waiting-keys.md) | what a late host's return cost, and new keys in a table on disk | |
+| | [own-backlog](own-backlog.md), [passed-permits](passed-permits.md) | six causes that kept a live checker behind, and four of a semaphore's stall | |
 | | [bursts](bursts.md) | where the live fleet's time goes, and caches by rate | |
 | | [evidence](evidence.md), [retention-and-churn](retention-and-churn.md) | explaining a detection after its trim, and trimming while processes come and go | |
 | teams | [projects](projects.md), [credentials](credentials.md) | hosts and runs kept apart; roles, revocation and the log of acts | |

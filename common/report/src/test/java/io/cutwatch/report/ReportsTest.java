@@ -66,7 +66,8 @@ class ReportsTest {
 
   @Test
   void usersTextCannotControlATerminalOrAPage() {
-    assertThat(TextReport.of(report(HOSTILE))).contains("<b>&]]>\\u001b[2J\n" + " ".repeat(40), " \\u202e\\u0000\n");
+    assertThat(TextReport.of(report(HOSTILE)))
+        .contains("<b>&]]>\\u001b[2J\n" + " ".repeat(40), " \\u202e\\u0000\n");
     assertThat(HtmlReport.of(report(HOSTILE), List.of(new RunError(HOSTILE, HOSTILE))))
         .contains("&lt;b&gt;&amp;")
         .doesNotContain("<b>");

@@ -39,6 +39,9 @@ final class Intake {
   private static final int BURST_BYTES_PER_PIECE = 16 << 10;
   private static final int CATCHING_UP_BYTES_PER_PIECE = 1 << 10;
 
+  /** The pages of hosts that catch up are out of step, so less of the queue is for them. */
+  private static final int CATCHING_UP_DIVISOR = 8;
+
   /** Each goes through the table of every page. */
   private static final int MAX_TASKS = 32;
 
@@ -97,8 +100,9 @@ final class Intake {
     if (backlog.isSwamped()) {
       putAside(page);
     } else {
-      overflowed |= queuedMemory >= maxQueued();
-      take(page, pages.isEmpty() || (queuedMemory < maxQueued() && !isBurst(page)));
+      boolean full = queuedMemory >= maxQueued() / (isCatchingUp(page) ? CATCHING_UP_DIVISOR : 1);
+      overflowed |= full;
+      take(page, pages.isEmpty() || (!full && !isBurst(page)));
     }
   }
 
@@ -129,13 +133,17 @@ final class Intake {
   private void dropCatchingUp() {
     for (var queued = pages.iterator(); queued.hasNext(); ) {
       PiecesByTimeline.Page page = queued.next();
-      if (page.bytes() > (long) CATCHING_UP_BYTES_PER_PIECE * page.numbers().length) {
+      if (isCatchingUp(page)) {
         queued.remove();
         queuedBytes -= page.bytes();
         queuedMemory -= memoryOf(page.pieces());
         Arrays.stream(page.numbers()).forEach(backlog::add);
       }
     }
+  }
+
+  private static boolean isCatchingUp(PiecesByTimeline.Page page) {
+    return page.bytes() > (long) CATCHING_UP_BYTES_PER_PIECE * page.numbers().length;
   }
 
   /** Afterwards every timeline knows its confirmed length. */
