@@ -68,11 +68,14 @@ final class Chains {
     if (tail == NO_TAIL && count > 2 && countedTails() + 1 >= count) {
       tail = relink(start);
     }
-    if (tail == NO_TAIL) {
-      tail = row.addTail();
-      row.set(tail, LATEST, EndedHolds.NONE);
-      row.set(tail, DEADLINE, NO_DEADLINE);
-    }
+    return tail == NO_TAIL ? addChain() : tail;
+  }
+
+  /** Returns the tail of a new chain, which is a right place for any hold. */
+  int addChain() {
+    int tail = row.addTail();
+    row.set(tail, LATEST, EndedHolds.NONE);
+    row.set(tail, DEADLINE, NO_DEADLINE);
     return tail;
   }
 

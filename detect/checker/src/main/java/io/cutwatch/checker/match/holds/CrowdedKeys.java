@@ -16,7 +16,9 @@ final class CrowdedKeys {
   private static final int SETTLED = 1;
   private static final int FIRST_EXCESS = 2;
   private static final int LANES = 3;
-  private static final int TEXT = 4;
+  private static final int UNLINKED = 4;
+  private static final int CLEARINGS = 5;
+  private static final int TEXT = 6;
 
   private final Scratch scratch;
   private long latest;
@@ -51,6 +53,29 @@ final class CrowdedKeys {
 
   void useLane(long crowd, int lane) {
     scratch.set(crowd + LANES, Math.max(lanes(crowd), lane + 1));
+  }
+
+  /** So many of its next holds are each to begin a chain, and be proposed. */
+  void leaveUnlinked(long crowd, long holds) {
+    scratch.set(crowd + UNLINKED, holds);
+  }
+
+  /** Counts a hold off those, and returns false if none was left. */
+  boolean takeUnlinked(long crowd) {
+    long left = crowd == NULL ? 0 : scratch.get(crowd + UNLINKED);
+    if (left > 0) {
+      leaveUnlinked(crowd, left - 1);
+    }
+    return left > 0;
+  }
+
+  /** Notes how many restarts and gaps there have been, and returns whether that is news. */
+  boolean noteClearings(long crowd, long clearings) {
+    boolean isNews = scratch.get(crowd + CLEARINGS) != clearings;
+    if (isNews) {
+      scratch.set(crowd + CLEARINGS, clearings);
+    }
+    return isNews;
   }
 
   /** It has its detection, or can get none, and so leaves the list. */

@@ -242,6 +242,15 @@ public final class HoldProposer {
     return fits ? binding : null;
   }
 
+  /** The sum of {@link HoldTable#takeLargestCrowd}. */
+  public long takeLargestCrowd() {
+    long holds = 0;
+    for (HoldTable table : tables) {
+      holds += table.takeLargestCrowd();
+    }
+    return holds;
+  }
+
   public boolean isIdle() {
     return due.isEmpty() && unproposed == NULL && tables.stream().allMatch(HoldTable::isIdle);
   }

@@ -68,6 +68,11 @@ abstract class HoldTable implements Lanes {
 
   abstract boolean isIdle();
 
+  /** The most chains that a key has had since the last call, if far over the count; or 0. */
+  int takeLargestCrowd() {
+    return 0;
+  }
+
   /** For a restart or a gap. */
   void endAll(Change clearing) {}
 

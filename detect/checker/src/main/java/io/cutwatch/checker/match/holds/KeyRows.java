@@ -5,6 +5,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.KeyPrint;
 import io.cutwatch.checker.index.PackedPoint;
+import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Lists;
 import io.cutwatch.checker.scratch.Loader;
@@ -66,9 +67,13 @@ final class KeyRows {
   private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
   private static final long FREE = -1;
 
+  /** A row with room for more has its open holds in {@link OpenTails}. */
+  private static final int MAX_SCANNED = 32;
+
   private final Scratch scratch;
   private final HashIndex byKey;
   private final Lists lists;
+  private final OpenTails openTails;
   private final LongPredicate isSought = this::isSought;
   private long list;
   private long firstFree;
@@ -83,6 +88,7 @@ final class KeyRows {
     this.scratch = scratch;
     this.byKey = byKey;
     lists = new Lists(scratch, Arena.GROUPS, WORDS);
+    openTails = new OpenTails(scratch);
   }
 
   /** False if the key has no row. */
@@ -169,14 +175,21 @@ final class KeyRows {
 
   int addTail() {
     if (count == room) {
+      boolean wasIndexed = isIndexed();
       moveTails(scratch.allocate(Arena.GROUPS, 2L * room * TAIL_WORDS), 2 * room);
+      for (int tail = 0; !wasIndexed && tail < count; tail++) {
+        index(tail);
+      }
     }
     resize(count + 1);
     return count - 1;
   }
 
-  /** The last tail takes its place. */
+  /** For one that is not open. The last tail takes its place. */
   void removeTail(int tail) {
+    if (isIndexed() && isOpen(count - 1)) {
+      openTails.move(flagOf(count - 1), number(count - 1), count - 1, tail);
+    }
     for (int word = 0; word < TAIL_WORDS && tail < count - 1; word++) {
       set(tail, word, get(count - 1, word));
     }
@@ -210,12 +223,54 @@ final class KeyRows {
     return get(tail, END) < 0;
   }
 
+  /** Set its {@link #START} and {@link #KEY} first. */
   void open(int tail, long number) {
     set(tail, END, ~(number & NUMBER_MASK));
+    index(tail);
   }
 
-  boolean hasNumber(int tail, long number) {
-    return ((~get(tail, END) ^ number) & NUMBER_MASK) == 0;
+  void end(int tail, long time) {
+    if (isIndexed()) {
+      openTails.remove(flagOf(tail), number(tail), tail);
+    }
+    set(tail, END, time);
+  }
+
+  /** An open tail that the change is about, or -1. */
+  int openHold(Change change) {
+    long key = KeyPrint.low(change.key());
+    long number = change.hasValue() ? -change.value() & NUMBER_MASK : 0;
+    if (isIndexed()) {
+      var flag = new OpenTails.Flag(row, change.timeline(), key);
+      return change.hasValue() ? openTails.numbered(flag, number) : openTails.any(flag);
+    }
+    for (int tail = 0; tail < count; tail++) {
+      if (timeline(tail) == change.timeline()
+          && isOpen(tail)
+          && get(tail, KEY) == key
+          && (!change.hasValue() || number(tail) == number)) {
+        return tail;
+      }
+    }
+    return -1;
+  }
+
+  private boolean isIndexed() {
+    return room > MAX_SCANNED;
+  }
+
+  private void index(int tail) {
+    if (isIndexed() && isOpen(tail)) {
+      openTails.add(flagOf(tail), number(tail), tail);
+    }
+  }
+
+  private OpenTails.Flag flagOf(int tail) {
+    return new OpenTails.Flag(row, timeline(tail), get(tail, KEY));
+  }
+
+  private long number(int tail) {
+    return ~get(tail, END) & NUMBER_MASK;
   }
 
   int lane(int tail) {
@@ -228,10 +283,12 @@ final class KeyRows {
 
   void save(Saver out) {
     out.put(list).put(firstFree);
+    openTails.save(out);
   }
 
   void load(Loader in) {
     list = in.nextLong();
     firstFree = in.nextLong();
+    openTails.load(in);
   }
 }

@@ -12,6 +12,8 @@ import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.quotas.Lanes;
 import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.checker.match.variables.Join;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.CutEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,30 +31,30 @@ final class LaneTracks {
   private final HoldTable table;
   private final KeyIndex index;
   private final Tracks tracks;
+  private final FreeLanes free;
   private final int flag;
 
   LaneTracks(HoldTable table, KeyIndex index) {
     this.table = table;
     this.index = index;
     tracks = index.tracks();
+    free = new FreeLanes(table.scratch);
     flag = table.atom.flag();
   }
 
-  /** Begins a hold in the first lane that is free from then on, and returns that. */
+  /** Begins a hold in a lane that is free from then on, and returns that. */
   int begin(long crowd, long start) {
     Timeline process = table.run.numbered(PackedPoint.timeline(start));
     long time = PackedPoint.time(start);
-    int lane = 0;
-    while (isTaken(track(crowd, process, lane), time)) {
-      lane++;
-    }
-    table.watch.shard().effort().spend((lane + 1L) * Join.LOOKUP_EFFORT);
+    int lane =
+        free.find(crowd, process.number(), each -> isTaken(track(crowd, process, each), time));
     table.crowded.useLane(crowd, lane);
     index.addInterval(flag, Key.of(keyOf(crowd, lane)), start, 0, WallLimits.UNLIMITED);
     return lane;
   }
 
   private boolean isTaken(long track, long time) {
+    table.watch.shard().effort().spend(Join.LOOKUP_EFFORT);
     return tracks.count(track) > 0 && (tracks.isUp(track) || tracks.lastTime(track) > time);
   }
 
@@ -88,6 +90,14 @@ final class LaneTracks {
                                   through -> new Holds(crowd, process, lane, key, through)));
                     }));
     return all;
+  }
+
+  void save(Saver out) {
+    free.save(out);
+  }
+
+  void load(Loader in) {
+    free.load(in);
   }
 
   private final class Holds extends TrackedIntervals {

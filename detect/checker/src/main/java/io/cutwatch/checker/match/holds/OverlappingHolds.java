@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * they are only logged. Once it is crowded, all of them go into {@link LaneTracks} too.
  */
 final class OverlappingHolds extends HoldTable {
+  /** With so many tails beyond the count, the chains are unlikely to rule out the next hold. */
+  private static final int MANY_SPARE_TAILS = 32;
+
   private final KeyIndex index;
   private final Newcomer newcomer;
   private final KeyRows row;
@@ -47,6 +50,9 @@ final class OverlappingHolds extends HoldTable {
 
   /** By timeline: the time of the last restart or gap that was taken. */
   private long[] cleared = {};
+
+  private long clearings;
+  private int largestCrowd;
 
   // The crowd whose log is on its way into lanes. The links lead back, so they are first turned
   // round.
@@ -94,9 +100,9 @@ final class OverlappingHolds extends HoldTable {
     }
     endCleared();
     if (begins) {
-      return change.hasValue() || openHold(change) < 0 ? begin(change) : NULL;
+      return change.hasValue() || row.openHold(change) < 0 ? begin(change) : NULL;
     }
-    for (int tail = openHold(change); tail >= 0; tail = openHold(change)) {
+    for (int tail = row.openHold(change); tail >= 0; tail = row.openHold(change)) {
       if (row.get(CROWD) != NULL) {
         lanes.end(row.get(CROWD), change.process(), row.lane(tail), change.time());
       }
@@ -105,24 +111,11 @@ final class OverlappingHolds extends HoldTable {
     return NULL;
   }
 
-  /** A tail that the change is about, or -1. */
-  private int openHold(Change change) {
-    long key = KeyPrint.low(change.key());
-    for (int tail = 0; tail < row.tails(); tail++) {
-      if (row.timeline(tail) == change.timeline()
-          && row.isOpen(tail)
-          && row.get(tail, KEY) == key
-          && (!change.hasValue() || row.hasNumber(tail, -change.value()))) {
-        return tail;
-      }
-    }
-    return -1;
-  }
-
   private long begin(Change change) {
     newcomer.arrive(change);
     long start = PackedPoint.of(change.timeline(), change.time());
-    int tail = chains.place(start);
+    boolean links = !crowded.takeUnlinked(row.get(CROWD));
+    int tail = links ? chains.place(start) : chains.addChain();
     if (row.get(tail, LATEST) != EndedHolds.NONE && row.timeline(tail) != change.timeline()) {
       successor = change;
       successorEnd = KeptInterval.OPEN;
@@ -135,7 +128,7 @@ final class OverlappingHolds extends HoldTable {
     if (row.get(CROWD) != NULL) {
       row.setLane(tail, lanes.begin(row.get(CROWD), start));
     }
-    if (chains.areTooFew()) {
+    if (links && chains.areTooFew()) {
       return NULL;
     }
     if (row.get(CROWD) == NULL) {
@@ -143,7 +136,21 @@ final class OverlappingHolds extends HoldTable {
       unturned = row.get(LAST_ENDED);
       row.set(CROWD, entering);
     }
+    if (row.tails() - count >= MANY_SPARE_TAILS) {
+      largestCrowd = Math.max(largestCrowd, row.tails());
+      if (links) {
+        // Linking looks at every tail. The holds that skip it share that cost.
+        crowded.leaveUnlinked(row.get(CROWD), row.tails() / 2);
+      }
+    }
     return row.get(CROWD);
+  }
+
+  @Override
+  int takeLargestCrowd() {
+    int largest = largestCrowd;
+    largestCrowd = 0;
+    return largest;
   }
 
   private void end(int tail, long time, long deadline) {
@@ -154,7 +161,7 @@ final class OverlappingHolds extends HoldTable {
     }
     long number = ended.add(row.get(tail, START), time, row.get(LAST_ENDED), row.get(tail, LATEST));
     row.set(LAST_ENDED, number);
-    row.set(tail, END, time);
+    row.end(tail, time);
     row.set(tail, LATEST, number);
     row.set(tail, DEADLINE, Math.max(row.get(tail, DEADLINE), deadline));
     if (count == 1) {
@@ -168,11 +175,18 @@ final class OverlappingHolds extends HoldTable {
       cleared = Arrays.copyOf(cleared, run.all().size());
     }
     cleared[clearing.timeline()] = clearing.time();
+    clearings++;
     index.lowerAll(clearing, atom.flag(), track -> {});
   }
 
   /** A row learns of a restart or a gap only when it is next used. */
   private void endCleared() {
+    if (row.get(CROWD) != NULL) {
+      if (!crowded.noteClearings(row.get(CROWD), clearings)) {
+        return;
+      }
+      watch.shard().effort().spend(row.tails());
+    }
     for (int tail = row.tails() - 1; tail >= 0 && cleared.length > 0; tail--) {
       int timeline = row.timeline(tail);
       if (timeline < cleared.length
@@ -297,7 +311,8 @@ final class OverlappingHolds extends HoldTable {
     index.save(out);
     row.save(out);
     ended.save(out);
-    out.put(cleared, cleared.length).put(entering).put(unturned).put(turned);
+    lanes.save(out);
+    out.put(cleared, cleared.length).put(entering).put(unturned).put(turned).put(clearings);
   }
 
   @Override
@@ -306,9 +321,11 @@ final class OverlappingHolds extends HoldTable {
     index.load(in);
     row.load(in);
     ended.load(in);
+    lanes.load(in);
     cleared = in.nextLongs();
     entering = in.nextLong();
     unturned = in.nextLong();
     turned = in.nextLong();
+    clearings = in.nextLong();
   }
 }

@@ -107,6 +107,12 @@ public final class VariableMatcher implements Matcher {
 
   private long dormantVersion = -1;
 
+  /**
+   * A sweep begins with a look at every lane. So while changes are waiting, none begins until this
+   * many have been passed.
+   */
+  private long decidesFrom;
+
   public VariableMatcher(WatchContext watch, Pattern pattern) {
     this(watch, pattern, null);
   }
@@ -174,14 +180,19 @@ public final class VariableMatcher implements Matcher {
     if (!proposer.advance() || !takeOpenings() || !takeSplits() || !takeDeaths()) {
       return watch.hasRoom();
     }
-    if (decider.retry()) {
-      return true;
+    if (changes.passed() >= decidesFrom) {
+      if (decider.retry()) {
+        return true;
+      }
+      long many = holds == null ? 0 : holds.takeLargestCrowd();
+      decidesFrom = many == 0 ? 0 : changes.passed() + many;
     }
     collectSome();
     if (!takeChanges() || !takeSplits() || !takeDeaths()) {
       return watch.hasRoom();
     }
     level = !effort.exhausted();
+    decidesFrom = level ? 0 : decidesFrom;
     // Members may have had their turns already, and nothing else need bring another step.
     boolean hasNews = pooled != null && run.facts().finished() && steppedVersion != version();
     steppedVersion = version();
