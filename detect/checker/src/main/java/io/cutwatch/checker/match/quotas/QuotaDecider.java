@@ -318,7 +318,7 @@ public final class QuotaDecider implements Decisions {
       return false;
     }
     context.index().numbering().forgetIfFull();
-    if (done.passedOver()) {
+    if (done.mayBePreceded()) {
       watch.skippedCandidate();
     }
     List<Literal> implied =

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.quotas;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.WatchContext;
@@ -9,6 +11,7 @@ import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.variables.Join;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +71,9 @@ final class Sweep {
   private boolean passedOver;
   private boolean finished;
 
+  /** Goes through what was passed over again, for a choice that could precede the match. */
+  private @Nullable Sweep review;
+
   /**
    * @param canonical all checkers must find the same match, and one that no other precedes
    * @param awaitsResumes nothing will propose the instance when a gap ends
@@ -90,6 +96,17 @@ final class Sweep {
 
   /** Returns false if the effort ran out before it was done. */
   boolean advance() {
+    if (!takeStarts()) {
+      return false;
+    }
+    if (review == null && passedOver && best != null) {
+      review = new Sweep(tools, candidateSources, requireNonNull(retryFrom), canonical, false);
+      review.best = best;
+    }
+    return review == null || review.takeStarts();
+  }
+
+  private boolean takeStarts() {
     while (!finished && !watch.shard().effort().exhausted()) {
       Cursor next = cursors.peek();
       if (seeking != null) {
@@ -240,8 +257,11 @@ final class Sweep {
     return awaitsOthers;
   }
 
-  /** See {@link LastStartSearch#passedOver}. */
-  boolean passedOver() {
-    return passedOver;
+  /**
+   * Whether a choice that was {@link LastStartSearch#passedOver} would precede the match. For what
+   * unread history may hide in the match's past, see {@link CandidateSources#gapsBefore}.
+   */
+  boolean mayBePreceded() {
+    return review == null ? passedOver : review.passedOver || !Objects.equals(review.best, best);
   }
 }
