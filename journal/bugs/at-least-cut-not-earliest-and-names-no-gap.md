@@ -20,3 +20,15 @@ No other rule of choice helps. If `a`, `b` and `c` all hold the flag, one checke
 That is a limit. `a` and `c` raise the flag, and have been seen since. In one execution that is all. In the other, `b` raised it between them, on a host whose shipper is away.
 Until that shipper comes, the records are the same, but the first match is `a` with `c` in one and `a` with `b` in the other. Waiting would withhold the first for ever: a count needs no roster, and a process on a roster may never start.
 Either cut is a true match that no other precedes, which `DifferingClocksTest.aCountedCutIsOfTheProcessesThatHadAppeared` asserts.
+
+## After the finish
+
+Two of 2,000 simulations with holds reported a match that another preceded. Plain `AT LEAST` had the same fault.
+
+**Cause.** Once every host had given its list and all of that was read, the sweep took the run for whole, and waited for nothing. But a process may outlive the finish. The earlier match was in a part of its history that was still on its way.
+
+**Fix.** The sweep then still waits for the rest of a listed history, if a start follows a stamp from it. A loss ends the wait. It does not wait for a history that no host has listed, which may never come.
+
+**Not mended.** It waits for no sighting after the finish. So of two concurrent matches that begin after the lists, the first to be stored stands.
+
+**Test.** `OutlivedFinishTest`.

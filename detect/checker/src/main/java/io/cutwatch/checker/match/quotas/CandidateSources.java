@@ -265,11 +265,33 @@ final class CandidateSources {
    */
   boolean hasPastOf(List<? extends Intervals> heads) {
     Cone past = pastOf(heads);
-    return isAllRead()
-        || (parties.stream()
-                .filter(party -> party.through < party.process.known() || !party.process.isSpent())
-                .noneMatch(party -> past.reaches(party.process, party.through + 1))
-            && !mayLackAProcess(past));
+    if (isAllRead()) {
+      return !reachesBeyondTheLists(past);
+    }
+    return parties.stream()
+            .filter(party -> party.through < party.process.known() || !party.process.isSpent())
+            .noneMatch(party -> past.reaches(party.process, party.through + 1))
+        && !mayLackAProcess(past)
+        && !reachesBeyondTheLists(past);
+  }
+
+  /**
+   * A process may outlive the finish, and the rest of its history is then only late. It matters if
+   * the process could meet a demand, or if its direct stamps may lead back to one that could.
+   */
+  private boolean reachesBeyondTheLists(Cone past) {
+    return watch.run().hasEveryList()
+        && lateIn(past).stream()
+            .filter(t -> t.readProgress().isListed())
+            .anyMatch(t -> t.isDirect() || parties.stream().anyMatch(party -> party.process == t));
+  }
+
+  private List<Timeline> lateIn(Cone past) {
+    RunIndex run = watch.run();
+    return run.all().stream()
+        .filter(t -> run.frontier().isBehind(t.number()) && !t.isSpent())
+        .filter(t -> past.reaches(t, t.known() + 1))
+        .toList();
   }
 
   /**
@@ -281,11 +303,7 @@ final class CandidateSources {
     if (run.facts().losses().stream().anyMatch(loss -> loss.history() == null)) {
       return false;
     }
-    List<Timeline> late =
-        run.all().stream()
-            .filter(t -> run.frontier().isBehind(t.number()) && !t.isSpent())
-            .filter(t -> past.reaches(t, t.known() + 1))
-            .toList();
+    List<Timeline> late = lateIn(past);
     return late.stream().anyMatch(t -> !t.isOpened())
         || (late.stream().anyMatch(Timeline::isDirect)
             && (run.roster() == null || !watch.origin().awaited().isEmpty()));
