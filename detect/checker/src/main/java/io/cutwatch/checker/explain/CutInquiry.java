@@ -86,8 +86,7 @@ public final class CutInquiry extends Inquiry {
     List<Runnable> tasks = new ArrayList<>();
     for (CutEntry entry : detection.cut()) {
       Timeline timeline = opened.get(HistoryIds.parse(entry.history()));
-      long needed = entry.open() ? entry.until() - 1 : entry.until();
-      if (timeline == null || timeline.positionAt(timeline.known()) < needed) {
+      if (timeline == null || timeline.positionAt(timeline.known()) < lastEventShown(entry)) {
         return false;
       }
       tasks.add(() -> repeat(new EndSearch(entry, timeline)::advance));
@@ -96,6 +95,18 @@ public final class CutInquiry extends Inquiry {
     once(this::plan);
     started = true;
     return true;
+  }
+
+  /** The until of an endless hold may lie in lost history. */
+  private long lastEventShown(CutEntry entry) {
+    if (!entry.neverEnds()) {
+      return entry.open() ? entry.until() - 1 : entry.until();
+    }
+    return detection.cut().stream()
+        .filter(other -> !other.clockIsBound())
+        .map(other -> Objects.requireNonNullElse(detection.join(), other.clock()))
+        .mapToLong(clock -> clock.getOrDefault(entry.process(), 0L))
+        .reduce(entry.from(), Math::max);
   }
 
   /** Brings one entry up to date. A live detection seldom waits for its intervals to end. */
@@ -303,9 +314,10 @@ public final class CutInquiry extends Inquiry {
     Timeline to = hearer.holding().timeline();
     Timeline from = about.holding().timeline();
     boolean proved = detection.join() == null && !hearer.entry().clockIsBound();
-    long position =
+    long claimed =
         (detection.join() == null ? hearer.entry().clock() : join)
             .getOrDefault(about.entry().process(), 0L);
+    long position = Math.min(claimed, from.positionAt(from.known()));
     if (position == 0) {
       once(() -> sketch.addNews(to, from, null, true, List.of()));
       return;

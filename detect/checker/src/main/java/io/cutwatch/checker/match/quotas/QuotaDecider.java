@@ -17,6 +17,7 @@ import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.NamedTerms;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.results.Proof;
+import io.cutwatch.checker.match.results.UnreadTails;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.match.variables.Decisions;
 import io.cutwatch.checker.match.variables.Join;
@@ -298,7 +299,7 @@ public final class QuotaDecider implements Decisions {
   /** Reports the sweep's match, if it is time to. Returns false if the effort ran out first. */
   private boolean report(Sweep done, Instance instance, Binding binding) {
     LastStartSearch.Match match = done.best();
-    if (match == null || (proof == null && watch.shouldAwaitEnds(match.parts()))) {
+    if (match == null || (proof == null && shouldAwaitHistory(match.parts()))) {
       return true;
     }
     List<Literal> literals = done.candidateSources().literalsOf(match.chosen());
@@ -334,6 +335,10 @@ public final class QuotaDecider implements Decisions {
       watch.markDetected(instance);
     }
     return true;
+  }
+
+  private boolean shouldAwaitHistory(List<SeekableIntervals> heads) {
+    return watch.shouldAwaitEnds(heads) || new UnreadTails(watch.shard(), heads).areAwaited();
   }
 
   private void suspend(long pendingInstance, SweepPosition from, boolean hasMatch) {

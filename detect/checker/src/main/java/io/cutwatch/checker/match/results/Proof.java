@@ -37,7 +37,13 @@ public final class Proof {
 
   private static final int CLOCKS_AT_ONCE = 32;
 
-  private record Member(Intervals head, String label, long until) {}
+  /**
+   * A head in the cut.
+   *
+   * @param until as far as its history has been read
+   * @param unread the starts have heard of at most so many further events. See {@link UnreadTails}
+   */
+  private record Member(Intervals head, String label, long until, long unread) {}
 
   private final Effort effort;
   private final Cones cones;
@@ -72,16 +78,18 @@ public final class Proof {
             .map(Intervals::timeline)
             .distinct()
             .collect(Collectors.groupingBy(Timeline::process, Collectors.counting()));
+    var tails = new UnreadTails(shard, heads);
     for (int i = 0; i < sorted.size(); i++) {
       Timeline timeline = sorted.get(i).timeline();
       String label = label(timeline, histories.getOrDefault(timeline.process(), 0L) > 1);
       long until = timeline.positionAt(sorted.get(i).end() - 1) + 1;
-      members.add(new Member(sorted.get(i), label, until));
+      members.add(new Member(sorted.get(i), label, until, tails.mostHeardOf(sorted.get(i))));
       firstToEnd.merge(
           timeline, members.get(i), (one, other) -> other.until < one.until ? other : one);
     }
     boolean wide = members.size() > Cones.KEPT && members.size() <= MAX_FULL_CLOCKS;
-    sweep = wide && firstToEnd.size() == members.size() ? startSweep(shard.run()) : null;
+    boolean read = members.stream().allMatch(member -> member.unread == 0);
+    sweep = wide && read && firstToEnd.size() == members.size() ? startSweep(shard.run()) : null;
   }
 
   /** A tainted start has only bounds, and with vector stamps its own history has its clock. */
@@ -227,7 +235,7 @@ public final class Proof {
         requireNonNull(numbers.get(head)),
         head.isNumberABound(),
         head.startPosition(),
-        member.until,
+        member.until + member.unread,
         clock,
         bound,
         head.isOpen(),
@@ -293,6 +301,10 @@ public final class Proof {
   }
 
   private long entryOf(List<Member> starts, Cone past, Member member) {
+    if (member.unread > 0
+        && past.contains(member.head.timeline(), member.head.end()) != Answer.NO) {
+      return upperBound(member);
+    }
     // In a wide cut, one cone has to reach nearly everyone anyway.
     long quick =
         members.size() > Cones.KEPT
@@ -323,7 +335,7 @@ public final class Proof {
   /** The match itself shows that no start follows the member's end. */
   private long upperBound(Member member) {
     bound = true;
-    return member.until - 1;
+    return member.until + member.unread - 1;
   }
 
   /** Null if a time is missing, or if an interval may have lasted unseen until the others began. */
