@@ -39,6 +39,7 @@ The 53rd rise failed with nearly all its questions left. The cover then never re
 | Not chosen: a full search before every new chain | 10.0 |
 
 The second path is not sought with twice as many chains as a match needs. Where 300 holders never talk, it raised a rise's effort from under 2,000 to 17,809.
+It also always fails among groups that never talk, where it made a backlog ten times as costly (`SlowWatchesTest`). So failed tries now get at most a third of a shard's effort.
 The full search would charge each key that is far from its limit for the costly answer no.
 
 With 50 permits, quick paths of up to four moves failed about once in 1,000 rises. Four times the questions ended that at an effort of 295 million, and paths of up to eight moves, which I chose, at 156.

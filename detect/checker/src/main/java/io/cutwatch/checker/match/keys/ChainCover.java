@@ -49,6 +49,9 @@ final class ChainCover {
   /** For a place while another chain would do no harm, and for closing, which can wait. */
   private static final int MAX_IDLE_QUESTIONS = 2;
 
+  /** Where no chain is to spare, every relinking fails. So much other work comes between two. */
+  private static final int REST_PER_WASTED = 2;
+
   private final RunIndex run;
   private final Effort effort;
   private final Handoffs handoffs;
@@ -66,6 +69,9 @@ final class ChainCover {
 
   /** Whether a question is given up unless its yes is quick to show. */
   private boolean quick;
+
+  /** The shard's effort from which relinking is tried again. */
+  private long relinkFrom;
 
   ChainCover(Shard shard, HoldLog log, Newcomer newcomer) {
     run = shard.run();
@@ -199,10 +205,15 @@ final class ChainCover {
    * tail by chance. A second augmenting path frees one.
    */
   private boolean closeByRelinking(long added, int holders) {
+    long spentBefore = effort.total();
+    if (spentBefore < relinkFrom) {
+      return false;
+    }
     findTails();
     questionsLeft = questionsWhileCrowded(holders);
     long freed = searchQuickly(added, log.firstListed(), holders);
     if (freed == NONE) {
+      relinkFrom = effort.total() + REST_PER_WASTED * (effort.total() - spentBefore);
       return false;
     }
     log.setLink(freed, TAIL);
