@@ -106,11 +106,20 @@ public final class Counting {
                     false,
                     t.atLeast(),
                     t.negated(),
-                    t.flag(),
+                    unsided(t.flag()),
                     t.keyBy(value),
                     value.apply(t.process()),
                     t.count()))
         .collect(Collectors.toSet());
+  }
+
+  /** A right side that can change places with the left one goes by that one's name. */
+  private String unsided(String flag) {
+    return watch.terms().stream()
+        .map(Watch.Term::flag)
+        .filter(left -> GaugeTest.canSwap(left, flag))
+        .findFirst()
+        .orElse(flag);
   }
 
   /** The instances that have a match. */

@@ -66,6 +66,17 @@ public record GaugeTest(
     return hasRole(name, Role.LEFT) || hasRole(name, Role.RIGHT);
   }
 
+  /** Whether these are a left and a right side that say the same in each other's place. */
+  static boolean canSwap(String leftName, String rightName) {
+    if (!hasRole(leftName, Role.LEFT) || !hasRole(rightName, Role.RIGHT)) {
+      return false;
+    }
+    GaugeTest left = Objects.requireNonNull(named(leftName));
+    return left.constant == 0
+        && List.of("=", "!=").contains(left.relation)
+        && left.gauge.equals(Objects.requireNonNull(named(rightName)).gauge);
+  }
+
   /** The flag itself, or the gauges that its test is about. */
   public static List<FlagId> sourcesOf(FlagId flag) {
     GaugeTest test = named(flag.name());

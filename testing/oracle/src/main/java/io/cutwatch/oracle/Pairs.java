@@ -69,13 +69,9 @@ final class Pairs {
   static Set<Fact> withSidesSwapped(Set<Fact> facts) {
     Fact left = side(facts, GaugeTest.Role.LEFT);
     Fact right = side(facts, GaugeTest.Role.RIGHT);
-    if (left == null || right == null) {
-      return facts;
-    }
-    GaugeTest test = Objects.requireNonNull(GaugeTest.named(left.flag().name()));
-    if (test.constant() != 0
-        || !Set.of("=", "!=").contains(test.relation())
-        || !test.gauge().equals(GaugeTest.sourcesOf(right.flag()).get(0).name())) {
+    if (left == null
+        || right == null
+        || !GaugeTest.canSwap(left.flag().name(), right.flag().name())) {
       return facts;
     }
     Set<Fact> swapped = new HashSet<>(facts);
