@@ -6,7 +6,7 @@ Found by the simulation, in 2 of 2,000 seeds with watches on holds.
 
 **Cause.** After the finish, a sweep passes over a choice that needs to see an open interval again. Any later match then left the gap for good, though a detection promises only that no match precedes it.
 
-**Fix.** The sweep goes through those starts once more, with its match as the one to beat. Only a choice that would precede it leaves the gap. History that the match's past lacks is named by the detection, as before.
+**Fix.** The sweep goes through those starts once more, with its match as the one to beat. Only a choice that would precede it leaves the gap. History in the match's past is waited for, or named by the detection if it is lost.
 
 **Left.** A comparison of gauges between processes still leaves the gap for any choice that it passed over.
 

@@ -30,7 +30,7 @@ class EndsAfterTheFinishTest {
   }
 
   @Test
-  void historyThatTheDetectionsPastLackedIsNamedThere() {
+  void historyThatAMatchFollowsIsWaitedFor() {
     set(a, 100, true);
     run.sight(200, a);
     long listedOfA = a.length();
@@ -40,13 +40,12 @@ class EndsAfterTheFinishTest {
     set(c, 500, true);
     b.setWall(600);
     b.probe().close();
-    finishEarly(listedOfA, "b", "c");
+    finishEarly(listedOfA);
+    assertThat(run.detections).isEmpty();
 
     assertThat(endAll()).isEmpty();
-    assertThat(run.detections)
-        .flatExtracting(Detection::afterGaps)
-        .extracting(Gap::process)
-        .containsExactly("a", "a");
+    requireCuts("a", "b");
+    assertThat(run.detections).flatExtracting(Detection::afterGaps).isEmpty();
   }
 
   @Test
@@ -65,11 +64,12 @@ class EndsAfterTheFinishTest {
 
   private List<Gap> gapsOnceWhole(String... cut) {
     run.sight(200, a);
-    finishEarly(a.length(), cut);
+    finishEarly(a.length());
+    requireCuts(cut);
     return endAll();
   }
 
-  private void finishEarly(long listedOfA, String... cut) {
+  private void finishEarly(long listedOfA) {
     run.sight(600, b, c);
     var listed =
         List.of(
@@ -79,6 +79,9 @@ class EndsAfterTheFinishTest {
     run.checker.factsChanged(
         new RunFacts(0, List.of("a", "b", "c"), true, List.of(), listed, List.of()));
     run.settle();
+  }
+
+  private void requireCuts(String... cut) {
     assertThat(run.detections).hasSize(2);
     for (Detection each : run.detections) {
       assertThat(each.cut()).extracting(CutEntry::process).containsExactly(cut);
