@@ -37,6 +37,6 @@ public final class Race {
         },
         key -> guard.run(() -> calls.raise().accept(key)),
         key -> guard.run(() -> calls.lower().accept(key)),
-        (value, note) -> guard.run(() -> calls.busy().set(value, note)));
+        value -> guard.run(() -> calls.busy().accept(value)));
   }
 }

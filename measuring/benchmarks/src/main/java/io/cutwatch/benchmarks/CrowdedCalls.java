@@ -2,7 +2,6 @@ package io.cutwatch.benchmarks;
 
 import static io.cutwatch.benchmarks.NewsStamps.STAMP_BYTES;
 
-import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
@@ -36,14 +35,17 @@ public final class CrowdedCalls {
 
   /** The calls that are timed. */
   public record Calls(
-      Consumer<ByteBuffer> receive, LongConsumer raise, LongConsumer lower, Flag busy) {
+      Consumer<ByteBuffer> receive,
+      LongConsumer raise,
+      LongConsumer lower,
+      Consumer<Boolean> busy) {
     static Calls of(Probe probe) {
       KeyedFlag lock = probe.keyedFlag("lock");
       return new Calls(
           probe::accept,
           key -> lock.set(key, true),
           key -> lock.set(key, false),
-          probe.flag("busy"));
+          probe.flag("busy")::set);
     }
   }
 
@@ -118,7 +120,7 @@ public final class CrowdedCalls {
       long received = System.nanoTime();
       calls.raise().accept(key);
       long raised = System.nanoTime();
-      calls.busy().set(round % 2 == 0);
+      calls.busy().accept(round % 2 == 0);
       long changed = System.nanoTime();
       calls.lower().accept(key);
       end = System.nanoTime();
