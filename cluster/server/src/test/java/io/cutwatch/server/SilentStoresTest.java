@@ -228,6 +228,7 @@ class SilentStoresTest {
     probes = List.of(cluster.probe(RUN, "a"), cluster.probe(RUN, "b"));
     probes.forEach(probe -> probe.flag("safe"));
     plant();
+    eventually("the status lists the group", () -> groups().findAny().isPresent());
   }
 
   private void plant() {
