@@ -25,7 +25,7 @@ func commonCalls(t testing.TB) []call {
 	for peer := 0; peer < peers; peer++ {
 		acceptNews(peer)
 	}
-	text := probe.StampText()
+	text, ctx := probe.StampText(), traced("4bf92f35")
 	gauge, gauges := probe.Gauge("gauge"), probe.KeyedGauge("gauges")
 	return []call{
 		{"AppendStamp", func(int) { probe.AppendStamp(buffer) }},
@@ -41,6 +41,7 @@ func commonCalls(t testing.TB) []call {
 		{"SetKeyedGauge", func(turn int) { gauges.Set("orders", int64(turn)) }},
 		{"SetAndClearGauge", func(turn int) { gauges.SetInt(int64(turn), 1); gauges.ClearInt(int64(turn)) }},
 		{"HoldAndRelease", func(int) { keyed.Hold("account-18").Release() }},
+		{"HoldWithUnusedContext", func(int) { keyed.WithContext(ctx).Hold("account-18").Release() }},
 		{"MarkUnderAHold", func(turn int) { defer keyed.HoldInt(int64(turn)).Release(); keyed.MarkInt(int64(turn)) }},
 	}
 }

@@ -1,6 +1,7 @@
 package cutwatch
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/user"
@@ -18,11 +19,15 @@ const (
 	leastSpoolLimit   = 16 << 10
 )
 
-// A Config has a probe's settings. Each that is zero comes from its environment variable.
+// A Config has a probe's settings. Each that is zero comes from its environment variable, if it has one.
 type Config struct {
 	Run        string // CUTWATCH_RUN: the run's name. With none, the probe does nothing.
 	Spool      string // CUTWATCH_SPOOL: the directory that this host's shipper reads.
 	SpoolLimit int64  // CUTWATCH_SPOOL_LIMIT: the most unshipped bytes.
+
+	// Context gives text to put before each change's note, such as a trace id. It runs on the caller's
+	// goroutine, with the context from WithContext or else context.Background(). It must not use the probe.
+	Context func(context.Context) string
 }
 
 // Open opens a probe with the environment's settings, which `cutwatch run` makes.
@@ -51,7 +56,7 @@ func (c Config) Open(process string) (_ *Probe, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Probe{enabled: true, recorder: recorder}, nil
+	return &Probe{enabled: true, recorder: recorder, notes: contextNotes{c.Context, context.Background()}}, nil
 }
 
 func (c *Config) complete() (err error) {

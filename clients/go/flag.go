@@ -13,7 +13,10 @@ type Flag struct{ named namedFlags }
 type KeyedFlag struct{ named namedFlags }
 
 // A Hold is one goroutine's or task's claim on a flag. Copies are the same hold.
-type Hold struct{ held history.Hold }
+type Hold struct {
+	held  history.Hold
+	notes contextNotes
+}
 
 // Flag declares a flag, false at first. Declaring a name again gives the same flag.
 func (p *Probe) Flag(name string) Flag { return Flag{p.declare(name)} }
@@ -67,24 +70,27 @@ func (f KeyedFlag) Mark(key string) { f.Hold(key).Release() }
 func (f KeyedFlag) MarkInt(key int64) { f.HoldInt(key).Release() }
 
 // Release ends the hold, from any goroutine. It does nothing the second time, or for the zero Hold.
-func (h Hold) Release() { h.held.Release("") }
+func (h Hold) Release() { h.ReleaseWithNote("") }
 
 // ReleaseWithNote is Release with a note, which shows in explanations.
-func (h Hold) ReleaseWithNote(note string) { h.held.Release(note) }
+func (h Hold) ReleaseWithNote(note string) { h.held.Release(h.notes.complete(note)) }
 
 // namedFlags has no flag if its probe records nothing.
-type namedFlags struct{ flag *history.Flag }
+type namedFlags struct {
+	flag  *history.Flag
+	notes contextNotes
+}
 
 func (p *Probe) declare(name string) namedFlags {
 	if p.recorder == nil {
 		return namedFlags{}
 	}
-	return namedFlags{p.recorder.Flag(name)}
+	return namedFlags{p.recorder.Flag(name), p.notes}
 }
 
 func (n namedFlags) set(key format.Key, value bool, note string) {
 	if n.flag != nil {
-		n.flag.Set(key, value, note)
+		n.flag.Set(key, value, n.notes.complete(note))
 	}
 }
 
@@ -92,5 +98,5 @@ func (n namedFlags) hold(key format.Key, note string) Hold {
 	if n.flag == nil {
 		return Hold{}
 	}
-	return Hold{n.flag.Hold(key, note)}
+	return Hold{n.flag.Hold(key, n.notes.complete(note)), n.notes}
 }

@@ -46,6 +46,6 @@ func (g KeyedGauge) ClearInt(key int64) { g.named.set(format.NumberKey(key), fal
 
 func (n namedFlags) setValue(key format.Key, value int64, note string) {
 	if n.flag != nil {
-		n.flag.SetValue(key, value, note)
+		n.flag.SetValue(key, value, n.notes.complete(note))
 	}
 }

@@ -35,6 +35,7 @@ const (
 type Probe struct {
 	enabled  bool
 	recorder *history.Recorder // Nil also if the run had finished.
+	notes    contextNotes
 }
 
 // Enabled reports whether a run is configured. If not, stamps are empty.
