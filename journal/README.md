@@ -1,8 +1,12 @@
 # Journal
 
-Each page has one decision: the problem, the options with their numbers, the wrong guesses, and the choice. Its figures and its words
-are those of its time: lanes are now shares, checkpoints are snapshots, and a loan is a state transfer. [Performance](../docs/performance.md) has the present figures, and
-[measuring/experiments/](../measuring/experiments) the rivals' code. [bugs/](bugs) has a page for each bug: who found it, how it showed, its cause, its fix and its test.
+Each page records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice.
+[bugs/](bugs/README.md) has a page for each bug, and [measuring/experiments/](../measuring/experiments) has the code of
+designs that lost.
+
+A page's figures and words are those of its time. [Performance](../docs/performance.md) has the present figures, and the
+[glossary](../docs/glossary.md) the present words. What older pages call lanes, checkpoints and a loan are now shares,
+snapshots and the transfer of a snapshot. The last column names any later decision that replaced a part of the page.
 
 | part | page | decision | replaced |
 | --- | --- | --- | --- |
@@ -93,6 +97,7 @@ are those of its time: lanes are now shares, checkpoints are snapshots, and a lo
 | | [layout](layout.md) | which folder may use which | |
 | | [cost-of-the-rules](cost-of-the-rules.md) | what recorded lengths, doubts and clock checks cost the standard load | |
 | | [auditing-moves](auditing-moves.md) | the audit's scenarios for copies and work that move | |
+| | [figures-by-the-way](figures-by-the-way.md) | single measurements of adapters, probes and distant nodes | |
 | | [jet](jet.md) | the race against Hazelcast Jet | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
 | | [thousand-machines](thousand-machines.md) | a thousand hosts, the wait for causes, and the headroom of three and twelve nodes | |

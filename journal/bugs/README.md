@@ -1,0 +1,397 @@
+# Bugs
+
+Each page says how one bug showed, what caused it, and how it was mended and tested. The
+[known issues](../../docs/known-issues.md) list those that are still open. Within a section, pages are in the order of
+their file names.
+
+## gRPC
+
+- [Blocking calls hung when their callers filled the channel's executor](grpc-blocking-calls-hang-on-channels-pool.md)
+- [The half-close of an empty blocking stream did not leave](grpc-blocking-half-close-never-leaves.md)
+- [Call credentials did not see their caller](grpc-call-credentials-lose-their-caller.md)
+- [A cancellation that raced with its call's credentials was a false alarm](grpc-cancel-races-with-credentials.md)
+- [Leaving a blocking stream sent about 60 notices](grpc-cancel-sends-sixty-notices.md)
+- [A cancellation before a shutdown lost its stamp](grpc-cancel-then-shutdown-false-alarm.md)
+- [A cancelled request was still sent](grpc-cancelled-call-still-runs.md)
+- [A call that its context cancelled ended with another status](grpc-context-cancel-changes-status.md)
+- [An envelope took a request over a proxy's limit in a graceful shutdown](grpc-drain-envelope-over-proxy-limit.md)
+- [An envelope cut a message short for some marshallers](grpc-envelope-cuts-message-short.md)
+- [The adapter answered a handler's exception before the server's interceptor could](grpc-error-status-becomes-unknown.md)
+- [A blocking stream hung if its first notice could not be started](grpc-failed-notice-hangs-blocking-stream.md)
+- [A graceful shutdown during an upload of round chunks makes the run incomplete](grpc-graceful-shutdown-makes-upload-a-gap.md)
+- [A stamp was one more request, so an upload hung or was refused](grpc-half-close-stamp-is-an-extra-request.md)
+- [An upload of 1,024-byte messages was 20 times slower](grpc-kilobyte-messages-crawl.md)
+- [An envelope took a message over gRPC's limit](grpc-largest-message-refused.md)
+- [A gRPC request whose stamp was lost gave a false alarm](grpc-lost-request-stamp-false-alarm.md)
+- [A notice spent its call's one-time token](grpc-notice-spends-one-time-token.md)
+- [gRPC's retry replayed envelopes to a server without the adapter](grpc-retry-gives-envelopes-to-plain-server.md)
+- [A retry of a gRPC stream hid an overlap](grpc-retry-hides-overlap.md)
+- [A late answer to a failed attempt took its retry's envelopes away](grpc-retry-late-answer-is-gap.md)
+- [A step that was sent just as gRPC retried lost its stamp](grpc-retry-races-with-next-step.md)
+- [An upload that reused its buffer sent the wrong bytes](grpc-reused-buffer-corrupts-upload.md)
+- [A gRPC handler never heard the events that it triggered](grpc-server-events-dropped.md)
+- [The notice that tries a limit can make a proxy drop its connection](grpc-size-notice-kills-connection.md)
+- [A notice's spare token revoked its call's](grpc-spare-token-revokes-the-calls.md)
+- [At a server's limit on concurrent streams, gRPC streams stall](grpc-stream-limit-stalls-every-stream.md)
+- [A status that was thrown at a lost half-close left a gap](grpc-thrown-status-in-drain-is-gap.md)
+- [A flag that fell between a unary `onNext` and `onCompleted` was a false alarm](grpc-unary-response-stamped-too-early.md)
+- [Streams that wait for `onReady` hung on the common pool](grpc-upload-hangs-on-common-pool.md)
+- [Cancelling a call to a paused server took 2 s](T8-grpc-cancel-waits.md)
+- [An interceptor that only logs hid an overlap](W7-grpc-logging-interceptor.md)
+
+## Kafka
+
+- [A short `default.api.timeout.ms` dropped every handover's stamp](kafka-api-timeout-drops-every-stamp.md)
+- [A buffer of several Kafka batches hid an overlap](kafka-buffer-across-polls-hides-overlap.md)
+- [A copied record that was known only by its topic was never accepted](kafka-copied-batch-by-topic-false-alarm.md)
+- [A batch that was copied partition by partition hid an overlap](kafka-copy-by-partitions-hides-overlap.md)
+- [A transaction that an earlier run left in a topic was a gap](kafka-earlier-runs-transaction-is-gap.md)
+- [An expelled Kafka member erased its successor's stamp](kafka-expelled-member-erases-successor.md)
+- [A new owner's first read took the stamp of an expelled member](kafka-first-read-hides-expelled-owner.md)
+- [A Kafka consumer that closed with no callback owned its partitions for ever](kafka-interrupted-close-false-alarm.md)
+- [A kill and then a join gave a false alarm between healthy Kafka members](kafka-kill-then-join-false-alarm.md)
+- [A late stamp of a loss was refused, though it was taken before the assignment](kafka-late-lost-stamp-false-alarm.md)
+- [Reading a buffered Kafka record cancelled the stamp of another consumer's](kafka-older-record-cancels-a-newer-one.md)
+- [The owner of a topic that was created again overlaps with the earlier ones](kafka-recreated-topic-false-alarm.md)
+- [Refusing an expelled member's stamp lost those of the owners before it](kafka-refused-stamp-takes-earlier-owners.md)
+- [A revocation that Kafka repeated after an exception had no stamp](kafka-repeated-revoke-false-alarm.md)
+- [One silent bootstrap broker lost stamps](kafka-silent-bootstrap-broker.md)
+- [Records that were skipped by their topic filled the consumer's heap](kafka-skipped-records-fill-heap.md)
+- [A new owner's wait took the stamp of an expelled member](kafka-wait-hides-expelled-owner.md)
+- [A revocation that `wakeup` cut short was stamped too early](kafka-wakeup-in-revoke-false-alarm.md)
+- [The OpenTelemetry agent misses a Kafka record that is read by index](otel-agent-kafka-by-index-false-alarm.md)
+- [`close(1 s)` took 11 s while the broker was away](T8-kafka-close-waits.md)
+- [A flag that falls between `send` and the commit is a false alarm](W5-kafka-transaction.md)
+- [A handover's stamp was lost while the broker was away](W6-broker-away-at-handover.md)
+- [Copying a Kafka batch hid an overlap](W7-kafka-batch-copied.md)
+
+## Curator
+
+- [A Curator release was retried ahead of its stamp](curator-busy-event-thread-false-alarm.md)
+- [Locks under two ZooKeeper chroots are a false alarm](curator-chroots-share-one-key.md)
+- [One lock, reached through two namespaces, is a false alarm](curator-namespace-splits-stamps.md)
+- [The Curator adapter threw on a client from `usingNamespace(null)`](curator-null-namespace-throws.md)
+- [A lock that was released through a second wrapper kept its flag](curator-second-wrapper-never-releases.md)
+- [Threads that shared a Curator multi-lock left its flag true](curator-shared-multilock-flag-sticks.md)
+- [A clean shutdown during a restart of ZooKeeper was reported as two leaders](curator-shutdown-in-brief-outage-false-alarm.md)
+- [A short stall of ZooKeeper left a gap at a timed acquire](curator-timed-lock-gap.md)
+- [One Curator client lowered the flag under another's hold](curator-two-clients-lower-one-flag.md)
+- [A leadership that a suspension ended had no stamp](latch-reconnect-then-kill-is-false-alarm.md)
+- [A semaphore's timeout became a lease](lease-timeout-becomes-a-lease.md)
+- [Closing the client raced with a selector's stamp](selector-shutdown-as-documented-is-false-alarm.md)
+- [Closing a latch waited 10 s for ZooKeeper](T8-latch-close-waits.md)
+- [A handover's stamp was lost while ZooKeeper was away](W6-zookeeper-away-at-handover.md)
+
+## HTTP and OpenTelemetry
+
+- [The stamp of an HTTP body was often not accepted](http-body-stamp-skipped-false-alarm.md)
+- [On JDK 25, a flag that fell between a body's `write` and `close` was a false alarm](http-buffered-body-stamped-too-early.md)
+- [Closing the wrapped `HttpClient` did nothing](http-client-close-does-nothing.md)
+- [A response was lost when a filter closed the exchange](http-filter-close-loses-response.md)
+- [HTTP headers that left later than their stamp gave false alarms](http-headers-leave-later-than-their-stamp.md)
+- [A client in another library missed the stamp of an HTTP body](http-other-client-misses-body-stamp.md)
+- [`sendAsync` accepts a response before the program looks at it](http-sendasync-hides-overlap.md)
+- [The stamp of a body that was not yet read hid an overlap](http-unread-body-hides-overlap.md)
+- [Jetty 11 kept a stale stamp after `sendError`](jetty-11-send-error-false-alarm.md)
+- [The filter threw on a committed response of Jetty 12.0.16](jetty-12-ee9-cuts-responses.md)
+- [An asynchronous error that was dispatched kept a stale stamp](jetty-async-send-error-false-alarm.md)
+- [On Jetty, the filter ends a request that a worker would have answered](jetty-throw-after-start-async-ends-request.md)
+- [`printf` lost the response's locale on Jetty](jetty-writer-loses-locale.md)
+- [Under the OpenTelemetry agent, copying a Kafka batch hides an overlap](otel-agent-copied-batch-hides-overlap.md)
+- [The filter changed where `dispatch()` resumes](servlet-async-dispatch-goes-elsewhere.md)
+- [On Jetty, a write to an ended response threw](servlet-late-write-throws-on-jetty.md)
+- [A flag that a request's listener lowered was a false alarm](servlet-request-listener-false-alarm.md)
+- [On Tomcat, a long page that is dropped or compressed has a stale stamp](tomcat-head-false-alarm.md)
+- [A flag that fell in `onComplete` was a false alarm on Tomcat](tomcat-on-complete-false-alarm.md)
+- [A flag that fell between the headers and the body was a false alarm](W5-http-streamed-body.md)
+- [A response under OpenTelemetry is a false alarm](W5-opentelemetry-response.md)
+
+## Python
+
+- [A forked child matched an interval that ended before the fork](forked-child-matches-before-its-birth.md)
+- [A forked child's own probe forgot the fork](forked-child-own-probe-false-alarm.md)
+- [A forked child's own probe matched before its birth](forked-childs-own-probe-matches-before-its-birth.md)
+- [With a retention, forked workers cost a latecomer its match](forked-workers-lose-what-a-base-keeps.md)
+- [Java and Python stored one key as two](java-python-keys-normalised-apart.md)
+- [A Python process that closed its descriptors was sealed alive](python-closed-descriptors-sealed-alive.md)
+- [A forked child's own probe could still miss what its closed parent had heard](python-closed-parent-still-forgotten.md)
+- [Copying an object that held a flag threw, but only in a run](python-copy-throws-in-a-run.md)
+- [Python stored an enum's name as the key](python-enum-keys.md)
+- [A Python call threw while the interpreter was taken apart](python-finalizer-at-exit.md)
+- [On free-threaded Python, calls threw and were lost](python-free-threaded-throws.md)
+- [A signal made the Python probe spin for ever under gevent](python-hangs-under-gevent.md)
+- [The changes of a Python signal handler that exited were lost](python-signal-handler-changes-lost.md)
+- [A Python signal handler that joined a thread hung the service](python-signal-handler-hangs-threads.md)
+- [A Python call swallowed what a signal handler raised](python-swallows-handlers-exception.md)
+- [A Python call left the garbage collector off](python-turns-collector-off.md)
+- [A restart continued a forked worker's history](restart-takes-forked-childs-history.md)
+
+## ShiViz logs
+
+- [Two logs with no dates were put on the wrong days](dateless-logs-misplaced.md)
+- [A message that waited overnight was taken for a change of zone](dateless-overnight-message-false-alarm.md)
+- [A long wait within one day was taken for a clock's step back](day-long-log-never-held.md)
+- [An accent that was composed differently hid an event](log-accents-composed-differently.md)
+- [A log with no dates was misread across midnight](log-across-midnight-never-held.md)
+- [Whole logs ended `incomplete`](log-clean-lines-gave-gaps.md)
+- [Colour codes and doubled line ends changed a log's verdict](log-colour-codes-in-keys.md)
+- [A log that was cut inside its last event's text gave a verdict](log-cut-in-its-last-text.md)
+- [A pattern with the escape `\u2126` never matched](log-escape-that-nfc-replaces.md)
+- [An event whose line of text was lost was played as if it changed nothing](log-event-without-its-text.md)
+- [A log that was captured from a terminal ended `never-held`](log-from-a-terminal.md)
+- [A line of no event that could not be tried gave `never-held`](log-line-that-cannot-be-tried.md)
+- [Lines of no event caused needless gaps and refusals, and some were missed](log-lines-of-no-event.md)
+- [A missed line with a clock left no gap](log-missed-clock-line-never-held.md)
+- [A pattern that matched no event gave `never-held`](log-pattern-matches-no-event.md)
+- [A message's second line was taken for an echo of the next event](log-second-line-taken-for-echo.md)
+- [A note could pass for a mark in a ShiViz export](note-passes-for-a-shiviz-mark.md)
+- [`--since` with a date hid every match of a log that has none](since-on-dayless-log-never-held.md)
+
+## All others
+
+- [`delete --older-than 1M` deleted all runs older than a minute](a-month-taken-for-a-minute.md)
+- [`abandon --process` gave up a whole history that had been trimmed](abandon-gives-up-trimmed-healthy-history.md)
+- [`abandon --host` took a connected shipper off the list](abandon-host-unlists-a-connected-shipper.md)
+- [A repeated `abandon` also gave up the process's new history](abandon-repeat-loses-new-history.md)
+- [`abandon` cut off confirmed history that only silent nodes had](abandon-skips-history-of-silent-nodes.md)
+- [`abandon --process` could give up a healthy history](abandon-takes-silence-for-loss.md)
+- [An accepted re-arming took the room of other watches](accepted-rearm-stops-other-watches.md)
+- [Who may do what](access-without-roles.md)
+- [Adapters' tests that are expected to fail could pass by timing](adapter-tests-could-pass-by-timing.md)
+- [Adapters wait for their stamps while the server is away](adapters-wait-for-their-stamps.md)
+- [The count of a term had processes that the term leaves out](all-counts-off-roster.md)
+- [Thousands of `ALL` watches could not be added to a large roster in time](all-globs-time-out-start.md)
+- [Every port spoke TLS 1.2 too](api-accepts-tls-1.2.md)
+- [An `AT LEAST` cut was not the earliest, and did not say so](at-least-cut-not-earliest-and-names-no-gap.md)
+- [`AT LEAST` ran a node out of heap behind a silent process](at-least-runs-out-of-heap.md)
+- [`AT LEAST` waited until the finish for an abandoned host's history](at-least-waits-after-abandon.md)
+- [One slow clock delays every `AT LEAST` detection](at-least-waits-for-slow-clock.md)
+- [A host that was away put a gap on every other host's histories](away-host-blames-healthy-histories.md)
+- [A backlog of ended processes used up a shipper's file handles at the finish](backlog-at-finish-exhausts-handles.md)
+- [A replaced store vouched while the only other copy lay behind a hole](bytes-behind-a-hole-vouch.md)
+- [A checker waited for good for history that other nodes had](checker-stuck-after-partition-with-retention.md)
+- [A change of owner discarded a user's word](chown-discards-is-current.md)
+- [A node's clean stop ended a waiting client](clean-stop-kills-waiting-client.md)
+- [A run never got its verdict after its spool directory was cleaned](cleaned-spool-blocks-verdict.md)
+- [A shipper with a read-only /tmp never sealed a dead process](clients-dead-process-never-sealed-read-only-tmp.md)
+- [True keys beyond the spool limit made gap after gap](clients-gap-never-ends-with-many-true-keys.md)
+- [A Java probe with no UTF-8 locale recorded into another run](clients-java-run-name-garbled-without-locale.md)
+- [Repeats were recorded once many keys were true](clients-repeats-counted-with-many-true-keys.md)
+- [A successor's seal passed for a sign of life](clients-successors-seal-counts-as-sign-of-life.md)
+- [The leader of two left before its vote was gone](cluster-dead-after-leave.md)
+- [`cluster up` failed once a node had left](cluster-up-fails-after-a-leave.md)
+- [In a flood, the `commit` stage read too long](commit-stage-reads-too-long.md)
+- [A container's own boot id passed for a reboot](container-boot-id-taken-for-reboot.md)
+- [`AT LEAST` beside `ALL` reported one instance several times](counted-watch-reports-one-instance-twice.md)
+- [Resting cursors keep blocks that the cache has dropped](cursors-keep-dropped-blocks.md)
+- [A damaged piece of the cache was never replaced](damaged-cache-piece-is-never-replaced.md)
+- [A damaged snapshot was copied to a new voter](damaged-snapshot-spreads.md)
+- [Deleting a run made `open` throw in processes that still used its name](delete-crashes-starting-processes.md)
+- [A history whose backlog was deleted stayed late for ever](deleted-backlog-late-for-ever.md)
+- [Deleted runs piled up until no shipper could connect](deleted-runs-stop-all-shipping.md)
+- [A detection was ahead of its stored bytes](detection-ahead-of-its-stored-bytes.md)
+- [A disk that was set back in place passed for current](detection-vanishes-after-in-place-rollback.md)
+- [A leader that could not call out still passed for alive](detections-late-while-leader-cannot-call.md)
+- [A forced candidate that could not win kept deposing the others](detections-stall-while-leader-unreachable.md)
+- [A backlog of detections used up the ledger's room](detections-use-up-headroom.md)
+- [A death just after a base's cut gave a needless gap](died-unseen-after-a-base.md)
+- [A shipper that refused a run's spools vouched for them on SIGTERM](drain-confirms-spools-of-another-cluster.md)
+- [Ended armings still ran a node out of heap](ended-armings-exhaust-heap.md)
+- [`explain` blamed the clocks for an overlap that was too short](explain-blames-clocks-for-a-short-overlap.md)
+- [`explain` denied a watch that had just been confirmed](explain-denies-a-confirmed-watch.md)
+- [`explain` failed when the last near miss was a restart](explain-fails-after-restart.md)
+- [With `CUTWATCH_CREDENTIAL` exported, no local cluster came up](exported-credential-stops-local-clusters.md)
+- [A failed `stat` in the spool was taken for a deletion](failed-stat-is-taken-for-deleted-spools.md)
+- [A confirmed page whose sync failed counts as a copy after a restart](failed-sync-counts-after-a-restart.md)
+- [The finish of a large run with absent processes ran the nodes out of heap](finish-of-large-run-kills-nodes.md)
+- [Changes after close() vanished](flag-changes-after-close-vanish.md)
+- [A subscriber skipped a restored cluster's new detections](follow-skips-detections-after-restore.md)
+- [Detections under `FOR` were seconds late while many keys waited](for-detections-late-behind-waiting-keys.md)
+- [A stamp from outside the run can cost it its verdict](foreign-stamps-cost-a-verdict.md)
+- [A disk that had once filled was never trimmed again](full-disk-is-never-trimmed.md)
+- [After a reboot, a voter with a full disk kept the other two waiting](full-disk-voter-blocks-the-healthy-two.md)
+- [Disks that history had filled left no way to delete a run](full-disks-refuse-delete.md)
+- [A spool that fills before it is shipped loses history](full-spool-is-a-gap.md)
+- [Full stores waited for each other before they dropped moved copies](full-stores-wait-for-each-other.md)
+- [Spools that had filled an XFS disk were never shipped](full-xfs-spool-is-never-shipped.md)
+- [A checker that took over did not list the gap of a stored match](gap-of-a-stored-match-not-listed.md)
+- [A count kept a gap after every history was whole](gap-outlives-an-unfinished-history.md)
+- [A GET could delete a run](get-with-method-override-deletes.md)
+- [Matches of healthy hosts are given up after another host loses records](healthy-hosts-match-missed-after-host-lost.md)
+- [A node's heap grew to gigabytes while it read a backlog](heap-grows-in-a-backlog.md)
+- [A node's heap grows with every process that a run has had](heap-grows-with-ended-processes.md)
+- [A passing read error deleted every copy](history-deleted-after-passing-read-error.md)
+- [A history that was deleted before its shipper saw it gave `never-held`](history-deleted-unseen-never-held.md)
+- [A node that had copied nothing looked clean](history-lost-after-clean-status.md)
+- [A hole in a backlog was read as records](hole-in-a-backlog-read-as-records.md)
+- [A host's loss of power undid a final verdict](host-power-loss-undoes-final-verdict.md)
+- [A host with no registered shipper can hide a history](host-with-no-shipper.md)
+- [An interrupted Python call stopped the sightings of its process](interrupted-call-stops-sightings.md)
+- [A test that ended interrupted failed](junit-interrupted-test-fails.md)
+- [A test that no probe joined passed](junit-passes-with-no-probe.md)
+- [Keys that waited behind a silent process ran a node out of heap](keyed-holders-behind-silent-process-kill-node.md)
+- [A retention does not bound the disk if keys never repeat](keys-that-never-repeat-fill-the-ledger.md)
+- [Killing a correct user of a lock was reported as two holders](kill-of-lock-user-is-false-alarm.md)
+- [A crash of one store makes a dead node's leave and a loss wait](killed-store-keeps-a-dead-node.md)
+- [A full Btrfs disk killed the application](known-c1-full-btrfs-crashes-application.md)
+- [A Java probe's socket can fail an archiver](known-c9-socket-in-spool.md)
+- [A stalled thread holds up vector stamps](known-t7-vector-stamps-lock.md)
+- [A living Java process was sealed by a shipper that could not see it](known-w1-java-reader-sealed-alive.md)
+- [A KeyboardInterrupt lost the rest of a history, and very many true keys stay unknown](known-w16-rest-of-history-lost.md)
+- [A late founder brought back a node that had left](late-founder-brings-back-a-left-node.md)
+- [With a retention, the match of a process that joins late is missed](late-joiners-match-missed-with-retention.md)
+- [An observer that came late to a restore stops the voters at their next restart](late-observer-stops-restored-voters.md)
+- [A request to retire, committed late, vouched for a later run](late-retire-vouches-for-later-run.md)
+- [A late watch said that a term had never held](late-watch-count-too-low.md)
+- [A late watch with `FOR` passed over a stretch and named no gap](late-watch-for-never-held.md)
+- [A late watch numbered an interval too high](late-watch-number-too-high.md)
+- [A late watch numbered its intervals from the trim](late-watch-number-too-low.md)
+- [A late watch could stop all trimming](late-watch-stops-trimming-for-good.md)
+- [The search for latecomers' matches stalled the other watches](latecomer-search-stalls-other-watches.md)
+- [A silent node left just after the second copy was set back](leave-beside-an-old-backup-loses-history.md)
+- [A leave counted bytes that its heir had only in memory](leave-counts-bytes-in-memory.md)
+- [A silent node left though the second copy was found damaged meanwhile](leave-goes-by-stale-doubts.md)
+- [A hole that nobody could fill refused every leave](leave-refused-for-ever-by-a-hole.md)
+- [A leave with a dead voter ended the ledger](leave-with-a-dead-voter-ends-the-ledger.md)
+- [Three leaves in a row lost confirmed history](leaves-in-a-row-lose-history.md)
+- [Entries were committed that a failed sync never wrote](ledger-lost-after-failed-sync.md)
+- [The list of voters was lost with the log's purge](ledger-lost-after-nearly-full-disks.md)
+- [A follower took entries in a term that it had not stored](ledger-lost-with-two-intact-disks.md)
+- [A node that had left rejoined a cluster with no runs](left-node-rejoins-an-unused-cluster.md)
+- [A leftover `is-current` vouched for a later restore](leftover-is-current-retracts-a-detection.md)
+- [A shipper deleted its spools though it had not marked them as listed](listed-mark-not-retried.md)
+- [Thousands of literal keys delayed a watch's verdict by minutes](literal-keys-delay-the-verdict.md)
+- [A refused shipper and a failed voter did not say why](logs-without-a-cause.md)
+- [Accepted watches with long conditions ran every node out of heap](long-conditions-kill-cluster.md)
+- [A watch of 20,000 terms on a variable stopped the other watches](long-watch-holds-up-the-others.md)
+- [Tests that had been loosened after they failed](loosened-tests.md)
+- [Lost history was blamed on the spelling of a flag](lost-history-blamed-on-spelling.md)
+- [Past 64 combinations of namesakes, a binding is reported once](many-namesakes-are-reported-once.md)
+- [A match that depends on the last moments of a process is ruled out with no gap](match-within-a-second-of-a-death.md)
+- [`/metrics` waited for a silent node once for each run](metrics-time-out-while-node-silent.md)
+- [The runs that a node checks could outgrow a frame](mirrored-runs-outgrow-frame.md)
+- [The count of missing copies ignored the ledger](missing-copies-ignore-the-ledger.md)
+- [A re-arming hid the gaps of the arming before it](never-held-after-rearm-hides-strangers-match.md)
+- [Ninety small runs did not fit in 1 GiB](ninety-runs-do-not-fit.md)
+- [Candidates that failed to store a vote never stood again](no-leader-after-full-disks-or-no-handles.md)
+- [A short burst under 600 watches ran nodes out of heap](node-dies-on-many-watches.md)
+- [A backlog of flags that were busy in turn ran nodes out of heap](node-dies-on-staged-backlog.md)
+- [A node could not start on a full disk](node-exits-at-start-on-full-disk.md)
+- [A node that two names reached counted as two](node-under-two-names-counts-twice.md)
+- [A failed note of delivery was never tried again](note-of-delivery-is-not-retried.md)
+- [Followers ended before the roster came](notify-and-follow-end-before-the-roster.md)
+- [`notify` slowed to nine detections a minute behind a rate limit](notify-pause-grows-despite-progress.md)
+- [`notify` skipped a detection behind one that a restored cluster found again](notify-skips-behind-a-repeated-detection.md)
+- [`notify --state` skipped a new cluster's detections](notify-state-skips-another-clusters-detections.md)
+- [`notify` stopped after a detection that filled a page](notify-stops-after-a-large-detection.md)
+- [Numbering one detection stopped all watches for many seconds](numbering-stalls-all-watches.md)
+- [What an observer had seen blocked a restore](observer-blocks-a-restore.md)
+- [A node that is no voter waited seconds for a paused one](observer-waits-for-a-paused-voter.md)
+- [An upgrade made each checker fail once](old-checker-snapshot-logged-as-error.md)
+- [Another cluster's finish mark turned probes off](old-finish-mark-hides-process.md)
+- [With one node down, nodes could not read each other's inventories](one-dead-node-hides-connected-shippers.md)
+- [The keys of a dead holder stopped trimming for good](one-kill-stops-trimming-for-good.md)
+- [The page said "Keeping up" while a shipper could not read a spool](page-green-while-shipper-fails.md)
+- [The page showed what was wrong or stale as current](page-shows-stale-state.md)
+- [A process that was paused inside a call gave a detection that its history refuted](paused-process-detection-refuted.md)
+- [A restart that was paused at the finish was listed as ended](paused-restart-listed-as-ended.md)
+- [Workers that share a name and restart together could lose their past](pool-restart-loses-its-past.md)
+- [A query was decoded in the body's charset](query-name-read-in-body-charset.md)
+- [A process that was dead for a second was given up, and its match was trimmed](quick-restart-is-a-stranger.md)
+- [A failed Raft server never finished stopping](raft-server-never-stops.md)
+- [A note that could not be erased went on vouching for an old disk](read-only-shm-keeps-a-stale-note.md)
+- [A watch that was added again took over the removed watch's gaps](readded-watch-inherits-gap.md)
+- [Re-arming in a run with no roster stopped the watch, or the finish](rearm-without-roster-stops-watch.md)
+- [A re-arming took a watch's gaps out of a live run's report](rearming-hides-gaps-of-a-live-run.md)
+- [Re-arming ran a node out of heap](rearming-kills-node.md)
+- [Re-arming more often than the retention stopped all trimming](rearming-stops-all-trimming.md)
+- [Re-arming watches with variables still ran a node out of heap](rearming-variable-watches-kills-node.md)
+- [A node whose table had failed saw an empty ledger](refilling-ledger-looks-empty.md)
+- [A new cluster checked an old one's histories](refounded-cluster-checks-old-histories.md)
+- [Refused requests ran the nodes out of heap](refused-requests-kill-cluster.md)
+- [A run whose start the disk refused gave its history to a namesake](refused-start-feeds-a-namesake.md)
+- [A shipper that had run under another name reported a restore](renamed-shipper-gives-false-restore-gap.md)
+- [A second `abandon --host` gave up the host's replacement](repeated-abandon-drops-the-replacement.md)
+- [A repeated raise left a hold open for ever](repeated-raise-leaves-a-hold-open.md)
+- [A lost host's replacement gave a false `never-held`](replaced-host-never-held.md)
+- [A replaced store vouched while what it had lost still had one copy](replaced-store-vouches-before-the-second-copy.md)
+- [A store that was replaced and put back vouched for bytes that it lacked](replaced-store-vouches.md)
+- [Two reports of a finished run gave one interval different ends](reports-give-different-ends.md)
+- [A history that was listed during a run was taken to have ended for good](restart-after-listing.md)
+- [A restart forgot a receive that came after the close](restart-forgets-a-receive-after-close.md)
+- [A restart that was killed as it opened made the next one forget](restart-killed-as-it-opens-forgets.md)
+- [A restart matched before it had heard what it inherits](restart-matches-before-it-inherits.md)
+- [A restart gave a dead forked worker a new interval](restart-revives-dead-worker.md)
+- [A restart continued the history of a second copy](restart-takes-a-namesakes-history.md)
+- [A restore hid what an archived history had gained](restore-hides-growth-of-archived-history.md)
+- [A deleted run that was restored ended `never-held`](restored-deletion-never-held.md)
+- [A checker's snapshot hid a detection from a restored ledger](restored-snapshot-says-never-held.md)
+- [After a restore, a store gave a lost run's histories to its namesake](restored-store-feeds-a-namesake-run.md)
+- [After a restore, a run with a retention never settled](restored-trim-hides-a-hole.md)
+- [A shipper could not retire from very many runs](retire-request-outgrows-frame.md)
+- [`finish --roster-seen` left out a process whose history was lost](roster-seen-omits-a-rebooted-process.md)
+- [The processes seen became a roster though they could not be all](roster-seen-without-everybody.md)
+- [A directory that rsync had restored passed for intact](rsync-restore-retracts-a-detection.md)
+- [`run` and `notify` altered arguments that were not UTF-8](run-alters-arguments.md)
+- [`run` changed its program's surroundings](run-changes-the-program.md)
+- [`run` reported a failure that its own signal had caused](run-failed-a-program-that-it-stopped.md)
+- [`run` forgave a failing script that had signalled its group](run-forgives-a-script-that-signals-its-group.md)
+- [`run` never ended on a full temporary directory](run-hangs-on-full-tmpdir.md)
+- [`run` undid a caller's ignoring of four signals](run-undoes-ignored-signals.md)
+- [`run` waited for ever on a spool that it could not read](run-waits-for-an-unreadable-spool.md)
+- [An observer that ran through a restore mixed two histories](running-observer-mixes-two-histories.md)
+- [A shipper with an empty spool vouched for another of the same name](same-host-name-vouches-for-unshipped-history.md)
+- [Once a name had had a second copy, its restarts stopped trimming, or left a gap](second-copy-stops-trimming.md)
+- [A log that was set back during a start passed the second look](set-back-log-rewritten-by-recovery.md)
+- [Shippers kept their old view after the cluster was restored](shipper-ignores-a-restored-cluster.md)
+- [With TLS, a shipper took more than 128 MiB](shipper-over-128-mib-with-tls.md)
+- [A backlog that was too short kept an application from starting](short-backlog-stopped-restarts.md)
+- [One silent node made a report take minutes](silent-node-stalls-reports.md)
+- [Nodes whose clocks differ stopped trimming, or trimmed too soon](skewed-nodes-stop-trimming.md)
+- [Slow backups of a cluster with observers cannot be restored](slow-backups-cannot-be-restored.md)
+- [An overlap during a re-arming's commit was reported twice](slow-rearming-reports-twice.md)
+- [Viewers that stopped reading starved the main port](slow-viewers-starve-main-port.md)
+- [A snapshot could rest on files that were never synced](snapshot-of-downloaded-table-not-synced.md)
+- [A snapshot's failed sync succeeded at the second try](snapshot-sync-retried.md)
+- [A snapshot waited for bytes that had been given up](snapshot-waits-for-lost-bytes.md)
+- [Some legal watches take quadratic or exponential work](some-watches-take-endless-work.md)
+- [A stack overflow inside a Java call corrupted the history](stack-overflow-corrupts-history.md)
+- [A stack overflow was logged as a full spool](stack-overflow-logs-full-spool.md)
+- [A stamp with no room at all gave a false alarm](stamp-that-does-not-fit-false-alarm.md)
+- [The manual's recipe for databases misled in both directions](stamps-in-a-database.md)
+- [`status` ran the nodes out of heap on a large run](status-kills-nodes-with-many-watches.md)
+- [Each `status` stopped a large run's detections for seconds](status-stalls-detections.md)
+- [A stopped founder left with the only copy](stopped-founder-leaves-with-the-only-copy.md)
+- [A store that had stopped said that it lacked nothing](stopped-store-looks-complete.md)
+- ["cannot open the store" named no cause](store-cannot-open-without-a-cause.md)
+- [A store that restarted after a failed sync confirmed bytes that were not on its disk](store-restart-confirms-a-failed-sync.md)
+- [A store took pages of a run that it had not heard of](store-takes-pages-of-an-unknown-run.md)
+- [Nothing limited the sum of stored runs](stored-runs-fill-heap.md)
+- [A store that could not write dropped the third copy](surplus-dropped-at-two-copies.md)
+- [A trim that a restore had taken back returned at the next start](taken-back-trim-returns.md)
+- [Threads that shared a probe slowed each other to a crawl](threads-wait-for-each-other.md)
+- [A checker that falls behind on over three nodes may not catch up](trailing-checker-waits-for-other-nodes.md)
+- [Once trimmed, a change after a close hid the matches of other processes](trimmed-change-after-close-hides-matches.md)
+- [A false alarm once a gap that had dropped a damaged stamp was trimmed](trimmed-gap-hides-damage.md)
+- [A history whose backlog was truncated stayed late for ever](truncated-backlog-late-for-ever.md)
+- [A detection of `TWICE` had too low a clock](twice-gives-too-low-a-clock.md)
+- [Two `cluster up` at once wrecked the directory](two-cluster-ups-wreck-the-directory.md)
+- [Two local clusters choose the same ports](two-clusters-choose-one-port.md)
+- [Two of three voters' disks are lost](two-of-three-disks-lost.md)
+- [Two requests passed the limit on terms together](two-requests-pass-one-limit.md)
+- [Two silent nodes could leave with the only copies](two-silent-nodes-leave-with-the-only-copies.md)
+- [The report of a live run with no watch exited with 0](unfinished-run-with-no-watch-exits-0.md)
+- [A replaced store vouches while the only other copy has an unreadable block](unreadable-block-vouches.md)
+- [A shipper vouched on SIGTERM for a directory that it could not read](unreadable-spool-vouched-on-sigterm.md)
+- [One unreadable block in the store's log kept a node from starting](unreadable-store-log-stops-the-node.md)
+- [An upgrade changed the JSON of detections that had been shown](upgrade-changes-shown-detections.md)
+- [An upgrade accepted a request that had been refused](upgrade-replays-refused-request.md)
+- [An upgrade with one full disk stopped the ledger](upgrade-with-one-full-disk-stops-cluster.md)
+- [`verify` refuted a true detection on two processes of one name](verify-refutes-namesakes.md)
+- [A leave kept 18 KB of 7 MB of confirmed history](vouches-as-hole-is-filled.md)
+- [A waiter for verdicts was refused after two seconds, though it had twenty](waiter-refused-after-one-slow-sync.md)
+- [Waiters for verdicts took all of a port's threads](waiters-take-all-threads.md)
+- [Waits ended for the wrong reason](waits-end-too-soon.md)
+- [Adding many watches with globs froze the ledger](watch-add-freezes-cluster.md)
+- [After a kill, each rise walked through the dead process's intervals](while-alive-quadratic-after-kill.md)
+- [One detection of over 15 MiB stopped every watch of its run](wide-detection-stops-all-watches.md)
