@@ -6,10 +6,8 @@ import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import java.io.BufferedReader;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -24,14 +22,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of the watched program. It chatters with its peers over UDP and passes tokens, whose
  * holder raises a flag. A {@code lock} token is sometimes passed on before its flag is lowered; the
  * others never are, so each of their handoffs is a near miss.
- *
- * <p>Its diary has a line for each probe call: {@code MICROS WHAT... NANOS_TAKEN}. The last field
- * is written after the call, so a diary that ends with a whole line leaves nothing in doubt.
  */
 public final class Application {
   private static final long TICK_NANOS = 1_000_000;
@@ -43,7 +39,7 @@ public final class Application {
 
   private final Probe probe;
   private final String life;
-  private final OutputStream diary;
+  private final DiaryWriter diary;
   private final Random random;
   private final DatagramChannel socket = DatagramChannel.open();
   private final ByteBuffer datagram = ByteBuffer.allocate(8192);
@@ -51,30 +47,37 @@ public final class Application {
   private final Map<String, Flag> flags = new HashMap<>();
   private final Map<String, KeyedFlag> keyedFlags = new HashMap<>();
   private final Queue<Token> tokens = new ArrayDeque<>();
-  private long lines;
+
+  /** Null unless the scenario asks for them. An earlier release's probe lacks their calls. */
+  private final @Nullable Payments payments;
+
   private boolean usurps;
   private long garblesUntilMicros;
 
-  private Application(Probe probe, String life, String diaryFile, long seed) throws IOException {
+  private Application(Probe probe, String life, String diaryFile, long seed, boolean pays)
+      throws IOException {
     this.probe = probe;
     this.life = life;
-    diary = new FileOutputStream(diaryFile);
+    diary = new DiaryWriter(life, diaryFile);
     random = new Random(seed);
     List.of("busy", "baton", "lead").forEach(flag -> flags.put(flag, probe.flag(flag)));
     List.of("lock", "safe", Watches.OWNS)
         .forEach(flag -> keyedFlags.put(flag, probe.keyedFlag(flag)));
+    payments = pays ? new Payments(probe, diary, random) : null;
     socket.bind(loopback(0)).configureBlocking(false);
   }
 
   /**
-   * Takes a name, a life, a diary, a seed, the seconds to wait before it declares its flags, and
-   * peers' ports. Prints its port, and obeys stdin.
+   * Takes a name, a life, a diary, a seed, the seconds to wait before it declares its flags,
+   * whether it makes payments, and peers' ports. Prints its port, and obeys stdin.
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     Probe probe = Probe.open(args[0]);
     Time.pass(Integer.parseInt(args[4]));
-    Application application = new Application(probe, args[1], args[2], Long.parseLong(args[3]));
-    for (int i = 5; i < args.length; i++) {
+    Application application =
+        new Application(
+            probe, args[1], args[2], Long.parseLong(args[3]), Boolean.parseBoolean(args[5]));
+    for (int i = 6; i < args.length; i++) {
       application.lastHeard.put(loopback(Integer.parseInt(args[i])), System.nanoTime());
     }
     System.out.println(application.socket.socket().getLocalPort());
@@ -96,6 +99,12 @@ public final class Application {
           break;
         }
       }
+      if (payments != null) {
+        payments.tick(tick);
+        if (tick % Payments.TICKS_PER_PAYMENT == 0) {
+          tokens.add(new Token("pay", life + "." + tick, Payments.HOPS));
+        }
+      }
       for (int held = tokens.size(); held > 0; held--) {
         use(tokens.remove());
       }
@@ -114,7 +123,7 @@ public final class Application {
       set("lead", "-", true);
     } else if (order.equals("stamp")) {
       StringBuilder stamp = new StringBuilder();
-      call("send " + nextLine(), () -> stamp.append(probe.stampText()));
+      diary.call("send " + diary.nextLine(), () -> stamp.append(probe.stampText()));
       System.out.println(stamp);
     } else if (words[0].equals("claim")) {
       set(words[1], words[2], true);
@@ -125,12 +134,16 @@ public final class Application {
     } else if (words[0].equals("garble")) {
       garblesUntilMicros = Time.micros() + Long.parseLong(words[1]);
     } else if (words[0].equals("accept-foreign")) {
-      call("alive", () -> probe.acceptText(words[1]));
+      diary.call("alive", () -> probe.acceptText(words[1]));
     }
     return !order.equals("exit");
   }
 
   private void use(Token token) throws IOException {
+    if (payments != null && token.flag().equals("pay")) {
+      payments.handle(token.key(), token.hops(), () -> pass(token));
+      return;
+    }
     // A process that only relays a token still orders its holders.
     boolean holds = random.nextInt(4) > 0 && !(usurps && token.flag().equals("lead"));
     boolean cheats = token.flag().equals("lock") && random.nextInt(8) == 0;
@@ -161,10 +174,10 @@ public final class Application {
     if (candidates.isEmpty()) {
       return;
     }
-    String id = nextLine();
+    String id = diary.nextLine();
     byte[] text = (id + " " + body).getBytes(UTF_8);
     datagram.clear().put((byte) text.length).put(text);
-    call("send " + id, () -> probe.stamp(datagram));
+    diary.call("send " + id, () -> probe.stamp(datagram));
     socket.send(datagram.flip(), candidates.get(random.nextInt(candidates.size())));
   }
 
@@ -180,37 +193,22 @@ public final class Application {
         int at = datagram.position() + random.nextInt(datagram.remaining());
         datagram.put(at, (byte) (datagram.get(at) ^ (1 << random.nextInt(Byte.SIZE))));
       }
-      call((garbled ? "garbled " : "recv ") + words[0], () -> probe.accept(datagram));
+      diary.call((garbled ? "garbled " : "recv ") + words[0], () -> probe.accept(datagram));
       if (!words[1].equals("chat")) {
         tokens.add(new Token(words[1], words[2], Integer.parseInt(words[3])));
       }
     }
   }
 
-  /** The note names the diary's line, so that a reported interval can be traced to it. */
   private void set(String flag, String key, boolean value) throws IOException {
-    String note = nextLine();
     Flag plain = flags.get(flag);
     KeyedFlag keyed = keyedFlags.get(flag);
     String what = "set " + flag + " " + key + " " + value;
     if (plain != null) {
-      call(what, () -> plain.set(value, note));
+      diary.change(what, note -> plain.set(value, note));
     } else if (keyed != null) {
-      call(what, () -> keyed.set(key, value, note));
+      diary.change(what, note -> keyed.set(key, value, note));
     }
-  }
-
-  private String nextLine() {
-    return life + ":" + lines;
-  }
-
-  private void call(String what, Runnable call) throws IOException {
-    lines++;
-    diary.write((Time.micros() + " " + what).getBytes(UTF_8));
-    long start = System.nanoTime();
-    call.run();
-    long taken = System.nanoTime() - start;
-    diary.write((" " + taken + "\n").getBytes(UTF_8));
   }
 
   private static SocketAddress loopback(int port) {

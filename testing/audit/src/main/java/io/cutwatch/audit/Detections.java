@@ -16,6 +16,7 @@ import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Claim;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
+import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,11 +41,14 @@ import java.util.stream.Stream;
 final class Detections {
   static final String WALL_VERDICT = "overlapped_on_wall_clock";
 
+  private record Instance(String watch, Map<String, String> bindings) {}
+
   private final Truth truth;
   private final Expectations expected;
   private final Findings findings;
   private final Set<Match> found = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<String, BitSet> plantsFound = new HashMap<>();
+  private final Set<Instance> talliesFound = new HashSet<>();
   private final List<Long> delaysMicros = new ArrayList<>();
   private final Map<Instant, Integer> lateSeconds = new TreeMap<>();
 
@@ -60,7 +65,13 @@ final class Detections {
       compareWithPlants(detection, plants);
       return;
     }
+    Tally tally = truth.tallies().get(detection.path("watch").asText());
+    if (tally != null) {
+      compareWithTally(detection, tally, arrivedMicros);
+      return;
+    }
     try {
+      requireValues(detection);
       compare(detection, arrivedMicros);
     } catch (AssertionError noMatch) {
       findings.require(false, NO_FALSE_ALARM, noMatch, detection);
@@ -70,8 +81,11 @@ final class Detections {
   /** Holds to the truth the ends that a final report has added to a judged detection. */
   void judgeSettled(JsonNode detection) {
     requireProof(detection);
-    if (!expected.plants.containsKey(detection.path("watch").asText())
-        && hasTruePositions(detection)) {
+    String watch = detection.path("watch").asText();
+    Tally tally = truth.tallies().get(watch);
+    if (tally != null) {
+      requireFirst(detection, tally);
+    } else if (!expected.plants.containsKey(watch) && hasTruePositions(detection)) {
       Map<String, String> identities = identities(detection);
       Answer answer = answerAbout(detection, identities.values());
       requireEarliest(detection, identities, answer, bindings(detection, identities.values()));
@@ -92,15 +106,25 @@ final class Detections {
       for (Match match : watch.getValue().stream().flatMap(this::matchesWhileArmed).toList()) {
         if (!found.contains(match)) {
           hidden++;
-          boolean gone =
-              expected.storesLostHistory || starts(match).getMin() <= expected.trimmedMicros;
-          boolean excused =
-              touches(expected.hidden, match) || (gone && Watches.isLate(watch.getKey()));
-          findings.require(excused, NEVER_DROPPED, watch.getKey(), match);
+          requireHidden(watch.getKey(), match);
+        }
+      }
+    }
+    for (Map.Entry<String, Tally> watch : truth.tallies().entrySet()) {
+      for (Match match : watch.getValue().matches()) {
+        if (!talliesFound.contains(new Instance(watch.getKey(), match.bindings().get(0)))) {
+          hidden++;
+          requireHidden(watch.getKey(), match);
         }
       }
     }
     return hidden;
+  }
+
+  private void requireHidden(String watch, Match match) {
+    boolean gone = expected.storesLostHistory || starts(match).getMin() <= expected.trimmedMicros;
+    boolean excused = touches(expected.hidden, match) || (gone && Watches.isLate(watch));
+    findings.require(excused, NEVER_DROPPED, watch, match);
   }
 
   boolean missesAny(String watch) {
@@ -110,7 +134,9 @@ final class Detections {
   }
 
   int count() {
-    return found.size() + plantsFound.values().stream().mapToInt(BitSet::cardinality).sum();
+    return found.size()
+        + talliesFound.size()
+        + plantsFound.values().stream().mapToInt(BitSet::cardinality).sum();
   }
 
   /** Of the detections that no fault excuses, shortest first. */
@@ -143,6 +169,79 @@ final class Detections {
     }
   }
 
+  private void compareWithTally(JsonNode detection, Tally tally, long arrivedMicros) {
+    String watch = detection.path("watch").asText();
+    var instance = new Instance(watch, bindings(detection, List.of()));
+    findings.require(talliesFound.add(instance), EACH_ONCE, detection);
+    requireFirst(detection, tally);
+    requireNoNeedlessBound(detection);
+    long began = detection.path("cut").valueStream().mapToLong(this::startMicros).max().orElse(0);
+    // A count waits for every process of the roster, and not only for those of its cut.
+    long due = Math.max(began, truth.lastAppearanceMicros());
+    if (!Watches.isLate(watch) && !isAnyoneLateAt(due)) {
+      addDelay(due, arrivedMicros);
+    }
+  }
+
+  private void requireFirst(JsonNode detection, Tally tally) {
+    Map<String, String> bindings = bindings(detection, List.of());
+    boolean matched = tally.matches().stream().anyMatch(m -> m.bindings().contains(bindings));
+    findings.require(matched, NO_FALSE_ALARM, detection);
+    if (!hasTruePositions(detection)) {
+      requireLoss(detection);
+      return;
+    }
+    try {
+      tally.confirm(bindings, detection.path("cut"));
+    } catch (AssertionError wrong) {
+      findings.require(false, EARLIEST_CUT, wrong, detection);
+    }
+  }
+
+  private void requireLoss(JsonNode detection) {
+    boolean lost = expected.lacksAnything(detection.path("watch").asText());
+    findings.require(lost, EARLIEST_CUT, "nothing was lost", detection);
+  }
+
+  private void requireNoNeedlessBound(JsonNode detection) {
+    String watch = detection.path("watch").asText();
+    if (Watches.isLate(watch) && expected.lateWatchesCameLast && !expected.lacksAnything(watch)) {
+      boolean bound = detection.findValuesAsText("clock_is_bound").contains("true");
+      findings.require(!bound, EXACT_CLOCKS, "no history was missing", detection);
+    }
+  }
+
+  /** An interval that a gauge's change began must show that value. */
+  private void requireValues(JsonNode detection) {
+    for (JsonNode entry : detection.path("cut")) {
+      if (entry.has("note")
+          && truth.step(entry.path("note").asText()).op() instanceof Step.SetFlag set
+          && set.flag().isGauge()) {
+        long shown = entry.path("values").path(set.flag().toString()).asLong(-1);
+        findings.require(shown == set.number(), PROOF_HOLDS, set, detection);
+      }
+    }
+  }
+
+  /** By the diary, if the entry has a note. */
+  private long startMicros(JsonNode entry) {
+    return entry.has("note")
+        ? requireNonNullElse(truth.step(entry.path("note").asText()).wallMicros(), 0L)
+        : entry.path("start_micros").asLong();
+  }
+
+  private boolean isAnyoneLateAt(long micros) {
+    return expected.delayed.stream()
+        .anyMatch(stretch -> stretch.touches(stretch.identities(), micros, micros));
+  }
+
+  private void addDelay(long dueMicros, long arrivedMicros) {
+    delaysMicros.add(arrivedMicros - dueMicros);
+    if (arrivedMicros - dueMicros > expected.longestDelayMicros) {
+      lateSeconds.merge(Instant.ofEpochSecond(arrivedMicros / 1_000_000), 1, Integer::sum);
+    }
+  }
+
   private Stream<Match> matchesWhileArmed(Answer answer) {
     return answer.matches().stream().filter(match -> beganWhileArmed(answer, match));
   }
@@ -170,7 +269,7 @@ final class Detections {
     for (JsonNode entry : detection.path("cut")) {
       String shown = entry.path("process").asText();
       identities.put(
-          shown, entry.has("note") ? truth.identityOf(entry.path("note").asText()) : shown);
+          shown, entry.has("note") ? truth.step(entry.path("note").asText()).process() : shown);
     }
     return identities;
   }
@@ -186,26 +285,18 @@ final class Detections {
     if (hasTruePositions(detection)) {
       requireEarliest(detection, identities, answer, bindings);
     } else {
-      boolean lost = expected.lacksAnything(watch);
-      findings.require(lost, EARLIEST_CUT, "nothing was lost", detection);
+      requireLoss(detection);
       if (isOnlyAfterTrim(watch, match)) {
         findings.require(match.cut().values().containsAll(cut), EARLIEST_CUT, match, detection);
       }
     }
-    if (Watches.isLate(watch) && expected.lateWatchesCameLast && !expected.lacksAnything(watch)) {
-      boolean bound = detection.findValuesAsText("clock_is_bound").contains("true");
-      findings.require(!bound, EXACT_CLOCKS, "no history was missing", detection);
-    }
+    requireNoNeedlessBound(detection);
     boolean excused = touches(expected.delayed, match) || touches(expected.hidden, match);
     if (!excused && !Watches.isLate(watch)) {
       // A match exists only once its watch is armed, and once it has lasted for the watch's FOR.
       long began =
           Math.max(starts(match).getMax(), requireNonNullElse(answer.watch().sinceMicros(), 0L));
-      long delayMicros = arrivedMicros - began - requireNonNullElse(answer.watch().forMicros(), 0L);
-      delaysMicros.add(delayMicros);
-      if (delayMicros > expected.longestDelayMicros) {
-        lateSeconds.merge(Instant.ofEpochSecond(arrivedMicros / 1_000_000), 1, Integer::sum);
-      }
+      addDelay(began + requireNonNullElse(answer.watch().forMicros(), 0L), arrivedMicros);
     }
   }
 
@@ -247,26 +338,29 @@ final class Detections {
       Map<String, String> identities,
       Answer answer,
       Map<String, String> bindings) {
-    List<Claim> claims = new ArrayList<>();
-    for (JsonNode entry : detection.path("cut")) {
-      Map<String, Long> clock = new HashMap<>();
-      entry
-          .path("clock")
-          .forEachEntry((name, at) -> clock.put(identities.getOrDefault(name, name), at.asLong()));
-      claims.add(
-          new Claim(
-              identities.getOrDefault(entry.path("process").asText(), ""),
-              entry.path("interval").asLong(),
-              entry.path("until").asLong(),
-              entry.path("open").asBoolean(),
-              clock,
-              entry.path("clock_is_bound").asBoolean()));
-    }
+    List<Claim> claims =
+        detection.path("cut").valueStream().map(entry -> claim(entry, identities)).toList();
     try {
       answer.confirm(bindings, claims);
     } catch (AssertionError wrong) {
       findings.require(false, EARLIEST_CUT, wrong, detection);
     }
+  }
+
+  /** A process that is not among the identities goes by its name. */
+  static Claim claim(JsonNode entry, Map<String, String> identities) {
+    Map<String, Long> clock = new HashMap<>();
+    entry
+        .path("clock")
+        .forEachEntry((name, at) -> clock.put(identities.getOrDefault(name, name), at.asLong()));
+    String process = entry.path("process").asText();
+    return new Claim(
+        identities.getOrDefault(process, process),
+        entry.path("interval").asLong(),
+        entry.path("until").asLong(),
+        entry.path("open").asBoolean(),
+        clock,
+        entry.path("clock_is_bound").asBoolean());
   }
 
   /** A detection does not name its arming, so this takes the first that it fits best. */

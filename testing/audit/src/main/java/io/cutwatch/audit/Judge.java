@@ -78,7 +78,10 @@ final class Judge {
 
   private void checkVerdicts(JsonNode report, Detections detections) {
     int watches =
-        truth.answers().size() + expected.plants.size() - expected.removedAtSequence.size();
+        truth.answers().size()
+            + truth.tallies().size()
+            + expected.plants.size()
+            - expected.removedAtSequence.size();
     findings.require(report.path("watches").size() == watches, RIGHT_VERDICT, "watches", report);
     for (JsonNode watch : report.path("watches")) {
       List<Expectations.Gap> due = expected.gapsOf(watch.path("name").asText());

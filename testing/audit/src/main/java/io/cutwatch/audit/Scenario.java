@@ -163,7 +163,30 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
 
   private static final List<String> ONE_NODE = List.of("node-killed", "node-paused", "node-wiped");
 
-  static final List<Scenario> ALL =
+  /** These are played again with {@link Payments}. */
+  private static final List<String> PAYING =
+      List.of(
+          "node-killed",
+          "node-paused",
+          "node-wiped",
+          "node-cut-off",
+          "all-killed",
+          "killed-at-finish",
+          "both-racers-killed",
+          "process-killed",
+          "shipper-killed",
+          "spread-node-wiped",
+          "spread-members-change",
+          "trimmed-node-wiped",
+          "trimmed-all-killed",
+          "trimmed-watch-added",
+          "trimmed-process-killed",
+          "trimmed-stand-in-wiped",
+          "full-node-killed",
+          "full-trimmed-node-wiped",
+          "full-two-of-six-down");
+
+  private static final List<Scenario> WITHOUT_PAYMENTS =
       Stream.of(
               BASIC.stream(),
               PlacementScenarios.all(),
@@ -189,6 +212,9 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           .flatMap(scenarios -> scenarios)
           .toList();
 
+  static final List<Scenario> ALL =
+      Stream.concat(WITHOUT_PAYMENTS.stream(), PAYING.stream().map(Scenario::paying)).toList();
+
   static Scenario named(String name) {
     return named(name, ALL);
   }
@@ -204,6 +230,12 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
         .filter(scenario -> scenario.name().equals(name))
         .findAny()
         .orElseThrow(() -> new IllegalArgumentException("no scenario is called " + name));
+  }
+
+  private static Scenario paying(String name) {
+    Scenario plain = named(name, WITHOUT_PAYMENTS);
+    return new Scenario("paying-" + name, plain.kind, plain.shape, plain.script)
+        .after(Stage::addPayments);
   }
 
   private Scenario after(Script preparation) {

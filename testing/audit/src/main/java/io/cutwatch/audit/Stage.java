@@ -55,6 +55,8 @@ final class Stage {
   final Map<String, Set<String>> unreadable = new HashMap<>();
 
   private final String run;
+  private final List<Watch> lateWatches = new ArrayList<>(Watches.LATE);
+  private boolean pays;
   private @Nullable StandardLoad load;
   private final Recorder recorder;
   private final List<Life> lives = new ArrayList<>();
@@ -100,6 +102,13 @@ final class Stage {
     Path file = directory.resolve(name);
     Shell.run(Launcher.command("credential", file.toString()).command().toArray());
     return file;
+  }
+
+  /** Call it before the run begins. */
+  void addPayments() {
+    pays = true;
+    watches.addAll(PaymentWatches.LIVE);
+    lateWatches.addAll(PaymentWatches.LATE);
   }
 
   /** Starts everything, and returns once the application is under way. */
@@ -166,6 +175,7 @@ final class Stage {
     List<String> arguments = new ArrayList<>(List.of(Life.nameOf(identity), id, diary.toString()));
     arguments.add(Long.toString(random.nextLong()));
     arguments.add(Integer.toString(idleSeconds));
+    arguments.add(Boolean.toString(pays));
     peers.forEach(peer -> arguments.add(Integer.toString(peer.port())));
     Process process = host.run(Application.class, arguments);
     int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
@@ -219,7 +229,7 @@ final class Stage {
   }
 
   void addLateWatches() throws Exception {
-    cluster.change("watches", Watches.request(Watches.LATE));
+    cluster.change("watches", Watches.request(lateWatches));
     lateWatchesMicros = Time.micros();
   }
 
@@ -281,7 +291,8 @@ final class Stage {
                         life.diary(),
                         unreadable.getOrDefault(life.id(), Set.of())))
             .toList();
-    return new Judge(new Truth(diaries, watches), expected, findings).judge(record(), nodes);
+    List<Watch> all = Stream.concat(watches.stream(), lateWatches.stream()).toList();
+    return new Judge(new Truth(diaries, all), expected, findings).judge(record(), nodes);
   }
 
   /** The action runs after every process has been stopped. */

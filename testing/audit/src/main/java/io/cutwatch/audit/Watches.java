@@ -45,13 +45,15 @@ final class Watches {
    */
   static final List<Watch> LATE = List.of(pair("late-lock", "lock"), pair("late-safe", "safe"));
 
+  static final String LATE_PREFIX = "late-";
+
   /** Only a scenario's own script sets this keyed flag. */
   static final String OWNS = "owns";
 
   private Watches() {}
 
   static boolean isLate(String watch) {
-    return LATE.stream().anyMatch(late -> late.name().equals(watch));
+    return watch.startsWith(LATE_PREFIX);
   }
 
   static List<Map<String, String>> request(List<Watch> watches) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -160,7 +161,8 @@ class JudgeTest {
     Expectations expected = new Expectations();
     expected.wholeFromMicros = 50;
     Findings findings = new Findings();
-    Truth truth = new Truth(List.of(diary("a", "A", DIARY_A), diary("b", "B", DIARY_B)), watches);
+    List<Watch> all = Stream.concat(watches.stream(), Watches.LATE.stream()).toList();
+    Truth truth = new Truth(List.of(diary("a", "A", DIARY_A), diary("b", "B", DIARY_B)), all);
     new Judge(truth, expected, findings)
         .judge(Files.writeString(directory.resolve("record"), record), List.of("node"));
     // The record has no final report.
