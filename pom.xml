@@ -39,6 +39,7 @@
     <module>clients/adapters/http</module>
     <module>clients/adapters/opentelemetry</module>
     <module>examples/microraft</module>
+    <module>command/archive</module>
   </modules>
 
   <properties>
@@ -159,6 +160,14 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-assembly-plugin</artifactId>
+          <version>3.7.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-clean-plugin</artifactId>
+          <version>3.5.0</version>
         </plugin>
       </plugins>
     </pluginManagement>

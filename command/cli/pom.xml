@@ -10,10 +10,6 @@
   <artifactId>cutwatch-cli</artifactId>
   <description>The cutwatch command.</description>
 
-  <properties>
-    <archive.skip>false</archive.skip>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.cutwatch</groupId>
@@ -76,8 +72,47 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <!-- The assembly only adds to a directory, so an earlier build's jars would stay. -->
+          <execution>
+            <id>empty-directory</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}/dist</directory>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <id>commit</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>sh</executable>
+              <commandlineArgs>src/assembly/print-commit</commandlineArgs>
+              <outputFile>${project.build.directory}/commit</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.7.1</version>
         <configuration>
           <descriptors>
             <descriptor>src/assembly/dist.xml</descriptor>
@@ -118,21 +153,6 @@
               </formats>
             </configuration>
           </execution>
-          <execution>
-            <id>archive</id>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-            <configuration>
-              <skipAssembly>${archive.skip}</skipAssembly>
-              <finalName>cutwatch-${project.version}</finalName>
-              <formats>
-                <format>tar.gz</format>
-              </formats>
-              <tarLongFileMode>posix</tarLongFileMode>
-            </configuration>
-          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -151,7 +171,6 @@
               </includes>
               <systemPropertyVariables>
                 <cutwatch.launcher>${project.build.directory}/dist/cutwatch-${project.version}/bin/cutwatch</cutwatch.launcher>
-                <cutwatch.archive>${project.build.directory}/cutwatch-${project.version}.tar.gz</cutwatch.archive>
               </systemPropertyVariables>
             </configuration>
           </execution>

@@ -2,28 +2,17 @@
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>dist</id>
   <baseDirectory>cutwatch-${project.version}</baseDirectory>
+  <files>
+    <file>
+      <source>${project.build.directory}/commit</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>src/dist/bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../..</directory>
-      <outputDirectory>.</outputDirectory>
-      <includes>
-        <include>README.md</include>
-        <include>LICENSE</include>
-        <include>CHANGELOG.md</include>
-        <include>docs/**</include>
-        <include>deploy/**</include>
-        <include>clients/go/**</include>
-        <include>clients/python/**</include>
-      </includes>
-      <excludes>
-        <exclude>**/__pycache__/**</exclude>
-        <exclude>**/.*/**</exclude>
-      </excludes>
     </fileSet>
     <fileSet>
       <directory>${project.build.directory}/slim</directory>

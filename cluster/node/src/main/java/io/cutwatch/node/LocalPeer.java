@@ -3,6 +3,7 @@ package io.cutwatch.node;
 import io.cutwatch.api.Timing;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.model.Build;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.node.checking.Checkers;
@@ -90,7 +91,8 @@ public final class LocalPeer implements Peer {
         missing.unfillable(shorter),
         store.share().stored(),
         data.checkerBytes(),
-        disk.secondsUntilFull());
+        disk.secondsUntilFull(),
+        Build.COMMIT);
   }
 
   @Override

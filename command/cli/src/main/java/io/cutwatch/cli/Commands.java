@@ -3,6 +3,7 @@ package io.cutwatch.cli;
 import io.cutwatch.load.AgentCommand;
 import io.cutwatch.load.DemoCommand;
 import io.cutwatch.load.SoakCommand;
+import io.cutwatch.model.Build;
 import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -149,7 +150,8 @@ final class Commands implements Runnable {
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"cutwatch " + Commands.class.getPackage().getImplementationVersion()};
+      String version = Commands.class.getPackage().getImplementationVersion();
+      return new String[] {"cutwatch " + version + " (commit " + Build.COMMIT + ")"};
     }
   }
 }

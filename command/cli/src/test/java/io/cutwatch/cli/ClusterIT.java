@@ -3,6 +3,7 @@ package io.cutwatch.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.cutwatch.launch.Launcher;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,15 @@ class ClusterIT {
   @AfterAll
   static void down() {
     assertThat(local("down").err()).contains("stopped 3 nodes");
+  }
+
+  @Test
+  void theStatusNamesEachNodesCommit() throws Exception {
+    Path file = Path.of(System.getProperty(Launcher.SCRIPT)).resolveSibling("../lib/commit");
+    String commit = Files.readString(file).strip();
+    assertThat(on("status", "--json").expect(0).json().get("nodes").findValuesAsText("commit"))
+        .containsOnly(commit);
+    assertThat(on("status").expect(0).out()).contains(commit);
   }
 
   @Test

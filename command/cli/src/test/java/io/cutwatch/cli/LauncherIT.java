@@ -34,16 +34,16 @@ class LauncherIT {
   }
 
   @Test
-  void theArchiveChecksStandardInputInAnyLocale() throws Exception {
+  void aCopyChecksStandardInputInAnyLocale() throws Exception {
     String script =
         """
-        mkdir 'a b' && tar xzf "$1" -C 'a b' && ln -s 'a b'/*/bin/cutwatch link &&
+        cp -R "${1%/bin/cutwatch}" 'a b' && ln -s 'a b'/bin/cutwatch link &&
         name=$(printf '\\303\\251') && echo "$name: up@$name" > "$name.yaml" &&
         echo '{"p":"\\u00e9","op":"set","flag":"up","value":true}' |
           LC_ALL=C ./link check - --watches "$name.yaml" --json
         """;
     ProcessBuilder shell =
-        new ProcessBuilder("sh", "-c", script, "sh", System.getProperty("cutwatch.archive"));
+        new ProcessBuilder("sh", "-c", script, "sh", System.getProperty(Launcher.SCRIPT));
     try (Running check = new Running(shell.directory(directory.toFile()), directory)) {
       Outcome outcome = check.outcome().expect(1);
       assertThat(outcome.json().at("/watches/0/name").asText()).isEqualTo("é");

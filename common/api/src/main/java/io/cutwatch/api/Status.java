@@ -35,6 +35,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placeme
   /**
    * A member of the cluster. One that is not {@code up} has 0 for every figure.
    *
+   * @param commit that of its code, as {@code --version} gives it; null if it has not answered
    * @param voter it answers, and counts toward the ledger's majority
    * @param slow it syncs far more slowly than most voters, or is far from them
    * @param diskUsedBytes by histories
@@ -45,6 +46,7 @@ public record Status(List<Node> nodes, List<Host> hosts, List<Run> runs, Placeme
    */
   public record Node(
       String address,
+      @Nullable String commit,
       boolean up,
       boolean leader,
       boolean voter,

@@ -49,6 +49,7 @@ public final class StatusText {
             "full in",
             "heap",
             "missing copies",
+            "commit",
             "problems");
     for (Status.Node node : nodes) {
       table.add(
@@ -62,6 +63,7 @@ public final class StatusText {
           fullIn(node.diskFullSeconds()),
           Units.bytes(node.heapUsedBytes()),
           Units.number(node.missingCopies()),
+          Objects.requireNonNullElse(node.commit(), ""),
           String.join("; ", node.problems()));
     }
     return table.text("");

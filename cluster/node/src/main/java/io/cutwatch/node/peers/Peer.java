@@ -44,6 +44,7 @@ public interface Peer {
    * @param storedGroups those of which its store has bytes
    * @param checkerDiskBytes its checkers' scratch files and snapshots
    * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
+   * @param commit that of the code which it runs
    */
   record Inventory(
       List<StoreStatus.Host> hosts,
@@ -52,7 +53,8 @@ public interface Peer {
       List<StoreStatus.Lack> unfillable,
       Set<Integer> storedGroups,
       long checkerDiskBytes,
-      @Nullable Long diskFullSeconds) {}
+      @Nullable Long diskFullSeconds,
+      String commit) {}
 
   /**
    * What a checker with this share of these watches still needs. All that this rests on is

@@ -80,6 +80,7 @@ final class StatusSurvey {
     if (node == null) {
       return new Status.Node(
           address.toString(),
+          null,
           false,
           false,
           false,
@@ -122,6 +123,7 @@ final class StatusSurvey {
     }
     return new Status.Node(
         address.toString(),
+        inventory == null ? null : inventory.commit(),
         true,
         node.quorum().leader(),
         node.quorum().voter(),
