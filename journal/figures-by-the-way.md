@@ -67,5 +67,4 @@ after 60 s on sockets.
 - At the full rate, detections came up to 2.6 s late while nodes were replaced or a shipper returned with a backlog, and
   1 to 4 s late when a node lost power.
 - On an overloaded machine, commits once froze for 68 s.
-- Twelve nodes held 15 million messages a second in 0.3.0, and 9 million
-  [after the change of engine](thousand-machines.md).
+- Twelve nodes held 15 million messages a second in 0.3.0, and 9 million [in a later run](thousand-machines.md).
