@@ -9,6 +9,8 @@ import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,6 +20,7 @@ class TwiceClocksTest {
   private static final long HEARD = 4;
 
   private final ScriptedRun run = new ScriptedRun(CONDITION);
+  private BiConsumer<ScriptedProbe, ScriptedProbe> send = ScriptedRun::send;
 
   @ParameterizedTest
   @CsvSource({"DIRECT, false", "DIRECT, true", "VECTOR, false", "VECTOR, true"})
@@ -45,7 +48,47 @@ class TwiceClocksTest {
             new RunFacts.Loss(all[0].id(), "a", "its host is gone"),
             new RunFacts.Loss(all[2].id(), "relay", "its host is gone")));
 
-    Detection found = provedDetection();
+    assertIsExplainedBound(provedDetection());
+  }
+
+  @Test
+  void orIfOnlyTheHistoryOfTheRelayIsLost() {
+    ScriptedProbe[] all = open(StampKind.DIRECT);
+    finishEarly(all, true, List.of(new RunFacts.Loss(all[2].id(), "relay", "its host is gone")));
+
+    CutEntry second = provedDetection().cut().get(1);
+    assertThat(second.clockIsBound()).isTrue();
+    assertThat(second.clock().get("a")).isGreaterThanOrEqualTo(HEARD);
+  }
+
+  /** The message leaves b's Lamport time below a's. */
+  @ParameterizedTest
+  @CsvSource({"DIRECT, false", "DIRECT, true", "VECTOR, false", "VECTOR, true"})
+  void orIfTheNewsCameWithoutItsStamp(StampKind stamps, boolean lost) {
+    ScriptedProbe[] all = open(stamps);
+    send =
+        (from, to) -> {
+          from.probe().stamp();
+          to.probe().accept(new byte[] {(byte) 0xff});
+        };
+    var loss = new RunFacts.Loss(all[0].id(), "a", "its host is gone");
+    finishEarly(all, false, lost ? List.of(loss) : List.of());
+
+    assertIsExplainedBound(provedDetection());
+  }
+
+  @Test
+  void aHolderThatWasSeenAfterTheSecondHoldHasNoUnreadCause() {
+    ScriptedProbe[] all = open(StampKind.DIRECT);
+    all[0].probe().flag("paid").mark();
+    all[1].probe().accept(new byte[] {(byte) 0xff});
+    all[1].probe().flag("paid").mark();
+    run.sight(1_000, all);
+
+    assertThat(provedDetection().cut().get(1).clock()).containsEntry("a", 2L);
+  }
+
+  private void assertIsExplainedBound(Detection found) {
     assertThat(found.cut().get(1).clockIsBound()).isTrue();
     assertThat(found.cut().get(1).clock().get("a")).isGreaterThanOrEqualTo(HEARD);
 
@@ -72,9 +115,9 @@ class TwiceClocksTest {
     List<RunFacts.Listed> listed = List.of(listed(a, "a"), listed(b, "b"), listed(relay, "relay"));
 
     a.probe().flag("other").mark();
-    ScriptedRun.send(a, relayed ? relay : b);
+    send.accept(a, relayed ? relay : b);
     if (relayed) {
-      ScriptedRun.send(relay, b);
+      send.accept(relay, b);
     }
     b.probe().flag("paid").mark();
     run.ship(b);

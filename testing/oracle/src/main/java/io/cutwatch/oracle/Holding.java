@@ -158,10 +158,15 @@ public final class Holding {
             pick ->
                 cut.stream().anyMatch(entry -> names(entry, needs.get(pick.need), pick.interval)));
     require(extend(named, match, 0, 0, any -> true) && match.size() == cut.size(), "no match", cut);
+    boolean hasBound = cut.stream().anyMatch(entry -> entry.claim.clockIsBound());
     for (Pick pick : match) {
+      Term term = needs.get(pick.need).term;
+      // A hold that never ends lasts beyond any bound, even one above its process's last event.
+      boolean outlasts = hasBound && term != null && term.count() == Term.Count.TWICE;
+      long until = outlasts ? Long.MAX_VALUE : pick.interval.until();
       cut.stream()
           .filter(entry -> names(entry, needs.get(pick.need), pick.interval))
-          .forEach(entry -> confirm(entry, pick.interval, cut));
+          .forEach(entry -> confirm(entry, pick.interval, until, cut));
     }
     List<Need> noLater =
         only(
@@ -174,7 +179,7 @@ public final class Holding {
     require(!isPreceded, "it is preceded by " + earlier, cut);
   }
 
-  private void confirm(Entry entry, Interval truth, List<Entry> cut) {
+  private void confirm(Entry entry, Interval truth, long until, List<Entry> cut) {
     Claim claim = entry.claim;
     require(
         entry.numberIsBound
@@ -184,7 +189,7 @@ public final class Holding {
         cut);
     require(
         claim.open()
-            ? claim.until() > truth.from() && claim.until() <= truth.until()
+            ? claim.until() > truth.from() && claim.until() <= until
             : !truth.isOpen() && claim.until() == truth.until(),
         "wrong until for " + truth,
         cut);
