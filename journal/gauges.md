@@ -65,6 +65,20 @@ The goal is 1.5. `shards` has no margin: its last round took 1.64 times the lock
 Hashing both sides alike was not enough. Whichever binding came first was then decided, and the least one was reported. With a retention, a base's count was looked up under the wrong side, and the interval number was too low.
 With a third process, two checkers could also choose different cuts. So only the least binding's way round is decided. The shared id still lets one detection settle both.
 
+## Spellings within a process
+
+`g[$x,$y]@a = g[$y,$x]@a` also reported each match twice, as the keys `1,2` and `2,1` of one derived flag. The kind is wider than `=`.
+`g@$p < h@$p + 1 AND h@$q > g@$q - 1` has two flags that say the same, and `g[$k] = h[$k]` says what `g[1] = h[1]` does for one key. Of 20 scripted watches, 14 failed.
+
+| option | outcome |
+| --- | --- |
+| one flag for all spellings | not built: whether two agree can depend on the key |
+| hash what a term means into the id | not built: a base's count would again be looked up under the wrong spelling, and two shares would each own the instance |
+| **decide only the least binding's spelling** | chosen. Each spelling is proposed anyway, so ids, bases and shares stay as they are |
+
+`Synonyms` gives one meaning to these and to mirrored sides, since a binding can be the least under each kind alone and not under both. Only a watch that has one form twice, or a form that is its own mirror, pays for the search.
+`verify` judges one detection under its own binding, and needed no change. The generator had never drawn two spellings; seeds from `Scenarios.WITH_SYNONYMS` do.
+
 ## Left to do
 
 Values that overlap and match, while another term is false, cost a proposal for each change and rival. With eight rivals that was six times a lock's change in counted work, though still linear.

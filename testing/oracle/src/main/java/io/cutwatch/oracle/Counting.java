@@ -110,7 +110,13 @@ public final class Counting {
                     t.keyBy(value),
                     value.apply(t.process()),
                     t.count()))
+        .map(Counting::meaningOf)
         .collect(Collectors.toSet());
+  }
+
+  private static Watch.Term meaningOf(Watch.Term ground) {
+    FlagId meaning = GaugeTest.meaningOf(new FlagId(ground.flag(), ground.key()));
+    return ground.withFlag(meaning.name()).withKey(meaning.key());
   }
 
   /** A right side that can change places with the left one goes by that one's name. */

@@ -2,6 +2,7 @@ package io.cutwatch.oracle;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * whatever makes or changes watches can treat it as one. Between two processes it is two terms.
  *
  * @param other a gauge of the same process, if any
- * @param otherKey that one's key, or {@link #SAME_KEY}, or null for none
+ * @param otherKey that one's key, {@link #SAME_KEY}, {@link #REVERSED_KEY}, or null for none
  */
 public record GaugeTest(
     Role role,
@@ -34,6 +35,9 @@ public record GaugeTest(
   }
 
   static final String SAME_KEY = "(same)";
+
+  /** The parts of the term's own key, from the last to the first. */
+  static final String REVERSED_KEY = "(reversed)";
 
   private static final String SEPARATOR = "\t";
 
@@ -86,9 +90,41 @@ public record GaugeTest(
     var own = new FlagId(test.gauge, flag.key());
     return test.other == null
         ? List.of(own)
-        : List.of(
-            own,
-            new FlagId(test.other, SAME_KEY.equals(test.otherKey) ? flag.key() : test.otherKey));
+        : List.of(own, new FlagId(test.other, test.otherKeyBeside(flag.key())));
+  }
+
+  private @Nullable String otherKeyBeside(@Nullable String key) {
+    if (key == null || !REVERSED_KEY.equals(otherKey)) {
+      return SAME_KEY.equals(otherKey) || REVERSED_KEY.equals(otherKey) ? key : otherKey;
+    }
+    List<String> parts = Arrays.asList(key.split(",", -1));
+    Collections.reverse(parts);
+    return String.join(",", parts);
+  }
+
+  /**
+   * Equal for flags that say the same, and good for nothing else. A comparison of two gauges of one
+   * process becomes its two spellings, in the order of the alphabet.
+   */
+  static FlagId meaningOf(FlagId flag) {
+    GaugeTest test = named(flag.name());
+    if (test == null || test.other == null) {
+      return flag;
+    }
+    List<FlagId> gauges = sourcesOf(flag);
+    FlagId left = gauges.get(test.role == Role.LOCAL ? 0 : 1);
+    FlagId right = gauges.get(test.role == Role.LOCAL ? 1 : 0);
+    BigInteger added = BigInteger.valueOf(test.constant);
+    Stream<List<Object>> spellings =
+        Stream.of(
+            List.of(left, test.relation, right, added),
+            List.of(right, mirrored(test.relation), left, added.negate()));
+    return new FlagId(spellings.map(List::toString).sorted().collect(Collectors.joining()), null);
+  }
+
+  /** The relation that says the same with its sides swapped. */
+  static String mirrored(String relation) {
+    return relation.contains("<") ? relation.replace('<', '>') : relation.replace('>', '<');
   }
 
   /** {@code set} has the flags that are up, and the gauges that have values. */

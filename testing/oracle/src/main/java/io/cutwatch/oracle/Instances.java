@@ -22,6 +22,7 @@ final class Instances {
   private final Map<Watch.Term, List<String>> namedProcesses = new HashMap<>();
   private final Map<String, String> binding = new HashMap<>();
   private final Map<Set<Fact>, List<Map<String, String>>> found = new LinkedHashMap<>();
+  private final Map<Set<Fact>, Set<Fact>> byMeaning = new HashMap<>();
   private long triesLeft = Long.MAX_VALUE;
 
   /** Each instance's facts, with every binding that gives them. Variables lose their {@code $}. */
@@ -76,10 +77,7 @@ final class Instances {
     if (next == variables.size()) {
       Map<String, String> named = new TreeMap<>();
       binding.forEach((variable, value) -> named.put(variable.substring(1), value));
-      Set<Fact> swapped = Pairs.withSidesSwapped(facts);
-      found
-          .computeIfAbsent(found.containsKey(swapped) ? swapped : facts, same -> new ArrayList<>())
-          .add(named);
+      found.computeIfAbsent(asFirstSpelled(facts), same -> new ArrayList<>()).add(named);
       return;
     }
     String variable = variables.get(next);
@@ -91,6 +89,15 @@ final class Instances {
         binding.remove(variable);
       }
     }
+  }
+
+  private Set<Fact> asFirstSpelled(Set<Fact> facts) {
+    Set<Fact> meaning =
+        facts.stream()
+            .map(fact -> new Fact(fact.process(), GaugeTest.meaningOf(fact.flag()), fact.value()))
+            .collect(Collectors.toSet());
+    Set<Fact> swapped = byMeaning.get(Pairs.withSidesSwapped(meaning));
+    return swapped == null ? byMeaning.computeIfAbsent(meaning, first -> facts) : swapped;
   }
 
   /** For a part of a key, the values that it has in the keys that were raised. */

@@ -14,6 +14,9 @@ public final class Scenarios {
   /** From this seed on, processes have gauges, and watches compare them. */
   public static final long WITH_GAUGES = 9 * WITH_TOKENS;
 
+  /** From this seed on, watches spell one comparison of gauges in several ways. */
+  public static final long WITH_SYNONYMS = 15 * WITH_TOKENS;
+
   /** From this seed on, flags have holders, and counting watches have AT MOST. */
   public static final long WITH_HOLDERS = 20 * WITH_TOKENS;
 
@@ -53,6 +56,10 @@ public final class Scenarios {
       return seed >= WITH_HOLD_WATCHES
           ? holds.withHoldWatches(simpler)
           : HoldScenarios.withAtMost(holds.withHolders(simpler));
+    }
+    if (seed >= WITH_SYNONYMS) {
+      return new SynonymScenarios(random, generate(seed - WITH_SYNONYMS, shape, watches))
+          .generate();
     }
     if (seed >= WITH_GAUGES) {
       long plainSeed = seed - WITH_GAUGES + (seed % 5 == 4 ? WITH_TOKENS : 0);

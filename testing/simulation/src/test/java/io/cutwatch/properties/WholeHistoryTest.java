@@ -46,6 +46,18 @@ class WholeHistoryTest {
 
   @ParameterizedTest
   @EnumSource
+  void comparisonsInSeveralSpellings(StampKind kind) {
+    Seeds.check(
+        100,
+        seed ->
+            Scenarios.generate(
+                Scenarios.WITH_SYNONYMS + seed % Scenarios.WITH_TOKENS,
+                seed % 2 == 0 ? Shape.SMALL : Shape.TINY),
+        (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void outages(StampKind kind) {
     for (Shape shape : List.of(Shape.TINY, Shape.SMALL)) {
       Seeds.check(

@@ -9,6 +9,7 @@ import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,33 @@ public final class LocalTest implements DerivedFlag {
   public Term term(boolean negated, @Nullable String key, Name process) {
     List<Term> gauges = gauges(key, process);
     return compare(negated, gauges.get(0), reference == null ? null : gauges.get(1));
+  }
+
+  /**
+   * What it says of this key, with its two gauges either way round. Empty if the key lacks the
+   * parts to name them.
+   */
+  public Set<Term> spellings(@Nullable String key) {
+    return key != null && referenceKey(key) == null
+        ? Set.of()
+        : Set.copyOf(eitherWayRound(term(false, key, ANYONE)));
+  }
+
+  /** The same without the keys. It has one term twice if swapping the gauges changes nothing. */
+  public List<Term> forms() {
+    Term other = on(Objects.requireNonNull(reference), null, ANYONE);
+    return eitherWayRound(compare(false, on(subject, null, ANYONE), other));
+  }
+
+  private static List<Term> eitherWayRound(Term term) {
+    GaugeComparison with = Objects.requireNonNull(term.comparison());
+    if (with.constant() == Long.MIN_VALUE) {
+      return List.of(term); // No watch can add the opposite number.
+    }
+    Term left = on(term, term.key(), ANYONE);
+    Term right = Objects.requireNonNull(with.other());
+    var back = new GaugeComparison(with.relation().mirrored(), left, -with.constant());
+    return List.of(term, new Term(false, right.flag(), right.key(), ANYONE, back));
   }
 
   /** The subject with this key, and then any reference. */

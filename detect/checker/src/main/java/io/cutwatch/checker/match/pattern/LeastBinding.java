@@ -34,6 +34,7 @@ public final class LeastBinding {
   private final Set<Object> terms = new HashSet<>();
   private final List<Timeline> processes;
   private final List<String> keys;
+  private final List<KeyShape> raisedShapes = new ArrayList<>();
   private final Binding binding;
   private int tries;
 
@@ -47,14 +48,19 @@ public final class LeastBinding {
     for (Literal literal : instance.literals()) {
       terms.addAll(spelling.of(literal));
       sortedProcesses.add(literal.process());
-      sortedKeys.add(literal.key());
+      sortedKeys.addAll(pattern.synonyms().keysOf(FlagValue.of(literal)));
     }
     for (Quota quota : instance.quotas()) {
       terms.addAll(spelling.of(quota));
-      sortedKeys.add(quota.value().key());
+      sortedKeys.addAll(pattern.synonyms().keysOf(quota.value()));
     }
     if (!pattern.dividedShapes().isEmpty()) {
       List.copyOf(sortedKeys).forEach(key -> sortedKeys.addAll(KeyParts.split(key)));
+      pattern.triggers().stream()
+          .filter(atom -> atom.keyVariable() < Atom.NO_VARIABLE)
+          .map(pattern::shapeOf)
+          .distinct()
+          .forEach(raisedShapes::add);
     }
     processes = new ArrayList<>(sortedProcesses);
     keys = new ArrayList<>(sortedKeys);
@@ -85,16 +91,22 @@ public final class LeastBinding {
   public static boolean swapsSides(Pattern pattern, Instance instance, Binding binding) {
     Atom right = pattern.pairedAtoms().get(1);
     Binding least =
-        PairedGauge.isMirror(right.flagName())
-            ? find(pattern, instance, term -> List.of(unmirrored(term)), List.of())
-            : null;
+        PairedGauge.isMirror(right.flagName()) ? inAnySpelling(pattern, instance) : null;
     return least != null && !least.ground(right).equals(binding.ground(right));
   }
 
-  private static Object unmirrored(Object term) {
-    return term instanceof Literal side && PairedGauge.isNamed(side.flagName())
-        ? List.of(side.process(), PairedGauge.unmirrored(side.flagName()), side.key())
-        : term;
+  /**
+   * Whether a lesser binding gives the same terms in other words. That one has the same matches,
+   * and is proposed for them too.
+   */
+  public static boolean respells(Pattern pattern, Instance instance) {
+    Binding least =
+        pattern.synonyms().occurWithinAProcess() ? inAnySpelling(pattern, instance) : null;
+    return least != null && !new Instance(pattern, least).id().equals(instance.id());
+  }
+
+  private static @Nullable Binding inAnySpelling(Pattern pattern, Instance instance) {
+    return find(pattern, instance, term -> List.of(pattern.synonyms().meaningOf(term)), List.of());
   }
 
   /** Null if the pattern, which must have few variables and terms, has no such instance. */
@@ -115,7 +127,7 @@ public final class LeastBinding {
 
   /** Without this, each variable of a key would try every part before any is found wrong. */
   private boolean mayBePart(int variable, String text) {
-    for (KeyShape shape : pattern.dividedShapes()) {
+    for (KeyShape shape : raisedShapes) {
       int place = shape.placeOf(variable);
       if (place >= 0
           && keys.stream()

@@ -16,20 +16,23 @@ import java.util.stream.Collectors;
  */
 public final class NamedTerms implements LeastBinding.Spelling {
   private final RunIndex run;
+  private final Synonyms synonyms;
   private final Map<Object, Collection<?>> spelled = new HashMap<>();
 
-  private NamedTerms(RunIndex run) {
+  private NamedTerms(RunIndex run, Synonyms synonyms) {
     this.run = run;
+    this.synonyms = synonyms;
   }
 
   /** Of the instances that have the same terms as this one, that of the least binding. */
   public static Instance leastAlike(RunIndex run, Pattern pattern, Instance instance) {
     // With no key variable all bindings have the same quotas.
     boolean varies = pattern.allAtoms().anyMatch(atom -> atom.keyVariable() != Atom.NO_VARIABLE);
-    if (!varies || instance.quotas().stream().allMatch(Quota::counts)) {
+    boolean namesVary = varies && !instance.quotas().stream().allMatch(Quota::counts);
+    if (!namesVary && !pattern.synonyms().occurWithinAProcess()) {
       return instance;
     }
-    var terms = new NamedTerms(run);
+    var terms = new NamedTerms(run, pattern.synonyms());
     Binding least = LeastBinding.find(pattern, instance, terms, terms.bindableIn(instance));
     return least == null ? instance : new Instance(pattern, least);
   }
@@ -49,7 +52,8 @@ public final class NamedTerms implements LeastBinding.Spelling {
 
   @Override
   public Collection<?> of(Object term) {
-    return spelled.computeIfAbsent(term, this::spell);
+    return spelled.computeIfAbsent(
+        term, first -> spell(first).stream().map(synonyms::meaningOf).toList());
   }
 
   private Collection<?> spell(Object term) {

@@ -45,6 +45,7 @@ public final class Pattern {
   private final List<Atom> triggers = new ArrayList<>();
   private final Constraints constraints;
   private final Symmetry symmetry;
+  private final Synonyms synonyms;
   private final FlagNames flags;
   private final @Nullable Atom anyStart;
   private final Pattern recorded;
@@ -72,6 +73,7 @@ public final class Pattern {
     for (int i = 0; i < terms.size(); i++) {
       expand(i, terms.get(i), cast, flags);
     }
+    synonyms = new Synonyms(allAtoms().toList());
     allAtoms().filter(atom -> !atom.negated()).forEach(triggers::add);
     for (int i = 0; i < variables.size(); i++) {
       int variable = i;
@@ -196,6 +198,10 @@ public final class Pattern {
 
   public Symmetry symmetry() {
     return symmetry;
+  }
+
+  Synonyms synonyms() {
+    return synonyms;
   }
 
   /** The watch's own variables that the atom has, as bits. */

@@ -28,6 +28,7 @@ import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Binding;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.JoinPlan;
+import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.pattern.Site;
 import io.cutwatch.checker.match.quotas.QuotaDecider;
@@ -459,7 +460,8 @@ public final class VariableMatcher implements Matcher {
       // A gate remembers for good what is done, and a member that comes later may want it.
       return pooled.propose(instance, binding) && proposer.gates().isEmpty();
     }
-    return !share.owns(instance, binding) || decider.propose(instance, binding);
+    return !share.owns(instance, binding)
+        || (!LeastBinding.respells(pattern, instance) && decider.propose(instance, binding));
   }
 
   private long version() {
