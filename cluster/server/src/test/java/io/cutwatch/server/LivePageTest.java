@@ -92,7 +92,7 @@ class LivePageTest {
     browser.click("#incidents tbody a");
 
     browser.await("#paging", "4 fit in 1–40");
-    assertThat(browser.text("#found bdi")).doesNotContain("c");
+    assertThat(browser.text("#found bdi")).contains("a", "b").doesNotContain("c");
     browser.await("#explanation", "Detection");
     browser.screenshot("incidents");
     browser.clickLink("Detections of all");

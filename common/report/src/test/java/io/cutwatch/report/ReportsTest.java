@@ -14,6 +14,7 @@ import io.cutwatch.model.TermCount;
 import java.io.StringReader;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -67,7 +68,9 @@ class ReportsTest {
   @Test
   void usersTextCannotControlATerminalOrAPage() {
     assertThat(TextReport.of(report(HOSTILE)))
-        .contains("<b>&]]>\\u001b[2J\n" + " ".repeat(40), " \\u202e\\u0000\n");
+        .containsPattern(
+            Pattern.quote("<b>&]]>\\u001b[2J\n") + " {40,}" + Pattern.quote("\\u202e\\u0000\n"))
+        .doesNotContainPattern("[\\p{Cc}\\p{Cf}&&[^\n]]");
     assertThat(HtmlReport.of(report(HOSTILE), List.of(new RunError(HOSTILE, HOSTILE))))
         .contains("&lt;b&gt;&amp;")
         .doesNotContain("<b>");

@@ -31,21 +31,25 @@ class EndsAfterTheFinishTest {
 
   @Test
   void historyThatAMatchFollowsIsWaitedFor() {
-    set(a, 100, true);
-    run.sight(200, a);
-    long listedOfA = a.length();
-    a.probe().flag("busy").set(true);
-    set(b, 400, true);
-    send(a, c);
-    set(c, 500, true);
-    b.setWall(600);
-    b.probe().close();
-    finishEarly(listedOfA);
+    finishEarly(sendAfterTheListing());
     assertThat(run.detections).isEmpty();
 
     assertThat(endAll()).isEmpty();
     requireCuts("a", "b");
     assertThat(run.detections).flatExtracting(Detection::afterGaps).isEmpty();
+  }
+
+  @Test
+  void historyThatAMatchFollowsIsNamedOnceItIsLost() {
+    long listedOfA = sendAfterTheListing();
+    finishEarly(listedOfA);
+    finishEarly(listedOfA, new RunFacts.Loss(a.id(), "a", "abandoned"));
+
+    requireCuts("b", "c");
+    assertThat(run.detections)
+        .flatExtracting(Detection::afterGaps)
+        .extracting(Gap::process)
+        .containsExactly("a", "a");
   }
 
   @Test
@@ -62,6 +66,20 @@ class EndsAfterTheFinishTest {
         .containsOnly("some candidates could not be checked");
   }
 
+  /** Returns the length at which a's host lists it. */
+  private long sendAfterTheListing() {
+    set(a, 100, true);
+    run.sight(200, a);
+    long listedOfA = a.length();
+    a.probe().flag("busy").set(true);
+    set(b, 400, true);
+    send(a, c);
+    set(c, 500, true);
+    b.setWall(600);
+    b.probe().close();
+    return listedOfA;
+  }
+
   private List<Gap> gapsOnceWhole(String... cut) {
     run.sight(200, a);
     finishEarly(a.length());
@@ -69,7 +87,7 @@ class EndsAfterTheFinishTest {
     return endAll();
   }
 
-  private void finishEarly(long listedOfA) {
+  private void finishEarly(long listedOfA, RunFacts.Loss... losses) {
     run.sight(600, b, c);
     var listed =
         List.of(
@@ -77,7 +95,8 @@ class EndsAfterTheFinishTest {
             new RunFacts.Listed(b.id(), "b", b.length(), 0),
             new RunFacts.Listed(c.id(), "c", c.length(), 0));
     run.checker.factsChanged(
-        new RunFacts(0, List.of("a", "b", "c"), true, List.of(), listed, List.of()));
+        new RunFacts(
+            losses.length, List.of("a", "b", "c"), true, List.of(), listed, List.of(losses)));
     run.settle();
   }
 

@@ -218,6 +218,9 @@ class ClocksTest {
       }
       Set<Set<Watch.Term>> reported =
           own.stream().map(d -> answer.instanceOf(d.bindings())).collect(Collectors.toSet());
+      assertThat(own.stream().map(Detection::bindings).distinct())
+          .as("one binding for each instance of %s", watch)
+          .hasSameSizeAs(reported);
       List<Gap> left =
           shares.stream()
               .flatMap(s -> s.gaps().stream())
