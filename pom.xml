@@ -174,6 +174,19 @@
   </build>
 
   <profiles>
+    <!-- A test that -Dtest names runs even if it is slow. -->
+    <profile>
+      <id>named-tests</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <test.excluded>root</test.excluded>
+      </properties>
+    </profile>
+
     <!-- Format, style and static checks. Off by default, so that a first build is quick. -->
     <profile>
       <id>lint</id>

@@ -13,6 +13,8 @@
   <properties>
     <!-- It has no public class, which Javadoc takes for an error. -->
     <maven.javadoc.skip>true</maven.javadoc.skip>
+    <!-- SimulationTest is the longest by far, and must not be left to run last and alone. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
 
   <dependencies>

@@ -75,7 +75,7 @@
             </goals>
             <configuration>
               <reportNameSuffix>oldest</reportNameSuffix>
-              <excludedGroups>crash</excludedGroups>
+              <excludedGroups>crash,${test.excluded}</excludedGroups>
               <systemPropertyVariables>
                 <library.version>${curator.oldest}</library.version>
               </systemPropertyVariables>

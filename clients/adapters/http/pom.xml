@@ -71,7 +71,7 @@
               <includes>
                 <include>TomcatTest</include>
               </includes>
-              <excludedGroups>servlet-6.1</excludedGroups>
+              <excludedGroups>servlet-6.1,${test.excluded}</excludedGroups>
               <systemPropertyVariables>
                 <library.version>${tomcat.oldest}</library.version>
               </systemPropertyVariables>
@@ -99,7 +99,7 @@
               <includes>
                 <include>JettyTest</include>
               </includes>
-              <excludedGroups>servlet-6.1</excludedGroups>
+              <excludedGroups>servlet-6.1,${test.excluded}</excludedGroups>
               <classpathDependencyExcludes>
                 <exclude>jakarta.servlet:*</exclude>
                 <exclude>org.apache.tomcat.embed:*</exclude>
@@ -131,7 +131,7 @@
               <includes>
                 <include>JettyTest</include>
               </includes>
-              <excludedGroups>servlet-6.1</excludedGroups>
+              <excludedGroups>servlet-6.1,${test.excluded}</excludedGroups>
               <classpathDependencyExcludes>
                 <exclude>jakarta.servlet:*</exclude>
                 <exclude>org.apache.tomcat.embed:*</exclude>

@@ -77,7 +77,7 @@
             </goals>
             <configuration>
               <reportNameSuffix>oldest</reportNameSuffix>
-              <excludedGroups>kafka-4,crash</excludedGroups>
+              <excludedGroups>kafka-4,crash,${test.excluded}</excludedGroups>
               <systemPropertyVariables>
                 <library.version>${kafka.oldest}</library.version>
               </systemPropertyVariables>

@@ -52,6 +52,7 @@ class GoProbeTest {
   }
 
   @Test
+  @Tag("slow")
   void itIsFormattedAndVettedAndItsOwnTestsPassUnderTheRaceDetector() throws IOException {
     runGo("vet ./...");
     assertThat(shell("gofmt -d .")).isEmpty();

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Applications that read every file of their own spool, which drops a process's POSIX locks. */
+@Tag("slow")
 class OwnSpoolTest {
   private final List<Process> children = new ArrayList<>();
   private Path root;

@@ -20,9 +20,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a user gives up is final, so it must be no more than what is missing. */
+@Tag("slow")
 class AbandoningTest extends HostFixture {
   private static final String ABANDON_A = "{\"kind\": \"process\", \"name\": \"a\"}";
 

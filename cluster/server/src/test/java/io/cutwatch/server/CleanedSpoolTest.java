@@ -15,11 +15,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A spool is cleaned between runs, and the next starts before its paused shipper has noticed. */
+@Tag("slow")
 class CleanedSpoolTest extends HostFixture {
   private WatchReport watch;
 

@@ -19,12 +19,14 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The page shows nothing that is wrong or stale as if it were current. */
 @Timeout(180)
+@Tag("slow")
 class CurrentPageTest {
   private static final WatchSpec HELD = new WatchSpec("held", "lock[$k]@a", null);
   private static final WatchSpec QUIET = new WatchSpec("quiet", "lock[9]@a", null);

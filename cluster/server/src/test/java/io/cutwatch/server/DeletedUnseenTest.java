@@ -15,11 +15,13 @@ import io.cutwatch.shipper.Shipper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A history is written and deleted while its host's shipper is away, which so never sees it. */
+@Tag("slow")
 class DeletedUnseenTest extends HostFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -11,12 +11,14 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A caller from outside, who knows only the run's name, sends a stamp of its own making. It looks
  * just like that of a process whose host has no shipper.
  */
+@Tag("slow")
 class ForgedStampTest extends HostFixture {
   private final Probe outsider =
       ScriptedProbe.open(RUN, "outsider", 0xbad, StampKind.DIRECT).probe();

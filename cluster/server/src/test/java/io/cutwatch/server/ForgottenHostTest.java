@@ -10,11 +10,13 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@Tag("slow")
 class ForgottenHostTest {
   @Test
   void anIdleShipperThatWasOnlyCutOffRegistersAgain(@TempDir Path root) throws Exception {

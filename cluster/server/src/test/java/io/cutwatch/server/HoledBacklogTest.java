@@ -15,12 +15,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog's file loses its bytes. Zeros in their place must not read as receives. */
+@Tag("slow")
 class HoledBacklogTest extends HostFixture {
   private static final int BEYOND_THE_SLOTS = 400_000;
   private static final int BEYOND_THE_RESERVE = 40;

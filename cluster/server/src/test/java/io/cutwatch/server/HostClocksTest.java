@@ -21,9 +21,11 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Two shippers on this machine, and a pair of intervals that only the wall clock keeps apart. */
+@Tag("slow")
 class HostClocksTest extends HostFixture {
   private static final int BOOT_START_AT = 216;
   private static final RunStart START =

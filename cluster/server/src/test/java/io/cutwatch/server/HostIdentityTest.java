@@ -21,12 +21,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the spool that a run waits for can say that it holds no more. */
+@Tag("slow")
 class HostIdentityTest extends HostFixture {
   @ParameterizedTest
   @ValueSource(strings = {"empty", "copied", "twin"})

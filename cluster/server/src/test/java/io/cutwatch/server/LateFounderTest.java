@@ -8,12 +8,14 @@ import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A founder has no store, as if it had stopped before it got in, and the cluster has no run. */
 @Timeout(180)
+@Tag("slow")
 class LateFounderTest {
   @TempDir Path root;
 

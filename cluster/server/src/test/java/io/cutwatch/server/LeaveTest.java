@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Changes of members, by an operator who does not wait for a clean status. */
+@Tag("slow")
 class LeaveTest extends LeaveFixture {
   private static final String UNFINISHED = "unfinished";
 
@@ -83,7 +84,6 @@ class LeaveTest extends LeaveFixture {
   }
 
   @Test
-  @Tag("slow")
   void aLeaveWhoseCopiesCannotMoveIsRefusedAndCanBeRepeated() throws Exception {
     var move = new Move();
     assertThatThrownBy(() -> move.client.removeMember(move.oldName))
@@ -113,7 +113,6 @@ class LeaveTest extends LeaveFixture {
   }
 
   @Test
-  @Tag("slow")
   void aHoleThatNobodyCanFillKeepsANodeUntilItsHistoryIsAbandoned() throws Exception {
     TestCluster cluster = resources.add(new TestCluster(root, 2, null));
     awaitClean(cluster.client, 2);

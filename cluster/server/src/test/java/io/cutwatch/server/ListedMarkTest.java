@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shipper cannot write the mark by which it would notice that a restore had lost its list. */
+@Tag("slow")
 class ListedMarkTest extends HostFixture {
   private Shipper shipper;
   private Path directory;

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** Uses the page as a person would. It leaves screenshots in target/screenshots. */
 @Timeout(180)
 @Isolated
+@Tag("slow")
 class LivePageTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final int WORKERS = 600;

@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What another cluster, or an undone state of this one, has said of a run is never obeyed. */
+@Tag("slow")
 class NamesakeRunsTest extends HostFixture {
   @Test
   void aShipperThatRefusesARunsSpoolsNeverVouchesForThem() throws Exception {
@@ -322,7 +323,6 @@ class NamesakeRunsTest extends HostFixture {
    * The restored ledger lists every archived history, but as it was before its process restarted.
    */
   @Test
-  @Tag("slow")
   void historyThatGrewAndWasArchivedAgainAfterTheBackupIsAGap() throws Exception {
     List<String> processes = liveUntilAllAreListed();
     backUp();
@@ -338,7 +338,6 @@ class NamesakeRunsTest extends HostFixture {
   }
 
   @Test
-  @Tag("slow")
   void historyThatWasArchivedAgainWithNoRestoreIsNoGap() throws Exception {
     liveUntilSomeAreArchived(liveUntilAllAreListed());
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** The page in a narrow window, with slips of the hand and requests that fail. */
 @Timeout(180)
 @Isolated
+@Tag("slow")
 class PageHandlingTest {
   private static final WatchSpec LOCK = new WatchSpec("lock", "lock[$k]@$a AND lock[$k]@$b", null);
 

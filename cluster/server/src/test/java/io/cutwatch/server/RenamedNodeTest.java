@@ -14,12 +14,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node joins again under another spelling of its address, so that both names reach it. */
 @Timeout(240)
+@Tag("slow")
 class RenamedNodeTest {
   @TempDir Path root;
 

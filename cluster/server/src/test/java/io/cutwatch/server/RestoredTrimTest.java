@@ -13,9 +13,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A store's backup was taken after the ledger's, and a trim came between them. */
+@Tag("slow")
 class RestoredTrimTest extends HostFixture {
   @Test
   @SuppressWarnings("try")

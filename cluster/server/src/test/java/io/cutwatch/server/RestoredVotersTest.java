@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The voters of four nodes are restored, while the fourth runs on. */
 @Timeout(240)
+@Tag("slow")
 class RestoredVotersTest {
   @TempDir Path root;
 

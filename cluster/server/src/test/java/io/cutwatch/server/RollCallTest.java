@@ -10,10 +10,12 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The primary exits while the shipper of a spare host, which has shipped nothing, is away. */
+@Tag("slow")
 class RollCallTest extends HostFixture {
   private static final WatchSpec OUTAGE =
       new WatchSpec("outage", "NOT leader@a AND testing@driver FOR 1s", null);

@@ -11,12 +11,14 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The ledger commits nothing for some seconds. */
 @Timeout(120)
+@Tag("slow")
 class SlowLedgerTest {
   @Test
   void aWaiterForVerdictsIsRefusedOnlyOnceItsOwnTimeIsUp(@TempDir Path root) throws IOException {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** Over HTTP, from a cluster of one, beside a node that has nothing to offer. */
 @Isolated
 @Timeout(120)
+@Tag("slow")
 class StateTransferTest {
   private static final String RUN = "transfer";
   private static final Job JOB = Job.whole(RUN);

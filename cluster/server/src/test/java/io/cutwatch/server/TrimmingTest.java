@@ -51,6 +51,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Isolated
+@Tag("slow")
 class TrimmingTest {
   private static final List<String> ROSTER = List.of("a", "b", "c");
   private static final WatchSpec CLASH =
@@ -301,7 +302,6 @@ class TrimmingTest {
   }
 
   @Test
-  @Tag("slow")
   void noDeadProcessIsGivenUpWhileAHostIsAway(@TempDir Path spool) throws InterruptedException {
     var app = new App("away", Duration.ofSeconds(1), List.of("a", "b"), 1);
     app.awake = 2;
@@ -324,7 +324,6 @@ class TrimmingTest {
   }
 
   @Test
-  @Tag("slow")
   void aProcessThatRestartsAfterItsShipperHasRetiredMissesNoMatch(@TempDir Path spool)
       throws InterruptedException {
     WatchReport clash = restartAfterRetiring("retired", spool, false);
@@ -337,7 +336,6 @@ class TrimmingTest {
   }
 
   @Test
-  @Tag("slow")
   @ExpectedToFail(
       value = "a host that has retired is not expected back",
       withExceptions = AssertionError.class)

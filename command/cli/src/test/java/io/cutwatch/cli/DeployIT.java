@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ import org.snakeyaml.engine.v2.api.LoadSettings;
 
 /** The files in deploy/, with this machine's paths and ports in place of theirs. */
 @Timeout(240)
+@Tag("slow")
 class DeployIT {
   private static final Path DEPLOY = Path.of("..", "..", "deploy");
   private static final HttpClient HTTP = HttpClient.newHttpClient();

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.launch.Launcher;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Commands that start nodes on this machine, in a shell that has CUTWATCH_CREDENTIAL. */
 @Timeout(300)
+@Tag("slow")
 class ExportedCredentialIT {
   @TempDir Path directory;
 

@@ -8,12 +8,14 @@ import io.cutwatch.wire.Address;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two of three nodes lose their disks, and a user makes the third go on. */
 @Timeout(240)
+@Tag("slow")
 class ForceIT {
   @TempDir Path directory;
 

@@ -8,12 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the recipe for a nightly job, as the docs have it. */
 @Timeout(240)
+@Tag("slow")
 class NightlyIT {
   private static final Recipe RECIPE = new Recipe("nightly.md");
 

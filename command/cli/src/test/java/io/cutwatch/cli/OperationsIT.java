@@ -25,12 +25,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What keeps a cluster in use for months, against a real node and real shippers. */
 @Timeout(120)
+@Tag("slow")
 class OperationsIT {
   private static final String SHELL_TEXT = "$(echo x); `echo y` \"'\n";
 

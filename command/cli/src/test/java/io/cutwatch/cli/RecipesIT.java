@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs each recipe's watches, as the docs have them, on its correct and its broken program. */
 @Timeout(240)
+@Tag("slow")
 class RecipesIT {
   private static final Recipe PAGE = new Recipe("recipes.md");
   private static final Path PROGRAM =

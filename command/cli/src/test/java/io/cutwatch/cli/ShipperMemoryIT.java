@@ -6,12 +6,14 @@ import io.cutwatch.launch.FreePorts;
 import io.cutwatch.launch.Launcher;
 import io.cutwatch.wire.Address;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A shipper's resident memory depends on the load, but the least that it reserves does not. */
 @Timeout(120)
+@Tag("slow")
 class ShipperMemoryIT {
   @Test
   void anIdleShipperWithTlsNeedsUnder4MiBOfBuffers(@TempDir Path directory) throws Exception {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The soak command: its phases, its clean-up and its options. */
+@Tag("slow")
 class SoakIT extends SoakFixture {
   @Test
   void inMemoryTheStandardLoadSpansHostsAndMeasuresItsRiseInPhases() throws Exception {

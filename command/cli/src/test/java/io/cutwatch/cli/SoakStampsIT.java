@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The standard load with each kind of stamp. */
 class SoakStampsIT extends SoakFixture {
   @Test
+  @Tag("slow")
   void vectorStampsGiveRightAnswersAndEveryFigure() throws Exception {
     JsonNode figures = rightAnswers("--stamps vector --seconds 3 --pairs 1");
     for (String field :

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Two teams on one cluster with TLS, set up by the recipe in the docs. One of them has a bad night.
  */
 @Timeout(300)
+@Tag("slow")
 class TeamsIT {
   private static final String WATCHES =
       "ordered: leader@a AND leader@b\nreached: {when: leader@c, expect: detected}\n";

@@ -3,11 +3,13 @@ package io.cutwatch.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys that wait under FOR do not hold up the one that is due. */
+@Tag("slow")
 class ManyWaitingKeysTest {
   private static final int KEYS = 3_000;
   private static final int DUE = 50;

@@ -30,11 +30,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Watches with AT LEAST, against an oracle that tries every choice of processes. */
+@Tag("slow")
 class AtLeastTest {
   private static final Shape LONGER = new Shape(7, 1_500, 6, 4);
   private static final int ROUNDS = 8;

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * detection must be true, each true match must be reported or be a gap, and there must be no gap
  * where the tolerance cannot matter.
  */
+@Tag("slow")
 class ClocksTest {
   private final LongAdder detections = new LongAdder();
   private final LongAdder gaps = new LongAdder();

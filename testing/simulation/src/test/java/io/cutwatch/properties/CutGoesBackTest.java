@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * An idle process never hears of a job's interval, and a base passes it. A watch that is added then
  * needs it, so the next cut goes back, to before intervals that the first watch has freed.
  */
+@Tag("slow")
 class CutGoesBackTest {
   private static final int ROUNDS = 4;
   private static final FlagId LOCK = new FlagId("lock", "1");

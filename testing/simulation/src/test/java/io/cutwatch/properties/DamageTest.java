@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * With history late, lost or damaged, there is no false alarm and no false "never held", and every
  * match that the faults cannot touch is still found.
  */
+@Tag("slow")
 class DamageTest {
   /** These lose nothing until a user abandons what is missing. */
   private static final Set<Fault> LATENESS = Set.of(Fault.CUT_OFF, Fault.HOST_LOST);

@@ -29,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Live processes are killed, often while no shipper looks. A match is reported if it is certain, is
  * a gap if it depends on an unseen stretch and is no takeover, and is otherwise ruled out.
  */
+@Tag("slow")
 class DeathsTest {
   static final Faults KILLS =
       new Faults() {

@@ -30,10 +30,12 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Stamps are missing where real time is known only within bounds. */
+@Tag("slow")
 class DoubtsAndClocksTest {
   private final LongAdder due = new LongAdder();
 

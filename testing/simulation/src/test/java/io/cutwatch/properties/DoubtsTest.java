@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Live runs on one host, in which some stamps are missing. The checker reports just the matches
  * that hold whatever those stamps were, and has a gap just where one of them matters.
  */
+@Tag("slow")
 class DoubtsTest {
   private static final int ROUNDS = 10;
 

@@ -30,10 +30,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** All that an explanation shows is in the histories, and its chains and its cut hold together. */
+@Tag("slow")
 class ExplanationTest {
   private static final int DETECTIONS_EXPLAINED = 10;
 

@@ -24,11 +24,13 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Watches with HOLDS and TWICE, against an oracle that tries every set of holds. */
+@Tag("slow")
 class HoldsTest {
   enum Kind {
     TINY(200, seed -> Scenarios.generate(Scenarios.WITH_HOLD_WATCHES + seed, Shape.TINY)),

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * are new, or re-armed, or added again under their old name. A match is found or is a gap, and a
  * number is exact or a lower bound that says so.
  */
+@Tag("slow")
 class LateWatchesTest {
   private static final int ROUNDS = 5;
 

@@ -23,10 +23,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Processes join a run with no roster, one after another, while its history is being trimmed. */
+@Tag("slow")
 class LatecomersTest {
   private static final int PROCESSES = 5;
   private static final int STEPS_BETWEEN_JOINS = 60;

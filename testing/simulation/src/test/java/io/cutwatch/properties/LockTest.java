@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Locks that are nearly always handed on properly, for which the checker has its shortcuts. */
+@Tag("slow")
 class LockTest {
   private static final FlagId BUSY = new FlagId("busy", null);
   private static final Watch.Term BUSY_A = term("busy", null, "$a");

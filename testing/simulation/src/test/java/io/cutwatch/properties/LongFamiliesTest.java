@@ -10,11 +10,13 @@ import io.cutwatch.probe.StampKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * One account has hundreds of tokens, which reach what the short families of other tests do not.
  */
+@Tag("slow")
 class LongFamiliesTest {
   private static final int WRITES = 500;
 

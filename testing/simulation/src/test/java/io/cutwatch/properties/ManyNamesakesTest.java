@@ -23,10 +23,12 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** So many processes share three names that their combinations are not checked one by one. */
+@Tag("slow")
 class ManyNamesakesTest {
   private static final List<String> NAMES = List.of("a", "b", "w-1");
   private static final int LEAST_PROCESSES = 13;

@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Watches on the same flags answer together as the oracle does, and as each does alone. */
+@Tag("slow")
 class ManyWatchesTest {
   private static void check(int count, Seeds.Property property) {
     Seeds.check(count, seed -> WithKin.of(Timed.generate(seed, shapeOf(seed)), seed), property);

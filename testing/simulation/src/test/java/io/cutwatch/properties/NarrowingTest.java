@@ -19,10 +19,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Shares that are split in the middle of a run give the answers of one checker that has it all. */
+@Tag("slow")
 class NarrowingTest {
   private static final int ROUNDS = 12;
   private static final int PROCESSES = 4;

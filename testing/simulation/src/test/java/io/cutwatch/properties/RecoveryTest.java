@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * No mix of faults stops detection for good. Once they are over and the survivors have heard from
  * each other, what is stored proves every match that lasts beyond that, and each is found.
  */
+@Tag("slow")
 class RecoveryTest {
   private static final List<Set<Fault>> MIXES =
       List.of(

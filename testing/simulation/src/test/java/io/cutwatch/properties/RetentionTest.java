@@ -32,10 +32,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Trimming changes no answer. Where it might have, there is a gap, and never a false alarm. */
+@Tag("slow")
 class RetentionTest {
   private static final int ROUNDS = 12;
 

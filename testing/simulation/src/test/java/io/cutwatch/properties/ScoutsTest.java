@@ -20,10 +20,12 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What scouts report while hosts are late is what a checker finds that has all from the start. */
+@Tag("slow")
 class ScoutsTest {
   enum Kind {
     LOCKS(seed -> LateHosts.generate(seed, LateHosts.UNCOUNTED)),

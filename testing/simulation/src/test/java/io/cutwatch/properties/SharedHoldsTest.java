@@ -11,10 +11,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Keys that several processes rightly hold at once, from a server that now and then slips. */
+@Tag("slow")
 class SharedHoldsTest {
   private static final Watch.Term WRITER = term("write", "$w");
   private static final Watch.Term READER = term("read", "$a");

@@ -19,10 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two processes open their probes under one name. */
+@Tag("slow")
 class SharedNameTest {
   private static final String NAME = "a";
   private static final String NAMESAKE = "b";

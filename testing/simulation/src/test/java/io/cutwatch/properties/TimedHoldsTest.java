@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Locks and semaphores under limits on the wall clock. Some hand-overs are ordered by messages,
  * some only by the clocks, which differ, and some by a holder's death.
  */
+@Tag("slow")
 class TimedHoldsTest {
   private static final Watch.Term FIRST = term(false, 0, "read", "$a");
   private static final Watch.Term SECOND = term(false, 0, "read", "$b");

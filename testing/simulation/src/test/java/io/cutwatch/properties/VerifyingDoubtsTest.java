@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * The verifier is shown what a careless checker would report: one that takes a missing stamp or
  * record for no message at all. It must accept only what holds whatever those messages were.
  */
+@Tag("slow")
 class VerifyingDoubtsTest {
   private final LongAdder accepted = new LongAdder();
   private final LongAdder uncertain = new LongAdder();

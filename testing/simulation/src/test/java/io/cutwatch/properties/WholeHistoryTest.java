@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -69,18 +70,21 @@ class WholeHistoryTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void longHistories(StampKind kind) {
     Seeds.check(Shape.LONG, 2, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
   }
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void manyHoldersOfAKey(StampKind kind) {
     Seeds.check(Shape.CROWD, 2, (scenario, seed) -> agreesWithOracle(scenario, kind, seed));
   }
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void aCutOfOverAThousandProcesses(StampKind kind) {
     Scenario scenario = everyoneWaits(1_050, Seeds.random(1));
     assertThat(new Judge(scenario).answer("all").matches()).hasSize(1);

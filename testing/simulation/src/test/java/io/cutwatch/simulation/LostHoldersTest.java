@@ -7,6 +7,7 @@ import io.cutwatch.ledger.Command;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Of three nodes, one misses the end of a run before the ledger has recorded it. The second loses
  * its disk, and the third falls silent and is told to leave. Only the hosts know what it holds.
  */
+@Tag("slow")
 class LostHoldersTest {
   private static final int WORLDS = 10;
   private static final long PATIENCE_MILLIS = 10_000;

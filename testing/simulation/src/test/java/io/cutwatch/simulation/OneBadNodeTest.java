@@ -8,11 +8,13 @@ import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A fault that never ends, on one node: the others must carry on without waiting for it. */
+@Tag("slow")
 class OneBadNodeTest {
   static Stream<Named<BiConsumer<World, SimulatedNode>>> faults() {
     return Stream.of(

@@ -15,11 +15,13 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Holders of a history fall silent in the middle of a run. All times are simulated. */
+@Tag("slow")
 class SilentHoldersTest {
   private static final int WORLDS = 20;
   private static final long FAULT_MILLIS = 2_000;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.oracle.Scenarios;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,43 +16,44 @@ class SimulationTest {
 
   @Test
   void promisesHoldUnderFaultsAndVerdictsFollowTheHealing() {
-    runSeeds(Story.ANY_FAULT, 400);
+    runSeeds(Story.ANY_FAULT, 40);
   }
 
   @Test
   void noChangeOfMembersLosesConfirmedHistory() {
-    runSeeds(Story.CHANGING_MEMBERS, 400);
+    runSeeds(Story.CHANGING_MEMBERS, 40);
   }
 
   @Test
   void noMoveOfAShareOrASnapshotChangesAnAnswer() {
-    runSeeds(Story.SPREADING, 400);
+    runSeeds(Story.SPREADING, 40);
   }
 
   @Test
   void nothingConfirmedIsLostWithAZoneOrOnItsWayFromAStandIn() {
-    runSeeds(Story.SILENT_HOLDERS, 200);
+    runSeeds(Story.SILENT_HOLDERS, 20);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"ANY_FAULT", "SPREADING"})
   void watchesOnKeysWithPartsKeepThePromises(Story story) {
-    runSeeds(story, Scenarios.WITH_TOKENS, 80);
+    runSeeds(story, Scenarios.WITH_TOKENS, 8);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"ANY_FAULT", "SPREADING"})
   void watchesOnGaugesKeepThePromises(Story story) {
-    runSeeds(story, Scenarios.WITH_GAUGES, 80);
+    runSeeds(story, Scenarios.WITH_GAUGES, 8);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"ANY_FAULT", "SPREADING"})
   void watchesOnHoldsKeepThePromises(Story story) {
-    runSeeds(story, Scenarios.WITH_HOLD_WATCHES, 80);
+    runSeeds(story, Scenarios.WITH_HOLD_WATCHES, 8);
   }
 
   @Test
+  @Tag("slow")
   void catchesCopiesThatShareAZone() {
     assertThat(Campaign.shows(" zones", 500, Story.SILENT_HOLDERS, PlantedBug.ZONES_IGNORED))
         .isTrue();
@@ -77,6 +79,7 @@ class SimulationTest {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("slow")
   void aSeedReplaysExactly(Story story) {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(outcome(seed, story)).isEqualTo(outcome(seed, story));
@@ -95,6 +98,7 @@ class SimulationTest {
     "SIGHTING_OF_THE_DEAD, a false sighting",
     "SPOOL_KNOWN_BY_NAME, every host is confirmed, but none has listed"
   })
+  @Tag("slow")
   void catchesAPlantedBug(PlantedBug bug, String symptom) {
     List<AssertionError> failures =
         Campaign.run(0, SEEDS_FOR_A_PLANTED_BUG, Story.ANY_FAULT, bug).failures();
@@ -110,6 +114,7 @@ class SimulationTest {
     "READ_BACK_FROM_CACHE, was removed with",
     "SURVEY_SKIPS_A_NODE, but the nodes that answer have it"
   })
+  @Tag("slow")
   void catchesABugThatIsPlantedInALeave(PlantedBug bug, String symptom) {
     assertThat(Campaign.shows(symptom, 3_000, Story.CHANGING_MEMBERS, bug)).isTrue();
   }

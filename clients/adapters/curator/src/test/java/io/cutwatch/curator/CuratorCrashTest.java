@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 /** A holder in a JVM of its own is killed or paused, and the server expires its session. */
 @Tag("crash")
 @Timeout(120)
+@Tag("slow")
 class CuratorCrashTest {
   private static final String SESSION_TIMEOUT_MS = "4000";
 

@@ -15,11 +15,13 @@ import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.locks.InterProcessLock;
 import org.apache.curator.framework.recipes.locks.InterProcessMutex;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Calls that would not wait for a silent server, but for their stamps. */
 @Timeout(120)
+@Tag("slow")
 class SilentServerTest {
   private static final String PATH = "/lock";
 

@@ -14,6 +14,7 @@ import java.util.Random;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Owners of one partition, in generations that the test gives them. */
 @Timeout(120)
 @ExtendWith(Broker.Shared.class)
+@Tag("slow")
 class GroupMemberTest {
   private final Broker broker;
   private final TopicPartition partition;

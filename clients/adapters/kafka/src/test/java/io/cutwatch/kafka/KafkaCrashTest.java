@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("crash")
 @Timeout(120)
 @ExtendWith(Broker.Shared.class)
+@Tag("slow")
 class KafkaCrashTest {
   private static final int SESSION_TIMEOUT_MS = 3_000;
 

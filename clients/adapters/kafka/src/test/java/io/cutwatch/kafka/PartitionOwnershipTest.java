@@ -49,6 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Rebalances among healthy members, and callbacks in the orders that only faults bring about. */
 @Timeout(120)
 @ExtendWith(Broker.Shared.class)
+@Tag("slow")
 class PartitionOwnershipTest {
   private static final List<WatchSpec> WATCHES = List.of(Overlaps.of("owns"), Overlaps.of("works"));
 

@@ -13,11 +13,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage that arises while a voter runs, or that a stop at the wrong moment leaves. */
+@Tag("slow")
 class DamagedLedgerTest extends ClusterFixture {
   /** A new snapshot mends the catalog. A table's file is shared with it, so the leader must go. */
   @ParameterizedTest
   @ValueSource(strings = {"catalog", ".*\\.sst"})
-  @Tag("slow")
   void aLeadersDamagedSnapshotReachesNoNewVoter(String file) throws IOException {
     cluster.found(3);
     cluster.record(0, 2000);

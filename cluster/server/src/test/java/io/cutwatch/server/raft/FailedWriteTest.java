@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What errors of the system that pass, and that Ratis only logs, leave on a voter's disk. */
+@Tag("slow")
 class FailedWriteTest extends ClusterFixture {
   /** Releases up to 0.3.0 took entries in a term that they had failed to store. */
   @Test
@@ -104,7 +105,6 @@ class FailedWriteTest extends ClusterFixture {
   }
 
   @Test
-  @Tag("slow")
   void votersThatWereOutOfFileHandlesDuringAnElectionRecoverByThemselves() throws Exception {
     int observer = 3;
     cluster.plan(3);

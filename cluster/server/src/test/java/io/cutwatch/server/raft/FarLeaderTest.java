@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class FarLeaderTest extends ClusterFixture {
   @Test
   void itIsMarkedAsSlowAndHandsOverAndIsClearedOnceItIsNear() {

@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The disks that are left are no majority of the voters that the best of them names. */
+@Tag("slow")
 class LostMajorityTest extends ClusterFixture {
   @ParameterizedTest
   @ValueSource(ints = {3, 5})

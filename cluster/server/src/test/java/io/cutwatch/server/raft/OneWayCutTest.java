@@ -1,9 +1,11 @@
 package io.cutwatch.server.raft;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The leader can call the others, so Raft is content, but their calls to it vanish. */
+@Tag("slow")
 class OneWayCutTest extends ClusterFixture {
   @Test
   void followersCommitThroughALeaderThatTheyCannotCall() {

@@ -1,8 +1,10 @@
 package io.cutwatch.server.raft;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ProcessFaultTest extends ClusterFixture {
   private static final int OBSERVER = 3;
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three voters go back to their backups. A fourth node has seen what came after those. */
+@Tag("slow")
 class RestoreWithObserverTest extends ClusterFixture {
   private static final int OBSERVER = 3;
   private static final int LOST_ENTRIES = 150;
@@ -57,7 +58,6 @@ class RestoreWithObserverTest extends ClusterFixture {
   }
 
   @Test
-  @Tag("slow")
   void anObserverThatReturnsAfterTheNewLogWasPurgedHalts() throws IOException {
     RaftLedger observer = cluster.startCutOffWhile(OBSERVER, cutOff::get);
     cluster.assertComplete(OBSERVER);

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that are older than they look, while the only voter that could tell is away. */
+@Tag("slow")
 class RollbackTest extends ClusterFixture {
   private byte[] markOfTheImage = {};
 
@@ -64,7 +65,6 @@ class RollbackTest extends ClusterFixture {
   }
 
   @Test
-  @Tag("slow")
   void anOldDiskWaitsForAVoterThatHasMoreButCannotStart() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
     cluster.reboot(1);

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.longruns.Relay.Shape;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Bounds on the counted work of a wide watch that one part holds up, as in {@link EffortTest}. */
+@Tag("slow")
 class KeepUpEffortTest {
   private static final int PROCESSES = 600;
   private static final int TICKS = 250;
