@@ -49,12 +49,13 @@ class NightlyIT {
       shipper.awaitOutput("shipping");
 
       assertThat(night(cluster, "legacy-1").expect(0).out()).contains("(known)", "All passed.");
+      assertThat(night(cluster).expect(1).out()).contains("Failed: failover-happened.");
+      assertThat(directory.resolve("cutwatch.xml")).content().contains("but never held");
+
+      // The baseline is still that of the first night.
       assertThat(night(cluster, "legacy-1", "7").expect(1).out())
           .containsOnlyOnce("(new)")
           .contains(": 1 new detection", "Failed: two-leaders.");
-      assertThat(night(cluster).expect(1).out()).contains("Failed: failover-happened.");
-
-      assertThat(directory.resolve("cutwatch.xml")).content().contains("but never held");
     } finally {
       Outcome.of("cluster", "down", "--dir", nodes);
     }
