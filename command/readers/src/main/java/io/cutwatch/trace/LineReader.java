@@ -114,7 +114,10 @@ final class LineReader {
   }
 
   private static String messageId(JsonParser json) throws IOException {
-    return json.hasToken(JsonToken.VALUE_NUMBER_INT) ? json.getText() : text(json);
+    if (!json.hasToken(JsonToken.VALUE_NUMBER_INT) && !json.hasToken(JsonToken.VALUE_STRING)) {
+      throw wrongType(json, "a string or an integer");
+    }
+    return json.getText();
   }
 
   private static void readValue(JsonParser json, Line fields) throws IOException {

@@ -79,6 +79,7 @@ class TraceTest {
           {'p':'','op':'end'} => 3 => is empty
           {'p':'\\ud800','op':'end'} => 3 => surrogate
           {'p':7,'op':'end'} => 3 => "p" must be a string, not 7
+          {'p':'a','op':'send','msg':1.0} => 3 => "msg" must be a string or an integer, not 1.0
           {'p':'a','op':'stop'} => 3 => unknown op "stop"
           {'p':'a','op':'set','flag':'f'} => 3 => "value" is missing
           {'p':'a','op':'set','flag':'f','value':'true'} => 3 => must be true or false
