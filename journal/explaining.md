@@ -32,3 +32,9 @@ variables, five for each missed holder with them. Which pair is a near miss is d
 
 **ShiViz.** Its own parser and graph builder, with its check of every clock turned on, accepted all 110
 exports that were tried, one with `vector` stamps and some of a cut of 600.
+
+**A takeover from the dead** was no near miss, since only intervals with an ending event were paired, and a killed holder has none. An interval that is known to be open at the end of its history now pairs with a start that the wall clock keeps from it.
+"Known" matters: changes are taken in Lamport order, so a holder that looks dead with its flag up may have a fall that is yet to be taken.
+
+**A removed watch's detection** showed an ended interval as open, because finding the end takes the condition. The interval's first event names only one of a part's flags, so that is no substitute. A row in the ledger's table would keep every condition,
+but a removal would then need room on disk. The run's record keeps the latest few instead, and past those the explanation says that an open interval may have ended.

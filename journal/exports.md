@@ -15,3 +15,6 @@ One gzip stream gives the checksum. A zip would have spared the unpacking, but t
 **Found by the test.** The embedded node refused a second run, but a change over HTTP goes to a plain copy of the debugger, which did not. That run would have been checked against the file's histories. The server refuses it now.
 
 **Diagrams in the HTML report** are drawn by the live page's own script, packed into the file. Drawing them in Java would show them where scripts are barred, as in Jenkins, but would be a second copy of 270 lines of layout.
+
+**The run's errors** were at first only in the memory of `run`, so an opened file could pass though the program had crashed. A record of their own in the file would have needed a way through the writer, the reader and the node, and again for a second export.
+They are now in the ledger's record of the run, which the file already holds. `run` and `report` get their exit status from the same report.

@@ -10,6 +10,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Projects;
+import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.WatchSpec;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Command.StartRun.class),
   @JsonSubTypes.Type(Command.FinishRun.class),
+  @JsonSubTypes.Type(Command.RecordEnding.class),
   @JsonSubTypes.Type(Command.DeleteRun.class),
   @JsonSubTypes.Type(Command.Logged.class),
   @JsonSubTypes.Type(Command.Revoke.class),
@@ -170,6 +172,8 @@ public sealed interface Command {
    * Removes all of the watches or none. Their detections keep their places in the run's sequence.
    */
   record RemoveWatches(String run, List<String> names) implements Command {}
+
+  record RecordEnding(String run, RunEnding ending) implements Command {}
 
   /**
    * Checks a watch afresh, for intervals that had not ended by {@code sinceMicros}. Its detections

@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunEnding;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.io.IOException;
@@ -217,6 +218,9 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.AddWatches add) {
       catalog.run(add.run()).addWatches(add.watches());
       return add.run();
+    } else if (command instanceof Command.RecordEnding ended) {
+      catalog.run(ended.run()).ending = ended.ending();
+      return ended.run();
     } else if (command instanceof Command.RemoveWatches remove) {
       catalog.run(remove.run()).removeWatches(remove.names());
       return remove.run();
@@ -408,6 +412,16 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized @Nullable List<String> coveredHosts(String run) {
     return shown().run(run).coveredHosts();
+  }
+
+  @Override
+  public synchronized RunEnding ending(String run) {
+    return shown().run(run).ending;
+  }
+
+  @Override
+  public synchronized Optional<String> conditionOf(String run, long watchId) {
+    return shown().run(run).conditionOf(watchId);
   }
 
   @Override

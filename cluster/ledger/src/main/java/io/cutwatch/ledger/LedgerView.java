@@ -2,6 +2,7 @@ package io.cutwatch.ledger;
 
 import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunEnding;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.util.List;
@@ -70,6 +71,11 @@ public interface LedgerView {
    * is from before version 7.
    */
   @Nullable List<String> coveredHosts(String run);
+
+  RunEnding ending(String run);
+
+  /** That of a watch's arming. It is kept for only the latest few watches that were removed. */
+  Optional<String> conditionOf(String run, long watchId);
 
   /** The hosts that have listed some history of the run, and have yet to ship its end. */
   List<HostId> deliveringHosts(String run);

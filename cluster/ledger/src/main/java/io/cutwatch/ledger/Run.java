@@ -31,6 +31,13 @@ public record Run(
     return watches.stream().filter(candidate -> candidate.name().equals(watch)).findFirst();
   }
 
+  /** The watch that has or had this arming, unless it has been removed. */
+  public Optional<RunWatch> watchOfArming(long id) {
+    return watches.stream()
+        .filter(watch -> watch.armings().stream().anyMatch(arming -> arming.id() == id))
+        .findFirst();
+  }
+
   /** Throws a {@link BadInputException} if there is no such watch. */
   public RunWatch watch(String watch) {
     return findWatch(watch).orElseThrow(() -> Refusals.noSuchWatch(name, watch));

@@ -9,6 +9,7 @@ import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.RollCall;
+import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,6 +45,7 @@ final class RunRecord {
   final String name;
   String project = Projects.NONE;
   long detections;
+  RunEnding ending = RunEnding.CLEAN;
 
   /** The size is 0 in a catalog from before version 5, whatever the run has. */
   private int largestDetectionBytes;
@@ -65,6 +68,7 @@ final class RunRecord {
   private final RunHosts spools = new RunHosts();
   private final Map<Long, Listed> listed = new TreeMap<>();
   private final List<Loss> losses = new ArrayList<>();
+  private final RemovedWatches removed = new RemovedWatches();
   private long factsVersion = 1;
   private long lastWatchId;
   private int spread = 1;
@@ -169,8 +173,20 @@ final class RunRecord {
 
   void removeWatches(List<String> names) {
     names.forEach(this::watch);
+    // The snapshots of a run from before version 7 would lack what its log adds.
+    if (clocks != null) {
+      names.stream().map(this::watch).forEach(removed::add);
+    }
     names.forEach(watches::remove);
     watchesById = null;
+  }
+
+  Optional<String> conditionOf(long watchId) {
+    return watches.values().stream()
+        .filter(watch -> watch.ids.contains(watchId))
+        .map(watch -> watch.spec.condition())
+        .findAny()
+        .or(() -> removed.conditionOf(watchId));
   }
 
   void require(Command.NoRosterYet premise) {

@@ -8,6 +8,7 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
@@ -236,6 +237,11 @@ public final class EmbeddedNode extends LocalDebugger {
     if (histories instanceof ScriptedHistories scripts) {
       commit(new Command.ListHistories(run, HOST, scripts.listing(run), true));
     }
+  }
+
+  /** Every later report shows it, and an export keeps it. */
+  public void recordEnding(String run, RunEnding ending) {
+    commit(new Command.RecordEnding(run, ending));
   }
 
   @Override

@@ -8,9 +8,15 @@ import io.cutwatch.api.Abandon;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.model.RunEnding;
+import io.cutwatch.model.RunError;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.node.exports.ExportFile;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.server.http.EmbeddedServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +92,77 @@ class CurrentPageTest {
     open("run=again");
     awaitRows("4|3|2|1");
     assertThat(browser.text("#found .badge")).isEqualTo("removed|removed");
+  }
+
+  @Test
+  void aRemovedWatchsDetectionIsMarkedAndHasItsEnd() {
+    start("removed", HELD);
+    try (Probe a = cluster.probe("removed", "a")) {
+      a.keyedFlag("lock").set(0, true);
+      eventually("it is found", () -> cluster.client.report("removed", 0).lastSequence() == 1);
+      a.keyedFlag("lock").set(0, false, "let go");
+    }
+    cluster.client.finishRun("removed", RunFinish.of(List.of("a")));
+    cluster.finalReport("removed");
+    open("run=removed&detection=1");
+    browser.await("#explanation .words", "lowered lock[0] (let go)");
+
+    cluster.client.removeWatch("removed", "held");
+
+    browser.await("#explanation", "This watch has been removed");
+    assertThat(browser.text("#explanation .words")).contains("(let go)").doesNotContain("open");
+  }
+
+  @Test
+  void aTakeoverFromADeadHolderIsANearMiss() {
+    start("takeover", new WatchSpec("both", "lock[$k]@$x AND lock[$k]@$y WHILE ALIVE", null));
+    hold("takeover", "a", 1);
+    open("run=takeover&watch=both");
+    browser.await("#explanation", "No near miss");
+    hold("takeover", "b", 1);
+    cluster.client.finishRun("takeover", RunFinish.of(List.of("a", "b")));
+
+    browser.await("#explanation", "a exited or was killed with its interval open");
+    assertThat(browser.text("#explanation .diagram")).contains("was last alive");
+  }
+
+  @Test
+  void aLiveRunStopsAdvisingToAbandonOnceThatIsDone() {
+    var quiet = new WatchSpec("quiet", "lock[9]@a AND lock[9]@b", null);
+    cluster.client.startRun("live", new RunStart(List.of("a", "b"), List.of(), List.of(quiet)));
+    hold("live", "a", 1);
+    open("run=live&watch=quiet");
+    browser.await("#watches", "process has not appeared");
+    browser.await("#explanation", "Refresh");
+    browser.click("#explanation [data-action=refresh]");
+    browser.await("#explanation", "abandon RUN --process");
+
+    cluster.client.abandon("live", new Abandon(Abandon.Kind.PROCESS, "b"));
+
+    browser.await("#explanation", "What was abandoned stays lost");
+    assertThat(browser.text("#explanation")).doesNotContain("abandon RUN --process");
+  }
+
+  @Test
+  void anOpenedExportShowsThatItsProgramFailed(@TempDir Path root) throws IOException {
+    Path file = root.resolve("export");
+    try (var node = EmbeddedNode.scripted(root.resolve("first"), unused -> LocalLedger.inMemory());
+        var out = Files.newOutputStream(file)) {
+      node.startRun("r", RunStart.watching(List.of(QUIET)));
+      node.finishRun("r", RunFinish.of(null));
+      node.recordEnding(
+          "r", new RunEnding(List.of(new RunError(RunError.PROGRAM, "it crashed")), true));
+      node.export("r", out);
+    }
+    try (var node =
+            EmbeddedNode.opened(
+                root.resolve("second"), new ExportFile(file), unused -> LocalLedger.inMemory());
+        var server = new EmbeddedServer(node, 0, /* readOnly= */ true)) {
+      browser.open(server.address(), "run=r");
+      browser.await("#health", "Error: it crashed");
+      browser.await("#cluster", "The run was cut short");
+      open("");
+    }
   }
 
   @Test

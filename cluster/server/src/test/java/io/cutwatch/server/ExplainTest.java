@@ -11,7 +11,6 @@ import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
-import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.Patience;
 import io.cutwatch.node.checking.JobPlacement;
@@ -88,9 +87,7 @@ class ExplainTest {
       refusesWhatIsNotThere(client);
       client.removeWatch("r", "split");
       client.addWatches("r", List.of(new WatchSpec("split", "lock[7]@a AND lock[7]@b", null)));
-      assertThat(client.explainDetection("r", 1, List.of()).excerpt().lanes())
-          .extracting(Excerpt.Lane::interval)
-          .allMatch(interval -> interval.terms().isEmpty());
+      assertThat(client.explainDetection("r", 1, List.of())).isEqualTo(whole.ofRemovedWatch());
     }
   }
 

@@ -38,7 +38,7 @@ class HtmlDiagramsTest {
       assertThat(node.awaitVerdicts("r", Duration.ofMinutes(1))).isTrue();
       var diagrams =
           ReportAssets.drawing(Map.of(1L, node.explainDetection("r", 1, List.of()).excerpt()));
-      Files.writeString(file, HtmlReport.of(node.report("r", 5), List.of(), null, diagrams));
+      Files.writeString(file, HtmlReport.of(node.report("r", 5), null, diagrams));
     }
     try (var browser = new Browser(root)) {
       browser.open(file.toUri().toString());

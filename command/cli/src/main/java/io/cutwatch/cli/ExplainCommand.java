@@ -6,7 +6,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.NameConverter;
-import io.cutwatch.cli.options.ReportOptions;
+import io.cutwatch.cli.options.OutputFiles;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.report.ShivizExport;
@@ -20,8 +20,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     description =
@@ -68,6 +70,7 @@ final class ExplainCommand implements Callable<Integer> {
   @Option(names = "--shiviz", paramLabel = "FILE", description = "Also write a log for ShiViz.")
   @Nullable Path shiviz;
 
+  @Spec CommandSpec spec;
   @Mixin ClusterOptions cluster;
 
   @Override
@@ -82,7 +85,7 @@ final class ExplainCommand implements Callable<Integer> {
     if (nearMiss && watch == null) {
       throw new BadInputException("--near-miss needs --watch");
     }
-    ReportOptions.requireWritable(shiviz);
+    OutputFiles.require(spec.findOption("--shiviz"));
     try (Debugger debugger = cluster.connect()) {
       if (number != null) {
         show(debugger.explainDetection(run, number, processes));

@@ -7,7 +7,7 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.NameConverter;
-import io.cutwatch.cli.options.ReportOptions;
+import io.cutwatch.cli.options.OutputFiles;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.exports.ExportFile;
@@ -19,10 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     description = "Write a finished run, with its histories and findings, to one file for `open`.",
@@ -39,11 +41,12 @@ final class ExportCommand implements Callable<Integer> {
   @Parameters(index = "1", paramLabel = "FILE", description = "Where to write it.")
   Path file;
 
+  @Spec CommandSpec spec;
   @Mixin ClusterOptions cluster;
 
   @Override
   public Integer call() throws IOException {
-    requireWritable(file);
+    requireWritable(spec.positionalParameters().get(1));
     try (Debugger debugger = cluster.connect()) {
       write(debugger, run, file);
     }
@@ -51,8 +54,9 @@ final class ExportCommand implements Callable<Integer> {
   }
 
   /** The file is replaced by a rename, which must not happen to a device or a pipe. */
-  static void requireWritable(@Nullable Path file) {
-    ReportOptions.requireWritable(file);
+  static void requireWritable(ArgSpec output) {
+    OutputFiles.require(output);
+    Path file = output.getValue();
     if (file != null
         && Files.exists(file)
         && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {

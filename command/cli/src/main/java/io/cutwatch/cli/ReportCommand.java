@@ -128,9 +128,10 @@ final class ReportCommand implements Callable<Integer> {
     Report last = debugger.report(run, 0);
     if (!report.json) {
       System.out.print(TextReport.verdicts(last));
+      last.errors().forEach(error -> System.out.print(TextReport.of(error)));
     }
     new ReportWriter(report, debugger, run, null).writeFiles();
-    return ExitStatus.of(last.result());
+    return ExitStatus.of(last);
   }
 
   private void print(Reported detection) {

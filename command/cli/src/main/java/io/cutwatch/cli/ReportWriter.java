@@ -20,7 +20,6 @@ import io.cutwatch.model.Excerpt;
 import io.cutwatch.report.Comparison;
 import io.cutwatch.report.HtmlReport;
 import io.cutwatch.report.JunitXmlReport;
-import io.cutwatch.report.RunError;
 import io.cutwatch.report.ShivizExport;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.server.http.ReportAssets;
@@ -29,9 +28,7 @@ import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -55,7 +52,6 @@ final class ReportWriter {
   private final FinalOverlaps overlaps;
   private final @Nullable String onlyWatch;
   private @Nullable Incident onlyIncident;
-  private final List<RunError> errors = new ArrayList<>();
   private final Map<String, WatchReview.Findings> findingsByWatch = new HashMap<>();
 
   /**
@@ -69,12 +65,6 @@ final class ReportWriter {
     overlaps = new FinalOverlaps(debugger, run, OVERLAPS_MEBIBYTES, Terminal::tell);
   }
 
-  /** Shows these too, in every form of the report. */
-  ReportWriter with(List<RunError> runErrors) {
-    errors.addAll(runErrors);
-    return this;
-  }
-
   /** Shows only the detections of an incident, which is of the only watch. */
   ReportWriter within(@Nullable Incident incident) {
     onlyIncident = incident;
@@ -86,13 +76,7 @@ final class ReportWriter {
     Report report = withIncidents(bareReport());
     Comparison comparison = comparison(report);
     if (options.json) {
-      Map<String, Object> fields = new LinkedHashMap<>();
-      if (comparison != null) {
-        fields.put("baseline", comparison);
-      }
-      if (!errors.isEmpty()) {
-        fields.put("errors", errors);
-      }
+      Map<String, Object> fields = comparison == null ? Map.of() : Map.of("baseline", comparison);
       FullReport.write(debugger, report, this::amenderOfAll, fields, System.out);
     } else {
       if (options.explain) {
@@ -103,10 +87,10 @@ final class ReportWriter {
       if (comparison != null) {
         System.out.print(TextReport.of(comparison));
       }
-      errors.forEach(error -> System.out.print(TextReport.of(error)));
+      report.errors().forEach(error -> System.out.print(TextReport.of(error)));
     }
     writeFiles(report);
-    return ExitStatus.of(report.result());
+    return ExitStatus.of(report);
   }
 
   private Report bareReport() {
@@ -155,12 +139,12 @@ final class ReportWriter {
     }
     Report report = page(bare, SHOWN_IN_FILES);
     if (options.junit != null) {
-      Files.writeString(options.junit, JunitXmlReport.of(report, errors));
+      Files.writeString(options.junit, JunitXmlReport.of(report));
     }
     if (options.html != null) {
       Files.writeString(
           options.html,
-          HtmlReport.of(report, errors, comparison(bare), ReportAssets.drawing(excerpts(report))));
+          HtmlReport.of(report, comparison(bare), ReportAssets.drawing(excerpts(report))));
     }
   }
 

@@ -15,9 +15,10 @@ import io.cutwatch.cli.options.RosterOptions;
 import io.cutwatch.cli.options.StampsOption;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.RunEnding;
+import io.cutwatch.model.RunError;
 import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.ProbeBuilder;
-import io.cutwatch.report.RunError;
 import io.cutwatch.report.TextReport;
 import io.cutwatch.server.http.EmbeddedServer;
 import io.cutwatch.server.rocksdb.DiskTable;
@@ -37,8 +38,10 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     description =
@@ -78,6 +81,7 @@ final class RunCommand implements Callable<Integer> {
       description = "Keep the run in this file, for `cutwatch open`.")
   @Nullable Path exportFile;
 
+  @Spec CommandSpec spec;
   @Mixin RosterOptions rosterOptions;
   @Mixin StampsOption stamps;
   @Mixin ClockToleranceOption clockTolerance;
@@ -88,7 +92,7 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     report.validate();
-    ExportCommand.requireWritable(exportFile);
+    ExportCommand.requireWritable(spec.findOption("--export"));
     List<Watch> watches = WatchesFile.read(watchesFile);
     List<String> roster = rosterOptions.roster();
     if (roster != null) {
@@ -119,20 +123,17 @@ final class RunCommand implements Callable<Integer> {
       if (failure != null) {
         errors.add(0, new RunError(RunError.PROGRAM, failure));
       }
-      int status = new ReportWriter(report, node, run, null).with(errors).print();
+      node.recordEnding(run, new RunEnding(errors, signalledAt != null));
+      int status = new ReportWriter(report, node, run, null).print();
       if (exportFile != null) {
         awaitVerdictsForExport(node, run);
         ExportCommand.write(node, run, exportFile);
       }
-      if (errors.isEmpty() && status == ExitStatus.OK && signalledAt != null) {
+      if (errors.isEmpty() && status != ExitStatus.DETECTED && signalledAt != null) {
         Terminal.tell("the run was cut short, so its verdicts cover only a part of the program");
         return ExitStatus.INCOMPLETE;
       }
-      if (errors.isEmpty() || status == ExitStatus.DETECTED) {
-        return status;
-      }
-      // A watch may be refused only because the program failed before its process began.
-      return failure != null ? ExitStatus.PROGRAM_FAILED : ExitStatus.BAD_INPUT;
+      return status;
     }
   }
 

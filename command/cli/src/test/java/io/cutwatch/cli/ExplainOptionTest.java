@@ -72,6 +72,66 @@ class ExplainOptionTest {
         .containsSubsequence("too far apart for the watch's WITHIN", "98 ms apart");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "leader[1]@a AND leader[1]@b",
+        "leader[$s]@a AND leader[$s]@b",
+        "leader[$s]@$x AND leader[$s]@$y",
+        "leader[1]@$x AND leader[1]@$y",
+        "AT LEAST 2 leader[$s]@*",
+        "AT LEAST 2 leader[1]@*",
+        "AT LEAST 2 HOLDS leader[$s]@*",
+        "term@$x = term@$y"
+      })
+  void aTakeoverFromADeadHolderIsANearMiss(String terms) throws IOException {
+    String trace =
+        """
+        {"p":"a","op":"set","flag":"leader[1]","value":true,"t":1}
+        {"p":"a","op":"set","flag":"term","value":4,"t":1}
+        {"p":"a","op":"end","t":100}
+        {"p":"b","op":"set","flag":"leader[1]","value":true,"t":400}
+        {"p":"b","op":"set","flag":"term","value":4,"t":400}
+        {"p":"b","op":"end","t":500}
+        """;
+    String withMessage =
+        trace.replace(
+            "{\"p\":\"a\",\"op\":\"end\"",
+            """
+            {"p":"a","op":"send","msg":1}
+            {"p":"b","op":"recv","msg":1}
+            {"p":"a","op":"end"\
+            """);
+    for (String each : List.of(withMessage, trace)) {
+      for (String limit : List.of(" WHILE ALIVE", " WITHIN 10ms")) {
+        assertThat(check(each, terms + limit, "--explain").expect(0).out())
+            .as(each)
+            .containsSubsequence("A recent near miss", "a exited or was killed", "300 ms apart");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lock@a AND lock@b", "lock@$x AND lock@$y", "AT LEAST 2 HOLDS lock@*"})
+  void aHolderThatLetGoIsNotSaidToHaveDiedHolding(String terms) throws IOException {
+    String trace =
+        """
+        {"p":"a","op":"set","flag":"lock","value":true,"t":1}
+        {"p":"a","op":"send","msg":1}
+        {"p":"b","op":"recv","msg":1}
+        {"p":"a","op":"set","flag":"work","value":1}
+        {"p":"a","op":"set","flag":"work","value":2}
+        {"p":"a","op":"set","flag":"work","value":3}
+        {"p":"a","op":"set","flag":"lock","value":false,"t":50}
+        {"p":"a","op":"end","t":100}
+        {"p":"b","op":"set","flag":"lock","value":true,"t":400}
+        {"p":"b","op":"end","t":500}
+        """;
+    assertThat(check(trace, terms + " WHILE ALIVE", "--explain").expect(0).out())
+        .contains("350 ms apart")
+        .doesNotContain("killed");
+  }
+
   /** The two never talk, so nothing shows that their clocks differ. */
   @ParameterizedTest
   @CsvSource({

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A run that is kept in a file, and looked at later. */
 @Timeout(240)
@@ -58,6 +60,40 @@ class ExportIT {
     assertThat(file).hasBinaryContent(before);
     try (Running unused = open(again)) {
       assertThat(ask("report", run, "--json").json().get("watches")).hasSize(3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"leader@a AND leader@b, 7, 5", "leader@nobody, 0, 2"})
+  void anOpenedRunHasTheErrorsAndTheStatusOfTheOriginal(String condition, int exit, int status)
+      throws Exception {
+    Files.writeString(watches, "calm: leader@a AND leader@b\nother: " + condition);
+    Stream<Object> run =
+        Stream.of(
+            "run",
+            "--watches",
+            watches,
+            "--json",
+            "--export",
+            file,
+            "--",
+            "sh",
+            "-c",
+            "\"$@\"; exit " + exit,
+            "sh");
+    JsonNode report;
+    try (Running original =
+        Running.cutwatch(directory, Stream.concat(run, TwoLeaders.command().stream()).toArray())) {
+      report = original.outcome().expect(status).json();
+    }
+    String name = report.get("run").asText();
+    Path junit = directory.resolve("junit.xml");
+
+    try (Running unused = open(file)) {
+      assertThat(ask("report", name, "--json").expect(status).json()).isEqualTo(report);
+      assertThat(ask("report", name, "--junit", junit).expect(status).out()).contains("ERROR: ");
+      assertThat(junit).content().contains("<error");
+      assertThat(ask("report", name, "--follow").expect(status).out()).contains("ERROR: ");
     }
   }
 

@@ -1,6 +1,8 @@
 package io.cutwatch.launch;
 
+import io.cutwatch.api.Report;
 import io.cutwatch.api.Result;
+import io.cutwatch.model.RunError;
 
 /** What the {@code cutwatch} command exits with. */
 public final class ExitStatus {
@@ -21,11 +23,17 @@ public final class ExitStatus {
 
   private ExitStatus() {}
 
-  public static int of(Result result) {
-    return switch (result) {
-      case PASSED -> OK;
-      case FAILED -> DETECTED;
-      case INCOMPLETE -> INCOMPLETE;
-    };
+  public static int of(Report report) {
+    if (report.result() == Result.FAILED) {
+      return DETECTED;
+    }
+    // A watch may be refused only because the program failed before its process began.
+    if (report.errors().stream().anyMatch(error -> error.subject().equals(RunError.PROGRAM))) {
+      return PROGRAM_FAILED;
+    }
+    if (!report.errors().isEmpty()) {
+      return BAD_INPUT;
+    }
+    return report.result() == Result.PASSED && !report.cutShort() ? OK : INCOMPLETE;
   }
 }

@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.Insight;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param detection with the ends that have become known since it was reported
  * @param trimmedMicros if history has been trimmed, the wall time up to which it has
  * @param keptMicros if the detection's own history has been trimmed since, when this was worked out
+ * @param removed the detection's watch has been removed
  */
 public record Explanation(
     @Nullable Reported detection,
@@ -19,12 +21,17 @@ public record Explanation(
     List<Insight.PartCount> parts,
     @Nullable Excerpt excerpt,
     @Nullable Long trimmedMicros,
-    @Nullable Long keptMicros) {
+    @Nullable Long keptMicros,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean removed) {
   public Explanation(
       @Nullable Reported detection,
       @Nullable WatchReport watch,
       List<Insight.PartCount> parts,
       @Nullable Excerpt excerpt) {
-    this(detection, watch, parts, excerpt, null, null);
+    this(detection, watch, parts, excerpt, null, null, false);
+  }
+
+  public Explanation ofRemovedWatch() {
+    return new Explanation(detection, watch, parts, excerpt, trimmedMicros, keptMicros, true);
   }
 }

@@ -1,7 +1,11 @@
 package io.cutwatch.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.cutwatch.model.RunEnding;
+import io.cutwatch.model.RunError;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param hosts those whose shippers have vouched for their spools. No verdict covers a process on
  *     another machine. Null if the run was limited to some hosts as it started, or was started by
  *     0.3.0
+ * @param errors from the run's {@link RunEnding}, as is {@code cutShort}
  */
 public record Report(
     String run,
@@ -23,7 +28,13 @@ public record Report(
     long lastSequence,
     List<WatchReport> watches,
     List<String> offRoster,
-    @Nullable List<String> hosts) {
+    @Nullable List<String> hosts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RunError> errors,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cutShort) {
+  public Report {
+    errors = Objects.requireNonNullElse(errors, List.of());
+  }
+
   public Report(
       String run,
       boolean finished,
@@ -31,7 +42,7 @@ public record Report(
       long lastSequence,
       List<WatchReport> watches,
       List<String> offRoster) {
-    this(run, finished, settled, lastSequence, watches, offRoster, null);
+    this(run, finished, settled, lastSequence, watches, offRoster, null, List.of(), false);
   }
 
   /** The same with no more than so many gaps for each watch. */
@@ -41,7 +52,8 @@ public record Report(
 
   /** The same with these watches in place of its own. */
   public Report with(List<WatchReport> shown) {
-    return new Report(run, finished, settled, lastSequence, shown, offRoster, hosts);
+    return new Report(
+        run, finished, settled, lastSequence, shown, offRoster, hosts, errors, cutShort);
   }
 
   /** The most pressing verdict of any watch. */

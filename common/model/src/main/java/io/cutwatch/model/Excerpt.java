@@ -46,7 +46,10 @@ public record Excerpt(boolean direct, List<Lane> lanes, List<Message> messages, 
    * @param what in plain words, such as "raised leader[17]"
    */
   public record Event(
-      long time, long position, String what, @Nullable Long micros, @Nullable String note) {}
+      long time, long position, String what, @Nullable Long micros, @Nullable String note) {
+    /** What ends a near miss's interval that was open at an exit or a kill. No history has it. */
+    public static final String LIFE_ENDED = "was last alive";
+  }
 
   /** A message between lanes, which are given by their indexes. It has no wall time. */
   public record Message(int from, long sentAt, int to, long receivedAt) {}

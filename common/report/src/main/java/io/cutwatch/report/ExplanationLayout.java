@@ -56,6 +56,9 @@ final class ExplanationLayout {
     if (detection != null) {
       new DetectionLayout(page, maxRows, hearers(requireNonNull(excerpt)))
           .detection(detection, true);
+      if (explanation.removed()) {
+        removal(excerpt);
+      }
       falls(excerpt);
       news(excerpt);
       return;
@@ -73,6 +76,17 @@ final class ExplanationLayout {
     parts(explanation.parts(), watch.terms().size());
     layout.gaps(watch.gaps());
     layout.takeovers(watch.takeovers());
+  }
+
+  private void removal(Excerpt excerpt) {
+    boolean isUnsure =
+        excerpt.lanes().stream()
+            .map(Lane::interval)
+            .anyMatch(each -> each != null && each.terms().isEmpty() && each.end() == null);
+    page.heading("This watch has been removed");
+    page.sentence(
+        "No report has this detection."
+            + (isUnsure ? " An interval that is shown as open may have ended since." : ""));
   }
 
   private void falls(Excerpt excerpt) {
@@ -183,6 +197,9 @@ final class ExplanationLayout {
     }
     page.table(table);
     if (excerpt.heard().isEmpty()) {
+      if (end.what().equals(Event.LIFE_ENDED)) {
+        page.sentence(first.process() + " exited or was killed with its interval open.");
+      }
       beyondLimit(earlier, later);
     } else {
       page.sentence(

@@ -8,6 +8,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.Excerpt;
+import io.cutwatch.model.RunError;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -47,17 +48,16 @@ public final class HtmlReport {
 
   private HtmlReport() {}
 
-  public static String of(Report report, List<RunError> errors) {
-    return of(report, errors, null, Diagrams.NONE);
+  public static String of(Report report) {
+    return of(report, null, Diagrams.NONE);
   }
 
-  public static String of(
-      Report report, List<RunError> errors, @Nullable Comparison comparison, Diagrams diagrams) {
+  public static String of(Report report, @Nullable Comparison comparison, Diagrams diagrams) {
     HtmlPage page = new HtmlPage();
     page.html.append(HEAD);
     page.element("title", "Cutwatch: " + report.run());
     page.element("h1", "Cutwatch: " + report.run());
-    errors.forEach(page::error);
+    report.errors().forEach(page::error);
     page.element("p", Layout.summary(report));
     page.contents(report.watches());
     Layout layout = new Layout(page, MAX_ROWS);

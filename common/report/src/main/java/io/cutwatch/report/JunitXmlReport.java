@@ -3,6 +3,7 @@ package io.cutwatch.report;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Result;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.RunError;
 import java.io.StringWriter;
 import java.util.List;
 import javax.xml.stream.XMLOutputFactory;
@@ -16,7 +17,8 @@ import javax.xml.stream.XMLStreamWriter;
 public final class JunitXmlReport {
   private JunitXmlReport() {}
 
-  public static String of(Report report, List<RunError> errors) {
+  public static String of(Report report) {
+    List<RunError> errors = report.errors();
     StringWriter text = new StringWriter();
     try {
       XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);

@@ -42,6 +42,7 @@ final class Layout {
         + (counts.isEmpty() ? "" : ": " + String.join(", ", counts))
         + "."
         + state
+        + (report.cutShort() ? " The run was cut short." : "")
         + results(report)
         + coverage(report)
         + (report.offRoster().isEmpty() ? "" : " " + offRoster(report.offRoster()));
@@ -67,7 +68,10 @@ final class Layout {
   static String result(WatchReport watch) {
     String why;
     if (watch.expect() != null) {
-      why = "it is expected to be detected";
+      why =
+          watch.verdict() == Verdict.DETECTED
+              ? "it is expected to be detected"
+              : "it is expected to be detected, and has not been";
     } else if (watch.knownCount() > 0) {
       why =
           watch.failingCount() == 0

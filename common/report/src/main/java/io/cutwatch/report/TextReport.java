@@ -5,6 +5,7 @@ import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
+import io.cutwatch.model.RunError;
 import java.util.Locale;
 
 /** A report as plain text, safe for a terminal. Each result ends with a line break. */

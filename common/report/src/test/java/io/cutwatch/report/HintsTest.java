@@ -42,7 +42,9 @@ class HintsTest {
 
   @Test
   void itNamesTheHostsThatItCovers() {
-    var report = new Report("r", true, true, 0, List.of(WATCH), List.of(), List.of("db1", "db2"));
+    var report =
+        new Report(
+            "r", true, true, 0, List.of(WATCH), List.of(), List.of("db1", "db2"), List.of(), false);
 
     assertThat(TextReport.of(report)).endsWith("1 never-held. That covers 2 hosts: db1, db2.\n");
   }

@@ -10,6 +10,7 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunError;
 import io.cutwatch.model.TermCount;
 import java.io.StringReader;
 import java.util.List;
@@ -71,7 +72,11 @@ class ReportsTest {
         .containsPattern(
             Pattern.quote("<b>&]]>\\u001b[2J\n") + " {40,}" + Pattern.quote("\\u202e\\u0000\n"))
         .doesNotContainPattern("[\\p{Cc}\\p{Cf}&&[^\n]]");
-    assertThat(HtmlReport.of(report(HOSTILE), List.of(new RunError(HOSTILE, HOSTILE))))
+    List<RunError> errors = List.of(new RunError(HOSTILE, HOSTILE));
+    List<WatchReport> watches = report(HOSTILE).watches();
+    assertThat(
+            HtmlReport.of(
+                new Report("nightly", true, true, 4, watches, List.of(), null, errors, false)))
         .contains("&lt;b&gt;&amp;")
         .doesNotContain("<b>");
   }
@@ -81,7 +86,7 @@ class ReportsTest {
     Element suite =
         DocumentBuilderFactory.newInstance()
             .newDocumentBuilder()
-            .parse(new InputSource(new StringReader(JunitXmlReport.of(report(HOSTILE), List.of()))))
+            .parse(new InputSource(new StringReader(JunitXmlReport.of(report(HOSTILE)))))
             .getDocumentElement();
     assertThat(Stream.of("tests", "failures", "errors").map(suite::getAttribute))
         .containsExactly("2", "1", "1");

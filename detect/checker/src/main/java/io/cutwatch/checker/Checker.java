@@ -409,7 +409,7 @@ public final class Checker {
   /**
    * Starts to explain a detection, whichever checker found it.
    *
-   * @param condition that of its watch, or null if the watch has been removed
+   * @param condition that of its watch, or null if that is no longer known
    * @param detailed processes of the cut to show in detail before any others
    */
   public Inquiry explain(Detection detection, @Nullable String condition, List<String> detailed) {

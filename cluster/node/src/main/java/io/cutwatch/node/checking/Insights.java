@@ -4,7 +4,7 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LedgerView;
-import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Insight;
@@ -96,33 +96,20 @@ public final class Insights {
     if (watch != null) {
       return session -> session.explain(watch);
     }
-    Detection detection = detection(question);
+    RecordedDetection recorded = detection(question);
+    Detection detection = recorded.detection();
     question.checkProcessesOf(detection);
-    String condition = conditionOf(question, detection.watch());
+    String condition = ledger.view().conditionOf(question.run(), recorded.watchId()).orElse(null);
     return session -> session.explain(detection, condition, question.processes());
   }
 
-  private Detection detection(Question question) {
+  private RecordedDetection detection(Question question) {
     LedgerView view = ledger.view();
     if (view.findRun(question.run())
         .filter(r -> r.detections() >= question.detection())
         .isEmpty()) {
       throw new UnavailableException("its ledger has yet to get that detection");
     }
-    return view.detections(question.run(), question.detection() - 1, 1).get(0).detection();
-  }
-
-  /** Null if the watch was removed, even if another now has its name. */
-  private @Nullable String conditionOf(Question question, String name) {
-    LedgerView view = ledger.view();
-    for (RunWatch watch : view.run(question.run()).watches()) {
-      if (watch.name().equals(name)
-          && watch.detections() > 0
-          && view.detections(question.run(), name, 0, 1).get(0).sequence()
-              <= question.detection()) {
-        return watch.spec().condition();
-      }
-    }
-    return null;
+    return view.detections(question.run(), question.detection() - 1, 1).get(0);
   }
 }

@@ -61,6 +61,15 @@ final class Explanations {
     return new Explanation(latest, null, insight.parts(), insight.excerpt());
   }
 
+  Explanation markedIfRemoved(Run run, Explanation explanation) {
+    Reported shown = explanation.detection();
+    boolean removed =
+        shown != null
+            && ledger.detections(run.name(), shown.sequence() - 1, 1).stream()
+                .anyMatch(recorded -> run.watchOfArming(recorded.watchId()).isEmpty());
+    return removed ? explanation.ofRemovedWatch() : explanation;
+  }
+
   /** Each share of a keyed watch knows only the near misses of its own keys. */
   private Insight askShares(Plan plan, String watch, Question question) {
     Iterator<Job> shares = plan.split().jobsOf(watch).iterator();

@@ -346,8 +346,9 @@ public class LocalDebugger implements Debugger {
 
   public Explanation explain(Question question) {
     Run run = caughtUp().run(question.run());
-    return trimmings(run.name())
-        .explain(question, () -> new Explanations(ledger.view(), peers, reports).of(run, question));
+    var explanations = new Explanations(ledger.view(), peers, reports);
+    return explanations.markedIfRemoved(
+        run, trimmings(run.name()).explain(question, () -> explanations.of(run, question)));
   }
 
   /** The detections of a run or of one watch, after the first so many. */

@@ -14,6 +14,7 @@ import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
+import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchProgress;
@@ -51,6 +52,7 @@ final class Reports {
         run.watches().stream().map(w -> report(run, w, progress.get(w.name()))).toList();
     RunFacts facts = run.facts();
     List<String> offRoster = facts.offRoster(facts.listed().stream().map(RunFacts.Listed::process));
+    RunEnding ending = ledger.ending(name);
     return new Report(
         name,
         facts.finished(),
@@ -58,7 +60,9 @@ final class Reports {
         run.detections(),
         watches,
         offRoster,
-        ledger.coveredHosts(name));
+        ledger.coveredHosts(name),
+        ending.errors(),
+        ending.cutShort());
   }
 
   private Map<String, WatchProgress> progress(String run) {

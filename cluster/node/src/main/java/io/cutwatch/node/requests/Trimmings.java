@@ -87,13 +87,20 @@ final class Trimmings {
                   List.of(),
                   kept.excerpt(),
                   kept.trimmedMicros(),
-                  kept.keptMicros());
+                  kept.keptMicros(),
+                  false);
             });
   }
 
   private Explanation mention(Explanation plain) {
     return new Explanation(
-        plain.detection(), plain.watch(), plain.parts(), plain.excerpt(), trimmedMicros(), null);
+        plain.detection(),
+        plain.watch(),
+        plain.parts(),
+        plain.excerpt(),
+        trimmedMicros(),
+        null,
+        false);
   }
 
   /** Null if the run has no retention. */

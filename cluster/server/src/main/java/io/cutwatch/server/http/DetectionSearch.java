@@ -149,10 +149,7 @@ final class DetectionSearch {
   }
 
   private Optional<List<Operand>> keysOf(long arming) {
-    return run.watches().stream()
-        .filter(watch -> watch.armings().stream().anyMatch(each -> each.id() == arming))
-        .findFirst()
-        .map(DetectionSearch::keysOf);
+    return run.watchOfArming(arming).map(DetectionSearch::keysOf);
   }
 
   /** A key with parts is found by any of them too. */

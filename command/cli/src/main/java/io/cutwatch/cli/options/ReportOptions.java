@@ -2,13 +2,17 @@ package io.cutwatch.cli.options;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.model.BadInputException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of every command that ends in a report. */
 public final class ReportOptions {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
 
   @Option(names = "--json", description = "Print one JSON object, with every detection.")
   public boolean json;
@@ -67,23 +71,12 @@ public final class ReportOptions {
     if (explain && json) {
       throw new BadInputException("--explain prints text, so it cannot go with --json");
     }
-    requireWritable(shiviz);
-    requireWritable(junit);
-    requireWritable(html);
+    for (String name : List.of("--shiviz", "--junit", "--html")) {
+      OutputFiles.require(command.findOption(name));
+      if (json) {
+        OutputFiles.requireApartFromStandardOutput(command.findOption(name));
+      }
+    }
     baseline = baselineFile == null ? null : Baseline.read(baselineFile);
-  }
-
-  public static void requireWritable(@Nullable Path file) {
-    if (file == null) {
-      return;
-    }
-    Path parent = file.toAbsolutePath().getParent();
-    if (Files.isDirectory(file)
-        || parent == null
-        || !Files.isDirectory(parent)
-        || !Files.isWritable(Files.exists(file) ? file : parent)) {
-      throw new BadInputException(
-          file + ": cannot be written: it must be a file in a directory that you can write to");
-    }
   }
 }

@@ -57,7 +57,7 @@ public final class CutInquiry extends Inquiry {
   /**
    * Reads nothing yet.
    *
-   * @param condition that of the detection's watch, unless it has been removed
+   * @param condition that of the detection's watch, unless it is no longer known
    * @param asked processes of the cut to detail before any others
    */
   public CutInquiry(

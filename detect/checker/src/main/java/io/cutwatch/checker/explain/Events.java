@@ -38,6 +38,17 @@ final class Events {
         : new Event(event.time(), event.position(), event.what(), lastHeld, event.note());
   }
 
+  /** The end of an ended history, as if it were one more event. */
+  static Event exitOf(Timeline timeline) {
+    long last = timeline.known();
+    return new Event(
+        last + 1,
+        timeline.positionAt(last) + 1,
+        Event.LIFE_ENDED,
+        micros(timeline.lastAliveWall()),
+        null);
+  }
+
   /** Those from one position to another, both included. */
   List<Event> between(Timeline timeline, long first, long last) {
     List<Event> events = new ArrayList<>();

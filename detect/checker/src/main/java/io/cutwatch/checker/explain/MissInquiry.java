@@ -61,11 +61,20 @@ public final class MissInquiry extends Inquiry {
             .filter(holding -> holding.end() != KeptInterval.OPEN)
             .sorted(Comparator.comparingLong(KeptInterval::end).reversed())
             .toList();
-    // Among many parts the latest few mostly overlap, so it goes back in growing strides.
-    for (int i = 0; i < lastEnded.size(); i += 1 + i / 2) {
-      KeptInterval ended = lastEnded.get(i);
-      if (!watch.endedBeforeArming(ended)) {
-        once(() -> pairUp(watch, ended, byStart));
+    List<KeptInterval> lastExited =
+        byStart.stream()
+            .filter(KeptInterval::openAtExit)
+            .sorted(
+                Comparator.comparingLong((KeptInterval open) -> open.timeline().lastAliveWall())
+                    .reversed())
+            .toList();
+    for (List<KeptInterval> latestFirst : List.of(lastExited, lastEnded)) {
+      // Among many parts the latest few mostly overlap, so it goes back in growing strides.
+      for (int i = 0; i < latestFirst.size(); i += 1 + i / 2) {
+        KeptInterval ended = latestFirst.get(i);
+        if (ended.openAtExit() || !watch.endedBeforeArming(ended)) {
+          once(() -> pairUp(watch, ended, byStart));
+        }
       }
     }
     once(this::tryNextPair);
@@ -93,6 +102,10 @@ public final class MissInquiry extends Inquiry {
     }
     KeptInterval ended = pair.ended();
     KeptInterval started = pair.started();
+    if (ended.openAtExit()) { // No message tells of that end.
+      conclude(new Insight(null, parts, draw(ended, started, List.of())));
+      return;
+    }
     boolean tooFar = pair.tooFar();
     var search =
         new ChainSearch(
@@ -119,6 +132,9 @@ public final class MissInquiry extends Inquiry {
   private Excerpt draw(KeptInterval ended, KeptInterval started, List<Hop> chain) {
     var sketch = new Sketch(run, effort());
     sketch.addInterval(ended, ended.timeline().process(), 0, true);
+    if (ended.openAtExit()) {
+      sketch.endAtExit(ended.timeline());
+    }
     sketch.addInterval(started, sketch.label(started.timeline()), 0, true);
     if (!chain.isEmpty()) {
       Excerpt.Event end = new Events(run.flagNames()).ending(ended.timeline(), ended.end());

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -88,6 +89,15 @@ final class Sketch {
     } else if (detailed) {
       detail(timeline);
     }
+  }
+
+  /** Shows the process's interval as ending with its life. */
+  void endAtExit(Timeline timeline) {
+    Lane lane = detail(timeline);
+    Excerpt.Interval open = Objects.requireNonNull(lane.interval);
+    Event exit = Events.exitOf(timeline);
+    lane.interval = new Excerpt.Interval(open.terms(), open.start(), exit);
+    lane.show(exit);
   }
 
   private Lane addLane(Timeline timeline, String label) {

@@ -558,6 +558,9 @@ public final class WatchChecker {
   public boolean tooFar(KeptInterval ended, KeptInterval started) {
     WallLimits limits = context.limits();
     long startWall = limits.wallAt(started.timeline(), started.start());
+    if (ended.openAtExit()) {
+      return limits.excludesSeenExit(ended.timeline(), startWall);
+    }
     return (limits.hasSlack() || limits.whileAlive())
         && limits.excludesSeenEnd(ended.timeline(), ended.end(), startWall);
   }

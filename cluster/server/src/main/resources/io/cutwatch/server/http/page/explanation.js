@@ -40,7 +40,8 @@ export async function showExplanation(report, edition, here) {
       detected,
       report.finished,
       report.settled,
-      report.finished && watch?.gaps,
+      // Late gaps come and go while a run is live. A loss, as from `abandon`, outdates their advice.
+      report.finished ? watch?.gaps : watch?.gaps.filter((gap) => gap.lost).length,
     ],
     here.process,
   ]);

@@ -33,6 +33,7 @@ export function concernsOf({ silentSince, refusal, status, run, report }) {
     status &&
       run &&
       report && [ofHosts(status, run), ofCheckers(status, report), ofGaps(report), ofRoster(status, report)],
+    report && ofEnding(report),
     status && ofNodes(status.nodes),
     !status || (run && !report)
       ? concern("unknown", "Asking the node", "")
@@ -42,6 +43,13 @@ export function concernsOf({ silentSince, refusal, status, run, report }) {
     .filter(Boolean)
     .sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level));
   return all.length > 1 ? all.filter((each) => each.level !== "good") : all;
+}
+
+function ofEnding({ errors = [], cut_short }) {
+  return [
+    errors.map(({ message }) => concern("bad", `Error: ${message}`, "")),
+    cut_short && concern("warn", "The run was cut short", "Its verdicts cover only a part of the program."),
+  ];
 }
 
 function ofHosts({ hosts }, run) {

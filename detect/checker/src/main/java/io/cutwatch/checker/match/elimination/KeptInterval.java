@@ -7,12 +7,28 @@ import java.util.List;
  * An interval that is kept to be explained.
  *
  * @param end the time of its ending event, or {@link #OPEN}
+ * @param openAtExit it is known to have lasted until its process exited or was killed
  */
-public record KeptInterval(Timeline timeline, List<String> terms, long start, long end) {
+public record KeptInterval(
+    Timeline timeline, List<String> terms, long start, long end, boolean openAtExit) {
   public static final long OPEN = Long.MAX_VALUE;
 
-  public static KeptInterval ofHead(Intervals part, List<String> terms) {
+  public KeptInterval(Timeline timeline, List<String> terms, long start, long end) {
+    this(timeline, terms, start, end, false);
+  }
+
+  /** The same, given that its end has been sought up to this time. */
+  public KeptInterval searchedThrough(long time) {
     return new KeptInterval(
-        part.timeline(), terms, part.start(), part.isOpen() ? OPEN : part.end());
+        timeline,
+        terms,
+        start,
+        end,
+        end == OPEN && timeline.hasEnded() && time >= timeline.known());
+  }
+
+  public static KeptInterval ofHead(Intervals part, List<String> terms) {
+    return new KeptInterval(part.timeline(), terms, part.start(), part.isOpen() ? OPEN : part.end())
+        .searchedThrough(part.through());
   }
 }

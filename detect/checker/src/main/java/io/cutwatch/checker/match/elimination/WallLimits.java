@@ -151,6 +151,17 @@ public final class WallLimits {
             && timeline.lifeAfter(end - 1).aliveMicros() < startWall);
   }
 
+  /** The same for one that was open when its process ended. An outage goes on after that. */
+  public boolean excludesSeenExit(Timeline timeline, long startWall) {
+    long aliveWall = timeline.lastAliveWall();
+    return setDeadlines()
+        && !findsOutages
+        && startWall != NO_WALL
+        && aliveWall != NO_WALL
+        && (sinceMicros == null || aliveWall >= sinceMicros)
+        && aliveWall < startWall - (whileAlive ? Math.min(0, slackMicros) : slackMicros);
+  }
+
   /** Whether any interval that lasts until this wall time is too short. */
   public boolean excludesAlive(long aliveWall, long startWall) {
     return isTooEarly(aliveWall, startWall) || isBeforeSince(aliveWall);

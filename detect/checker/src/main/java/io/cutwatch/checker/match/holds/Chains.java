@@ -13,6 +13,7 @@ import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.scratch.Scratch;
+import java.util.function.IntConsumer;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -37,6 +38,7 @@ final class Chains {
   private final Newcomer newcomer;
   private final Scratch scratch;
   private final int count;
+  private final IntConsumer outlived;
   private final LongHashSet visited = new LongHashSet();
   private int questionsLeft;
   private int usedTail;
@@ -44,7 +46,15 @@ final class Chains {
   /** How far back in a chain, and how long, a path may be. */
   private int reach = MAX_DEPTH;
 
-  Chains(WatchContext watch, KeyRows row, EndedHolds ended, Newcomer newcomer, int count) {
+  /** It tells {@code outlived} of a tail that the newcomer follows on the wall clock alone. */
+  Chains(
+      WatchContext watch,
+      KeyRows row,
+      EndedHolds ended,
+      Newcomer newcomer,
+      int count,
+      IntConsumer outlived) {
+    this.outlived = outlived;
     this.watch = watch;
     this.row = row;
     this.ended = ended;
@@ -110,6 +120,7 @@ final class Chains {
     boolean expires = watch.limits().setDeadlines();
     for (int tail = row.tails() - 1; expires && tail >= 0; tail--) {
       if (!row.isOpen(tail) && expire(row.get(tail, DEADLINE))) {
+        outlived.accept(tail);
         row.removeTail(tail);
       }
     }
@@ -136,7 +147,11 @@ final class Chains {
   private boolean setAsideTheDead() {
     boolean any = false;
     for (int tail = row.tails() - 1; tail >= 0; tail--) {
-      if (isExcused(tail) && ended.has(row.get(tail, LATEST))) {
+      boolean excused = isExcused(tail);
+      if (excused) {
+        outlived.accept(tail);
+      }
+      if (excused && ended.has(row.get(tail, LATEST))) {
         int rest = row.addTail();
         row.set(rest, DEADLINE, row.get(tail, DEADLINE));
         endWith(rest, row.get(tail, LATEST));

@@ -63,6 +63,8 @@ final class OverlappingHolds extends HoldTable {
   private boolean freeing;
   private long rowsCollected = Long.MAX_VALUE;
 
+  private @Nullable Change arriving;
+
   // The latest hold that came after another process's, and that one's start and end.
   private @Nullable Change successor;
   private long successorEnd;
@@ -82,7 +84,7 @@ final class OverlappingHolds extends HoldTable {
     newcomer = index.newcomer();
     row = new KeyRows(scratch, byKey);
     ended = new EndedHolds(watch);
-    chains = new Chains(watch, row, ended, newcomer, count);
+    chains = new Chains(watch, row, ended, newcomer, count, this::noteMiss);
     lanes = new LaneTracks(this, index);
   }
 
@@ -113,14 +115,12 @@ final class OverlappingHolds extends HoldTable {
 
   private long begin(Change change) {
     newcomer.arrive(change);
+    arriving = change;
     long start = PackedPoint.of(change.timeline(), change.time());
     boolean links = !crowded.takeUnlinked(row.get(CROWD));
     int tail = links ? chains.place(start) : chains.addChain();
-    if (row.get(tail, LATEST) != EndedHolds.NONE && row.timeline(tail) != change.timeline()) {
-      successor = change;
-      successorEnd = KeptInterval.OPEN;
-      missedStart = row.get(tail, START);
-      missedEnd = row.get(tail, END);
+    if (row.get(tail, LATEST) != EndedHolds.NONE) {
+      noteMiss(tail);
     }
     row.set(tail, START, start);
     row.set(tail, KEY, KeyPrint.low(change.key()));
@@ -158,6 +158,9 @@ final class OverlappingHolds extends HoldTable {
         && successor.time() == row.startTime(tail)
         && successor.timeline() == row.timeline(tail)) {
       successorEnd = time;
+    }
+    if (missedStart == row.get(tail, START)) {
+      missedEnd = time;
     }
     long number = ended.add(row.get(tail, START), time, row.get(LAST_ENDED), row.get(tail, LATEST));
     row.set(LAST_ENDED, number);
@@ -283,6 +286,17 @@ final class OverlappingHolds extends HoldTable {
         crowded.settle(row.get(CROWD));
       }
       row.free();
+    }
+  }
+
+  /** Only the first that a hold is found to follow counts. */
+  private void noteMiss(int tail) {
+    if (arriving != null && row.timeline(tail) != arriving.timeline()) {
+      successor = arriving;
+      arriving = null;
+      successorEnd = KeptInterval.OPEN;
+      missedStart = row.get(tail, START);
+      missedEnd = row.isOpen(tail) ? KeptInterval.OPEN : row.get(tail, END);
     }
   }
 

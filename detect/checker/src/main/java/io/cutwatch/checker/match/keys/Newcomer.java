@@ -106,9 +106,11 @@ public final class Newcomer {
   /** False only if none of the track's intervals so far can be in a match with it. */
   public boolean mayOverlap(long track) {
     if (tracks.count(track) == 0 || tracks.isUp(track)) {
-      return tracks.isUp(track)
-          && !isPast(deadlineOf(track))
-          && !mayHaveHeardEndOf(tracks.timeline(track));
+      boolean outlived = tracks.isUp(track) && isPast(deadlineOf(track));
+      if (outlived) {
+        missed(tracks.group(track), tracks.timeline(track).number(), tracks.lastTime(track));
+      }
+      return tracks.isUp(track) && !outlived && !mayHaveHeardEndOf(tracks.timeline(track));
     }
     Timeline holder = tracks.timeline(track);
     long end = tracks.lastTime(track);
@@ -119,7 +121,10 @@ public final class Newcomer {
     return !excluded;
   }
 
-  /** The newcomer came too late for this holder of a group's key, which let go at that time. */
+  /**
+   * The newcomer came too late for this holder of a group's key, whose last change was at that
+   * time.
+   */
   void missed(long group, int holder, long end) {
     if (start > 0) {
       lastMiss.missed(process, start, group, holder, end);

@@ -86,6 +86,9 @@ final class Turns {
     int holder = latestHolder(group);
     long end = latestEnd(group);
     if (end == 0 && newcomer.isPast(newcomer.deadlineOfLife(scratch.get(group + LATEST)))) {
+      if (rivals) {
+        newcomer.missed(group, holder, PackedPoint.time(scratch.get(group + LATEST)));
+      }
       // Nobody has heard from the dead holder, so the newcomer must follow the one before.
       enterInTracks(group);
       return succession.followsAll(group);

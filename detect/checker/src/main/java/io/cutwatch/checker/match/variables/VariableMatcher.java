@@ -545,10 +545,16 @@ public final class VariableMatcher implements Matcher {
   @Override
   public List<KeptInterval> recentIntervals() {
     if (holds != null) {
-      return holds.lastMiss();
+      return searched(holds.lastMiss());
     }
-    List<KeptInterval> values = gauges == null ? List.of() : gauges.lastMiss();
+    List<KeptInterval> values = gauges == null ? List.of() : searched(gauges.lastMiss());
     return values.isEmpty() ? index.lastMiss().intervals(pattern, index, changes::through) : values;
+  }
+
+  private List<KeptInterval> searched(List<KeptInterval> kept) {
+    return kept.stream()
+        .map(each -> each.searchedThrough(changes.through(each.timeline())))
+        .toList();
   }
 
   @Override

@@ -1,4 +1,4 @@
-package io.cutwatch.report;
+package io.cutwatch.model;
 
 /**
  * What went wrong with a run apart from its verdicts, which a report must not hide behind them.

@@ -1,0 +1,12 @@
+package io.cutwatch.model;
+
+import java.util.List;
+
+/**
+ * What {@code cutwatch run} saw of its run's end, which no history shows.
+ *
+ * @param cutShort a signal stopped the program
+ */
+public record RunEnding(List<RunError> errors, boolean cutShort) {
+  public static final RunEnding CLEAN = new RunEnding(List.of(), false);
+}
