@@ -107,4 +107,21 @@ A sweep named a doubtful choice as soon as it met one. A late history could then
 Choices that lost history or the clocks leave open wait in the same way.
 
 I then compared the gaps' words too, and seed 4 failed: a gap began with whichever of its intervals had the history that appeared first. They now go by name.
-One difference is left, under any watch. If several doubts could each have ruled a match out, the gap blames the first that the search meets. To blame the latest, it would have to wait for all late history.
+
+## The same gaps in any order of arrival
+
+A gap blamed the first doubt that its search met, and a watch named the first 16 instances that it came to. `ArrivalOrderTest` gives two checkers the same histories, and failed at once.
+
+| which doubt | verdict |
+| --- | --- |
+| None: name only the match | The user needs to know which receive to mend |
+| The latest by the wall clock | It needs all of the starts' past, so a whole search and every late history |
+| **A start's own, or else the latest by Lamport time** | Chosen. The first needs no search. The second needs only the records above that doubt. Once the lists are read it waits for nothing, since wording must not withhold a later match |
+
+| which matches | verdict |
+| --- | --- |
+| Name none once there are too many | The worst runs would say the least |
+| The 16 least by hash | The watch could never stop looking, at the cost in the table above |
+| **The earliest by last start** | Chosen. `DoubtHorizon` is the start of the 17th instance or the 257th distinct match. Only later starts skip what doubts hide, and late history only moves it back |
+
+Two things are left. Each part of a divided watch has its own 16 and its own horizon. And a detection that is stored before late history brings too many doubtful matches does not name the gap for the rest. To know that, it would have to wait for every host.

@@ -239,6 +239,40 @@ class MissingStampsTest {
         .containsExactly("b", "c", "d");
   }
 
+  /** Two pairs take turns, each at its own keys. The later pair's history may come first. */
+  @ParameterizedTest
+  @CsvSource({
+    "lock[$k]@$x AND lock[$k]@$y, 1",
+    "lock[$k]@$x AND lock[$k]@$y, 40",
+    "AT LEAST 2 lock[$k]@*, 1",
+    "AT LEAST 2 lock[$k]@*, 40"
+  })
+  void ofTooManyMatchesTheEarliestAreNamed(String watch, int keys) {
+    List<Gap> inOrder = gapsOfTwoPairs(watch, keys, 0);
+
+    assertThat(inOrder)
+        .filteredOn(Gap::hasADoubt)
+        .map(Gap::process)
+        .isNotEmpty()
+        .isSubsetOf("p0", "p1");
+    assertThat(gapsOfTwoPairs(watch, keys, 1)).contains(Gap.FURTHER_DOUBTS).isEqualTo(inOrder);
+  }
+
+  private List<Gap> gapsOfTwoPairs(String watch, int keys, int firstToArrive) {
+    now = SECOND;
+    var run = new ScriptedRun(16 << 20, watch);
+    ScriptedProbe[] all =
+        IntStream.range(0, 4).mapToObj(i -> run.openLive("p" + i)).toArray(ScriptedProbe[]::new);
+    for (int turn = 0; turn < 800; turn++) {
+      int pair = turn / 400;
+      ScriptedProbe holder = all[2 * pair + turn % 2];
+      at(holder).acceptLost();
+      hold(holder, pair * keys + turn / 2 % keys);
+    }
+    run.sight(now, all[2 * firstToArrive], all[2 * firstToArrive + 1]);
+    return run.conclude(all).gaps();
+  }
+
   @Test
   void theGapsOfManyKeysAreFewAndShort() {
     var run = new ScriptedRun(16 << 20, "lock[$k]@$x AND lock[$k]@$y");

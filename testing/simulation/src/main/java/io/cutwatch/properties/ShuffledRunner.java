@@ -16,6 +16,11 @@ public final class ShuffledRunner implements TaskRunner {
     parallelism = 1 + random.nextInt(3);
   }
 
+  public ShuffledRunner(long seed, int parallelism) {
+    random = new Random(seed);
+    this.parallelism = parallelism;
+  }
+
   @Override
   public int parallelism() {
     return parallelism;

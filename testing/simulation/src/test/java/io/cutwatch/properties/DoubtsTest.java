@@ -281,7 +281,7 @@ class DoubtsTest {
                 }));
   }
 
-  private static Scenario finished(Scenario scenario) {
+  static Scenario finished(Scenario scenario) {
     List<Step> steps = new ArrayList<>(scenario.steps());
     scenario.unfinished().forEach(process -> steps.add(new Step(process, new Step.End(), null)));
     return new Scenario(steps, scenario.watches());

@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * An awkward but lawful host for one checker. Bytes, facts and watches come in any order and at any
@@ -43,6 +44,7 @@ final class Host implements Findings {
   private final Random random;
   private final Recording recording;
   private final Share share;
+  private final LongFunction<ShuffledRunner> runners;
 
   private final Consumer<Detection> detections;
   private final Map<Long, Integer> confirmed = new LinkedHashMap<>();
@@ -62,6 +64,16 @@ final class Host implements Findings {
   private long nowNanos;
 
   Host(Random random, Recording recording, Share share, Consumer<Detection> detections) {
+    this(random, recording, share, detections, ShuffledRunner::new);
+  }
+
+  Host(
+      Random random,
+      Recording recording,
+      Share share,
+      Consumer<Detection> detections,
+      LongFunction<ShuffledRunner> runners) {
+    this.runners = runners;
     this.random = random;
     this.recording = recording;
     this.share = share;
@@ -71,8 +83,7 @@ final class Host implements Findings {
 
   private Checker start(byte[] checkpoint) {
     var resources =
-        new Checker.Resources(
-            this::read, scratch, memoryBytes(), new ShuffledRunner(random.nextLong()));
+        new Checker.Resources(this::read, scratch, memoryBytes(), runners.apply(random.nextLong()));
     return checkpoint == null
         ? Checker.at(Base.START, resources, this)
         : Checker.restore(checkpoint, Base.START, resources, this);

@@ -197,7 +197,7 @@ class ScoutsTest {
           + (found.afterGaps().stream().anyMatch(Gap::hasADoubt) ? " after " + A_DOUBT : "");
     }
 
-    /** Of several doubts that may each rule a match out, a gap blames the one that is met first. */
+    /** The two checkers may divide a watch differently, and each part names its own matches. */
     private List<String> gapsOf(Conclusion conclusion) {
       String watch = conditions.get(conclusion.watch());
       List<Gap> gaps = conclusion.gaps();

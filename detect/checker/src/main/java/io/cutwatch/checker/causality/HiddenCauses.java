@@ -1,5 +1,7 @@
 package io.cutwatch.checker.causality;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.index.PackedPoint;
 import io.cutwatch.checker.index.RunIndex;
@@ -7,7 +9,9 @@ import io.cutwatch.checker.index.Timeline;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HiddenCauses {
   private record Suspect(TimedPoint point, boolean missing) {}
+
+  private static final Comparator<TimedPoint> LATEST_FIRST =
+      Comparator.comparingLong(TimedPoint::time)
+          .thenComparingLong(point -> point.timeline().history())
+          .reversed();
 
   private final RunIndex run;
   private final RealTime realTime;
@@ -98,6 +107,58 @@ public final class HiddenCauses {
       return Answer.LOST;
     }
     return mayPrecedeAny(end, all);
+  }
+
+  /**
+   * After LOST with a {@link #culprit}, which is the first that the search met: replaces it by the
+   * one that every checker blames. That is a start's own doubt if one will do, since it takes no
+   * search and no waiting, and else the latest by Lamport time. LATE if that is not yet known.
+   */
+  public Answer settleBlame(TimedPoint end) {
+    Answer answer =
+        blameFirst(end, starts.stream().map(start -> lastDoubt(start.timeline(), start.time())));
+    if (answer != Answer.NO) {
+      return answer;
+    }
+    long least = requireNonNull(culprit).time();
+    while (least > 0 && past.scannedAbove() >= least) {
+      past.explore(noting, least - 1);
+    }
+    List<Timeline> reached =
+        run.all().stream().filter(each -> past.reached(each) >= least).toList();
+    if (blameFirst(end, reached.stream().map(each -> lastDoubt(each, past.reached(each))))
+        == Answer.LATE) {
+      return Answer.LATE;
+    }
+    long blamed = requireNonNull(culprit).time();
+    awaited =
+        reached.stream()
+            .filter(each -> past.reached(each) > Math.max(each.known(), blamed - 1))
+            .filter(this::isExpected)
+            .findFirst()
+            .orElse(null);
+    return awaited == null ? Answer.LOST : Answer.LATE;
+  }
+
+  /** NO if the end is after all of these doubts. */
+  private Answer blameFirst(TimedPoint end, Stream<@Nullable TimedPoint> doubts) {
+    for (TimedPoint doubt : doubts.filter(Objects::nonNull).sorted(LATEST_FIRST).toList()) {
+      Answer after = isAfter(end, doubt);
+      if (after == Answer.NO) {
+        culprit = doubt;
+        return Answer.LOST;
+      }
+      if (after == Answer.LATE && isExpected(requireNonNull(ofEnd.awaited()))) {
+        awaited = ofEnd.awaited();
+        return after;
+      }
+    }
+    return Answer.NO;
+  }
+
+  /** The wording of a gap must not hold a later match up for history that may never come. */
+  private boolean isExpected(Timeline unread) {
+    return !unread.isSpent() && !run.hasReadEveryList();
   }
 
   /** Where doubts are many, a recent one mostly decides, which spares a search of all the past. */

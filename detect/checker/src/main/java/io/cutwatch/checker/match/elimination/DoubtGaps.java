@@ -12,6 +12,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Literal;
+import io.cutwatch.checker.match.quotas.SweepPosition;
 import io.cutwatch.checker.match.results.Gaps;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -23,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +31,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The matches of one watch that were passed over because a missing stamp may rule them out.
  *
- * <p>The first of each instance is a gap that names its intervals. When there have been too many,
- * one more gap stands for all others, and every later detection names that. The watch need then no
- * longer find each one, and skips whatever a doubt {@link #hides}.
+ * <p>The first of each instance is a gap that names its intervals. Of too many, it keeps those
+ * whose last starts come first. One more gap stands for all others, and every later detection names
+ * that. Beyond the {@link DoubtHorizon}, the watch skips whatever a doubt {@link #hides}.
  */
 public final class DoubtGaps {
   private static final int MAX_NAMED = 16;
-  private static final int MAX_PASSED = 256;
   private static final int TURNS_BACK = 8;
   private static final int MAX_INTERVALS_NAMED = 4;
   private static final int MAX_PART_CHARACTERS = 200;
@@ -47,7 +46,10 @@ public final class DoubtGaps {
    *
    * @param flags leaves the processes out, since AT LEAST may choose others
    */
-  private record Named(long instance, long flags, Gap gap) {}
+  private record Named(SweepPosition lastStart, long instance, long flags, Gap gap) {
+    static final Comparator<Named> ORDER =
+        Comparator.comparing(Named::lastStart).thenComparingLong(Named::instance);
+  }
 
   /** A process follows this doubt from some time on. */
   private record Followed(long since, TimedPoint doubt) {}
@@ -56,9 +58,8 @@ public final class DoubtGaps {
   private final RealTime realTime;
   private final List<Named> named = new ArrayList<>();
   private final Map<Timeline, Followed> followed = new HashMap<>();
+  private final DoubtHorizon horizon = new DoubtHorizon();
   private @Nullable Timeline lastDoubter;
-  private int passed;
-  private boolean overflowed;
 
   DoubtGaps(WatchContext watch) {
     this.watch = watch;
@@ -67,7 +68,8 @@ public final class DoubtGaps {
 
   /** The heads would match, but the doubt may put this one's end before another's start. */
   void passOver(Intervals head, List<? extends Intervals> parts, TimedPoint doubt) {
-    if (overflowed) {
+    SweepPosition lastStart = lastStartOf(parts);
+    if (horizon.isBefore(lastStart)) {
       noteFollowers(parts, doubt);
       return;
     }
@@ -75,34 +77,60 @@ public final class DoubtGaps {
     if (watch.isDetected(instance) || watch.wasDetected(instance)) {
       return; // Only a match before the reported one is a gap, and that detection names it.
     }
-    overflowed = ++passed > MAX_PASSED;
-    if (!hasNamed(instance.idHigh())) {
-      name(() -> new Named(instance.idHigh(), flagsOf(parts), gapOf(head, parts, doubt)));
+    horizon.count(lastStart, instance.idHigh() + hashOfStarts(parts));
+    if (isFirst(instance.idHigh(), lastStart)) {
+      name(new Named(lastStart, instance.idHigh(), flagsOf(parts), gapOf(head, parts, doubt)));
     }
+    keepTheFirst();
   }
 
-  private boolean hasNamed(long instance) {
-    return named.stream().anyMatch(each -> each.instance == instance);
+  /** Whether a gap may yet name the match of these heads. */
+  boolean mayName(List<? extends Intervals> parts) {
+    return !horizon.isBefore(lastStartOf(parts));
   }
 
-  private void name(Supplier<Named> gap) {
-    // The gaps of earlier checkers count, or each that starts at a base would add as many again.
-    Stream<Gap> inherited = watch.origin().gaps().stream().filter(Gap::hasADoubt);
-    if (Stream.concat(inherited, named.stream().map(Named::gap)).distinct().count() >= MAX_NAMED) {
-      overflowed = true;
-    } else {
-      named.add(gap.get());
-    }
+  private static SweepPosition lastStartOf(List<? extends Intervals> parts) {
+    return parts.stream().map(SweepPosition::of).max(Comparator.naturalOrder()).orElseThrow();
+  }
+
+  private static long hashOfStarts(List<? extends Intervals> parts) {
+    return parts.stream()
+        .mapToLong(part -> Hashes.mix(Hashes.mix(part.timeline().history()) + part.start()))
+        .sum();
+  }
+
+  private boolean isFirst(long instance, SweepPosition lastStart) {
+    return named.stream()
+        .noneMatch(each -> each.instance == instance && !lastStart.isBefore(each.lastStart));
+  }
+
+  private void name(Named first) {
+    named.removeIf(each -> each.instance == first.instance);
+    named.add(first);
+    named.sort(Named.ORDER);
+  }
+
+  /** The gaps of earlier checkers count, or each that starts at a base would add as many again. */
+  private void keepTheFirst() {
+    List<Gap> inherited = watch.origin().gaps().stream().filter(Gap::hasADoubt).distinct().toList();
+    List<Named> excess =
+        named.stream()
+            .filter(each -> !inherited.contains(each.gap))
+            .skip(Math.max(0, MAX_NAMED - inherited.size()))
+            .toList();
+    excess.forEach(each -> horizon.moveBackTo(each.lastStart));
+    named.removeIf(each -> excess.contains(each) || horizon.isBefore(each.lastStart));
   }
 
   /** Takes over those of a scout's gaps that one of its detections names. */
   void adopt(DoubtGaps scouted, List<Gap> reported) {
     for (Named gap : scouted.named) {
-      if (reported.contains(gap.gap) && !hasNamed(gap.instance)) {
-        name(() -> gap);
+      if (reported.contains(gap.gap) && isFirst(gap.instance, gap.lastStart)) {
+        name(gap);
       }
     }
-    overflowed |= scouted.overflowed;
+    horizon.moveBackTo(scouted.horizon);
+    keepTheFirst();
   }
 
   /** Drops the instance's gap, if a checker at another base has named it in other words. */
@@ -113,7 +141,7 @@ public final class DoubtGaps {
   }
 
   boolean isEmpty() {
-    return named.isEmpty() && !overflowed;
+    return named.isEmpty() && !horizon.exists();
   }
 
   private void noteFollowers(List<? extends Intervals> parts, TimedPoint doubt) {
@@ -132,7 +160,10 @@ public final class DoubtGaps {
    * another process: no match with them could be proved, and none would add a gap.
    */
   public boolean hides(Timeline starter, long start, Timeline process, long event) {
-    if (!overflowed || starter == process || !starter.breaks().isTainted(start)) {
+    if (!horizon.exists()
+        || starter == process
+        || !starter.breaks().isTainted(start)
+        || !horizon.spares(SweepPosition.of(starter, start))) {
       return false;
     }
     TimedPoint end = TimedPoint.ofEvent(process, event);
@@ -167,7 +198,7 @@ public final class DoubtGaps {
   }
 
   public boolean mayHideAny() {
-    return overflowed;
+    return horizon.exists();
   }
 
   Stream<Gap> all() {
@@ -189,7 +220,7 @@ public final class DoubtGaps {
   }
 
   private Stream<Gap> further() {
-    return overflowed ? Stream.of(Gap.FURTHER_DOUBTS) : Stream.empty();
+    return horizon.exists() ? Stream.of(Gap.FURTHER_DOUBTS) : Stream.empty();
   }
 
   private static Stream<Literal> literalsOf(List<? extends Intervals> parts) {
@@ -238,20 +269,21 @@ public final class DoubtGaps {
   }
 
   void save(Saver out) {
-    out.put(passed).put(overflowed).put(named.size());
+    horizon.save(out);
+    out.put(named.size());
     for (Named each : named) {
       Gap gap = each.gap;
       Long wall = gap.fromMicros();
+      each.lastStart.save(out);
       out.put(each.instance).put(each.flags).put(gap.process()).put(gap.reason());
       out.put(Objects.requireNonNull(gap.history())).put(wall == null ? NO_WALL : wall);
     }
   }
 
   void load(Loader in) {
-    passed = in.nextInt();
-    overflowed = in.nextBoolean();
+    horizon.load(in);
     for (int left = in.nextInt(); left > 0; left--) {
-      named.add(new Named(in.nextLong(), in.nextLong(), loadGap(in)));
+      named.add(new Named(SweepPosition.load(in), in.nextLong(), in.nextLong(), loadGap(in)));
     }
   }
 

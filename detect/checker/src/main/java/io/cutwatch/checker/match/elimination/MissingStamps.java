@@ -40,6 +40,12 @@ final class MissingStamps implements Hazard {
     for (Intervals head : parts) {
       Answer answer =
           head.mayEnd() && !isLiveOutage(head) ? hidden.mayInclude(lastKnown(head)) : Answer.NO;
+      if (answer == Answer.LOST
+          && hidden.culprit() != null
+          && !head.isOpen()
+          && watch.doubtGaps().mayName(parts)) {
+        answer = hidden.settleBlame(lastKnown(head));
+      }
       TimedPoint doubt = answer == Answer.LOST ? hidden.culprit() : null;
       if (doubt != null) {
         found.add(obstacleOf(doubt, head, parts));

@@ -2,6 +2,8 @@ package io.cutwatch.checker.match.quotas;
 
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,14 @@ public record SweepPosition(long wall, long time) implements Comparable<SweepPos
 
   public boolean isBefore(SweepPosition other) {
     return compareTo(other) < 0;
+  }
+
+  public void save(Saver out) {
+    out.put(wall).put(time);
+  }
+
+  public static SweepPosition load(Loader in) {
+    return new SweepPosition(in.nextLong(), in.nextLong());
   }
 
   @Override
