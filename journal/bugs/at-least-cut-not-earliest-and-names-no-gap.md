@@ -29,6 +29,7 @@ Two of 2,000 simulations with holds reported a match that another preceded. Plai
 
 **Fix.** The sweep then still waits for the rest of a listed history, if a start follows a stamp from it. A loss ends the wait. It does not wait for a history that no host has listed, which may never come.
 
-**Not mended.** It waits for no sighting after the finish. So of two concurrent matches that begin after the lists, the first to be stored stands.
+**Concurrent matches.** It still waited for no sighting, so of two concurrent matches after the finish, the first to arrive stood. Comparisons of gauges did the same. The checker now knows when the run finished, and a later match waits as in a running run.
+I first meant to wait for each process that was listed with a sighting. But one that its shipper cannot see has a sighting too, from its last write, and would have withheld matches from before the finish for good.
 
-**Test.** `OutlivedFinishTest`.
+**Test.** `OutlivedFinishTest` and `SeenAfterTheFinishTest`.

@@ -520,7 +520,8 @@ final class RunRecord {
               unconfirmed,
               List.copyOf(listed.values()),
               losses.stream().map(this::named).toList(),
-              clocks());
+              clocks(),
+              finishedMicros);
     }
     return facts;
   }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param listed the histories that hosts have listed: all at the finish, and before it some that
  *     have ended
  * @param losses what will never arrive
+ * @param finishedMicros by a node's clock, if the run has finished and that is known
  */
 public record RunFacts(
     long version,
@@ -23,7 +24,8 @@ public record RunFacts(
     List<String> unconfirmedHosts,
     List<Listed> listed,
     List<Loss> losses,
-    Clocks clocks) {
+    Clocks clocks,
+    @Nullable Long finishedMicros) {
   public static final RunFacts NONE = new RunFacts(0, null, false, List.of(), List.of(), List.of());
 
   /** For a run whose clocks agree exactly. */
@@ -35,6 +37,18 @@ public record RunFacts(
       List<Listed> listed,
       List<Loss> losses) {
     this(version, roster, finished, unconfirmedHosts, listed, losses, Clocks.EXACT);
+  }
+
+  /** For a run in which nothing happens after the finish. */
+  public RunFacts(
+      long version,
+      @Nullable List<String> roster,
+      boolean finished,
+      List<String> unconfirmedHosts,
+      List<Listed> listed,
+      List<Loss> losses,
+      Clocks clocks) {
+    this(version, roster, finished, unconfirmedHosts, listed, losses, clocks, null);
   }
 
   /** Whether the run has finished, and each host has listed its histories or was given up. */

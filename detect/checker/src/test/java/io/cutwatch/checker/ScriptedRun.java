@@ -29,6 +29,7 @@ final class ScriptedRun implements Findings {
   Checker checker;
   StampKind stamps = StampKind.DIRECT;
   Clocks clocks = Clocks.EXACT;
+  Long finishedMicros;
   Predicate<String> hasRoom = watch -> true;
   Predicate<Detection> fits = found -> true;
 
@@ -131,9 +132,14 @@ final class ScriptedRun implements Findings {
       listed.add(
           new RunFacts.Listed(probe.id(), names.get((int) probe.id() - 1), probe.length(), 0));
     }
+    finishAsListed(listed, losses);
+  }
+
+  void finishAsListed(List<RunFacts.Listed> listed, List<RunFacts.Loss> losses) {
     List<String> roster = names.stream().distinct().toList();
     checker.factsChanged(
-        new RunFacts(++factsVersion, roster, true, List.of(), listed, losses, clocks));
+        new RunFacts(
+            ++factsVersion, roster, true, List.of(), listed, losses, clocks, finishedMicros));
   }
 
   Conclusion conclude(ScriptedProbe... probes) {

@@ -71,7 +71,7 @@ class MissingHistoryTest {
         (scenario, seed) -> {
           Recording recording = Recording.of(scenario, StampKind.DIRECT);
           Judge judge = new Judge(scenario);
-          Host host = host(seed, recording, judge::detected);
+          Host host = host(seed, recording, found -> judge.detected(withoutRivalTails(found)));
           List<RunFacts.Loss> losses =
               seed % 2 == 0
                   ? List.of(new RunFacts.Loss(null, Gap.WHOLE_RUN, "host abandoned"))
@@ -245,5 +245,34 @@ class MissingHistoryTest {
   private static void check(Seeds.Property property) {
     Seeds.check(100, seed -> Timed.generate(seed, Shape.TINY), property);
     Seeds.check(200, seed -> Timed.generate(seed, Shape.SMALL), property);
+  }
+
+  /**
+   * A comparison of gauges names a tail that is said to be lost, if a match there would be first.
+   */
+  private static Detection withoutRivalTails(Detection found) {
+    if (found.cut().stream().allMatch(entry -> entry.values().isEmpty())) {
+      return found;
+    }
+    List<Gap> others =
+        found.afterGaps().stream()
+            .filter(gap -> !(gap.reason().equals("rebooted") && beginsByAStart(gap, found)))
+            .toList();
+    return new Detection(
+        found.watch(),
+        found.instance(),
+        found.bindings(),
+        found.cut(),
+        found.join(),
+        found.overlappedOnWallClock(),
+        found.allAlive(),
+        found.exitsCounted(),
+        others);
+  }
+
+  private static boolean beginsByAStart(Gap gap, Detection found) {
+    return gap.fromMicros() == null
+        || found.cut().stream()
+            .anyMatch(each -> each.startMicros() != null && gap.fromMicros() <= each.startMicros());
   }
 }

@@ -407,6 +407,26 @@ public final class RunIndex {
     return facts.hasEveryList();
   }
 
+  /** Whether the run has finished, and all that its hosts are known to have was read. */
+  public boolean hasReadEveryList() {
+    return hasEveryList()
+        && all().stream().noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0);
+  }
+
+  /**
+   * Whether nothing more is expected of the time up to this one. A process may outlive the finish,
+   * and the lists say nothing of that time. Neither a trace's times nor those in a breach can be
+   * compared with the finish.
+   */
+  public boolean listsCover(long wall) {
+    Long finish = facts.finishedMicros();
+    return hasReadEveryList()
+        && (finish == null
+            || wall < finish
+            || !clocks.breachesIn(finish, wall).isEmpty()
+            || all().stream().anyMatch(Timeline::isScripted));
+  }
+
   public boolean hasLostAHost() {
     return lostAHost;
   }

@@ -103,7 +103,7 @@ final class Lives {
   @Nullable Timeline unheardBy(long wallMicros) {
     if (surveyedVersion != run.version()) {
       surveyedVersion = run.version();
-      leastHeard = isAllRead() ? null : leastHeardOf(run.all());
+      leastHeard = run.hasReadEveryList() ? null : leastHeardOf(run.all());
     }
     return leastHeard == null ? null : unheardAmong(List.of(leastHeard), wallMicros);
   }
@@ -122,11 +122,6 @@ final class Lives {
   String waitingFor() {
     List<String> silent = awaitsHosts ? run.attendance().silentHosts() : List.of();
     return silent.isEmpty() ? "" : "the shipper of host " + Names.excerpt(silent.get(0));
-  }
-
-  private boolean isAllRead() {
-    return run.hasEveryList()
-        && run.all().stream().noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0);
   }
 
   private static @Nullable Timeline leastHeardOf(List<Timeline> histories) {

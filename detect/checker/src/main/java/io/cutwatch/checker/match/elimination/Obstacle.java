@@ -1,9 +1,12 @@
 package io.cutwatch.checker.match.elimination;
 
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
+
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Timeline;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,17 @@ public record Obstacle(
         (endPrecedes == Answer.LOST && !head.isOpen())
             || (head.isSearchedWhole() && own.endsInALoss());
     return lost ? new Obstacle(head, Answer.LOST, null, null, null, null) : late(head, own, null);
+  }
+
+  /**
+   * Whether a sweep must wait here. It passes over an open head if the run's finish should have
+   * brought all that the head needs.
+   *
+   * @param isAllRead up to a wall time
+   */
+  public boolean holdsUpASweep(LongPredicate isAllRead) {
+    return awaited != null
+        && !(head.isOpen() && isAllRead.test(sighting == null ? NO_WALL : sighting.micros()));
   }
 
   public boolean isLostHistory() {

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.gauges;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
+import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
@@ -16,6 +17,7 @@ import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.quotas.MatchPast;
 import io.cutwatch.checker.match.quotas.SweepPosition;
 import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.checker.match.retention.TrimBounds;
@@ -26,6 +28,7 @@ import io.cutwatch.checker.match.variables.PendingInstances;
 import io.cutwatch.checker.match.variables.RetryQueues;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.model.Gap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -154,10 +157,14 @@ final class PairDecider implements Decisions {
         SweepPosition.earlier(
             resume == null ? firstStart(entry, sweep) : resume, endsOfGaps(entry, sweep, words));
     PairSweep.Outcome outcome = first == null ? PairSweep.Outcome.NONE : sweep.from(first);
-    SweepPosition undecided =
-        SweepPosition.earlier(resume == null ? null : get(entry, BEGIN), sweep.passedOver());
-    if (outcome == PairSweep.Outcome.MATCHED
-        && report(sweep, instance, binding, undecided != null)) {
+    SweepPosition passedEarlier = resume == null ? null : get(entry, BEGIN);
+    if (outcome == PairSweep.Outcome.MATCHED && passedEarlier != null) {
+      // History that has come since the interruption may prove what was passed over before it.
+      outcome =
+          sweep.atOnceFrom(requireNonNull(SweepPosition.earlier(passedEarlier, sweep.position())));
+    }
+    SweepPosition undecided = SweepPosition.earlier(passedEarlier, sweep.passedOver());
+    if (outcome == PairSweep.Outcome.MATCHED && report(sweep, instance, binding)) {
       return true;
     }
     boolean interrupted = outcome == PairSweep.Outcome.INTERRUPTED;
@@ -212,7 +219,7 @@ final class PairDecider implements Decisions {
     return first;
   }
 
-  private boolean report(PairSweep sweep, Instance instance, Binding binding, boolean passedOver) {
+  private boolean report(PairSweep sweep, Instance instance, Binding binding) {
     if (watch.shouldAwaitEnds(sweep.parts())) {
       return false;
     }
@@ -220,10 +227,8 @@ final class PairDecider implements Decisions {
     if (!proof.number() || proof.isPremature()) {
       return false;
     }
-    if (passedOver) {
-      watch.skippedCandidate();
-    }
-    watch.report(instance, LeastBinding.of(pattern, instance, binding), proof);
+    List<Gap> before = MatchPast.ownLosses(watch, sweep.parts());
+    watch.report(instance, LeastBinding.of(pattern, instance, binding), proof, before);
     return true;
   }
 

@@ -1,7 +1,6 @@
 package io.cutwatch.checker.match.gauges;
 
 import io.cutwatch.checker.index.Breaks;
-import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Intervals;
@@ -82,7 +81,11 @@ final class PairSweep {
     return position;
   }
 
-  /** The first start that was left undecided, since no more history is expected. */
+  /**
+   * The first start that was left undecided, since no more history is expected. Such a choice
+   * cannot precede a match that the same history proves: that would have the same open head, and
+   * starts that ask no less of it.
+   */
   @Nullable SweepPosition passedOver() {
     return passedOver;
   }
@@ -113,6 +116,15 @@ final class PairSweep {
       cursors.get(current).pass();
     }
     return Outcome.NONE;
+  }
+
+  /** As {@link #from}, but never INTERRUPTED. */
+  Outcome atOnceFrom(SweepPosition first) {
+    Outcome outcome = from(first);
+    while (outcome == Outcome.INTERRUPTED) {
+      outcome = from(position);
+    }
+    return outcome;
   }
 
   private boolean moveOn() {
@@ -196,7 +208,7 @@ final class PairSweep {
     }
     Obstacle obstacle = elimination.obstacle();
     awaited = obstacle.awaited();
-    if (awaited != null && !(obstacle.head().isOpen() && isAllRead())) {
+    if (obstacle.holdsUpASweep(this::isAllRead)) {
       return Outcome.UNDECIDED;
     }
     if (awaited != null) {
@@ -213,7 +225,7 @@ final class PairSweep {
    */
   private @Nullable Timeline laggard() {
     long wall = position.wall();
-    if (!watch.run().clocks().breachesIn(wall, wall).isEmpty() || isAllRead()) {
+    if (!watch.run().clocks().breachesIn(wall, wall).isEmpty() || isAllRead(wall)) {
       return null;
     }
     return parts.stream()
@@ -231,11 +243,7 @@ final class PairSweep {
         : process.wallAt(part.through()) > wall;
   }
 
-  private boolean isAllRead() {
-    RunIndex run = watch.run();
-    return run.hasEveryList()
-        && run.all().stream()
-            .noneMatch(each -> each.isAwaited() || each.readProgress().unreadBytes() > 0)
-        && parts.stream().allMatch(Intervals::isSearchedWhole);
+  private boolean isAllRead(long wall) {
+    return watch.run().listsCover(wall) && parts.stream().allMatch(Intervals::isSearchedWhole);
   }
 }

@@ -1,8 +1,8 @@
 package io.cutwatch.checker.match.quotas;
 
+import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import static java.util.Objects.requireNonNull;
 
-import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -182,7 +182,7 @@ final class CandidateSources {
    * time or before. In a breach, a clock may take any time to get there, so nothing waits for that.
    */
   boolean isKnownThrough(long wall) {
-    return isAllRead()
+    return isAllRead(wall)
         || !watch.run().clocks().breachesIn(wall, wall).isEmpty()
         || (watch.run().all().stream()
                 .allMatch(t -> t.isOpened() || t.readProgress().unreadBytes() == 0)
@@ -251,11 +251,9 @@ final class CandidateSources {
         || (process.hasEnded() && process.readProgress().unreadBytes() == 0);
   }
 
-  /** Whether the run has finished, and all that its hosts have is in the index. */
-  boolean isAllRead() {
-    return watch.run().hasEveryList()
-        && watch.run().all().stream()
-            .noneMatch(t -> t.isAwaited() || t.readProgress().unreadBytes() > 0)
+  /** Whether the run has finished, and the index has all that is expected up to this time. */
+  boolean isAllRead(long wall) {
+    return watch.run().listsCover(wall)
         && parties.stream().allMatch(party -> party.through == party.process.known());
   }
 
@@ -264,8 +262,8 @@ final class CandidateSources {
    * that has yet to appear may be that of one more.
    */
   boolean hasPastOf(List<? extends Intervals> heads) {
-    Cone past = pastOf(heads);
-    if (isAllRead()) {
+    Cone past = MatchPast.of(watch, heads);
+    if (isAllRead(NO_WALL)) {
       return !reachesBeyondTheLists(past);
     }
     return parties.stream()
@@ -311,33 +309,9 @@ final class CandidateSources {
 
   /** The missing history in which other processes may have had a match before this one. */
   List<Gap> gapsBefore(List<? extends Intervals> heads) {
-    Cone past = pastOf(heads);
-    long lastStartWall =
-        heads.stream()
-            .mapToLong(
-                head -> head.isEndless() ? head.startWall() : head.timeline().wallAt(head.start()))
-            .max()
-            .orElseThrow();
-    List<Gap> gaps = new ArrayList<>();
-    for (Timeline process : parties.stream().map(Party::process).distinct().toList()) {
-      long whole = Math.min(process.breaks().firstHole(), process.known());
-      boolean lost = process.breaks().holeCount() > 0 || process.lossCause() != null;
-      boolean before =
-          lost
-              ? process.wallAt(whole) <= lastStartWall
-                  || past.contains(process, whole + 1) != Answer.NO
-              : past.reaches(process, whole + 1);
-      if (before) {
-        gaps.addAll(Gaps.missingFrom(watch.run(), process));
-      }
-    }
+    List<Timeline> processes = parties.stream().map(Party::process).distinct().toList();
+    List<Gap> gaps = new ArrayList<>(MatchPast.gapsIn(watch, heads, processes));
     gaps.addAll(Gaps.unseen(watch.run(), watch.origin().participants()::admits));
     return gaps;
-  }
-
-  private Cone pastOf(List<? extends Intervals> heads) {
-    Cone past = watch.handoffs().cones().create();
-    heads.forEach(head -> past.add(head.timeline(), head.start()));
-    return past;
   }
 }

@@ -376,7 +376,7 @@ final class LastStartSearch {
       finished = true;
       return;
     }
-    if (obstacle.awaited() != null && !(obstacle.head().isOpen() && candidateSources.isAllRead())) {
+    if (obstacle.holdsUpASweep(candidateSources::isAllRead)) {
       awaited = obstacle.awaited();
       finished = true;
       return;
