@@ -82,6 +82,7 @@ class ExplainOptionTest {
         "AT LEAST 2 leader[$s]@*",
         "AT LEAST 2 leader[1]@*",
         "AT LEAST 2 HOLDS leader[$s]@*",
+        "wrote[$k,$m]@$x AND wrote[$k,$n]@$y AND $m < $n",
         "term@$x = term@$y"
       })
   void aTakeoverFromADeadHolderIsANearMiss(String terms) throws IOException {
@@ -89,9 +90,11 @@ class ExplainOptionTest {
         """
         {"p":"a","op":"set","flag":"leader[1]","value":true,"t":1}
         {"p":"a","op":"set","flag":"term","value":4,"t":1}
+        {"p":"a","op":"set","flag":"wrote[1,1]","value":true,"t":1}
         {"p":"a","op":"end","t":100}
         {"p":"b","op":"set","flag":"leader[1]","value":true,"t":400}
         {"p":"b","op":"set","flag":"term","value":4,"t":400}
+        {"p":"b","op":"set","flag":"wrote[1,2]","value":true,"t":400}
         {"p":"b","op":"end","t":500}
         """;
     String withMessage =

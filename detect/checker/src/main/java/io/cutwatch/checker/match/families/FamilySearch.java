@@ -203,6 +203,9 @@ public final class FamilySearch {
   private boolean passEnded(long end, long deadline) {
     boolean isPast = newcomer.isPast(deadline);
     if (end == Entries.OPEN) {
+      if (isPast) {
+        noteMiss(PackedPoint.time(entries.start(entry)));
+      }
       return isPast && moveTo(left - 1, TOO_EARLY, NO_POINT, deadline);
     }
     if (isPast || follows(PackedPoint.of(entries.timeline(entry), end))) {
