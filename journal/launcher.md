@@ -19,6 +19,12 @@ By a checksum of the sources, since a copy or a change of branch upsets modifica
 deleted file leaves none. Each build gets its own directory, so that a rebuild never changes the jars
 under a running node. A fresh clone built in 27 s with a warm Maven cache.
 
+## Naming the commit
+
+A commit that is compiled in goes stale, since one build serves every commit with the same sources. Adding the
+commit to the checksum would rebuild after each change to a page. So it is a file, `lib/commit`, which the
+build writes and the launcher refreshes, both by one script. A Maven plugin could have served only the build.
+
 ## JVM flags for `check`
 
 Traces from `measuring/benchmarks/make-trace.py`, with `measuring/benchmarks/check-watches.yaml`, at commit 411c0be. Two
