@@ -138,7 +138,7 @@ final class Cluster {
     return new Layout(status(), all);
   }
 
-  /** Returns the first layout of which the condition holds. */
+  /** Returns the first layout of which the condition holds, and adds its status to the record. */
   Layout awaitLayout(String what, Predicate<Layout> condition) throws Exception {
     List<Layout> found = new ArrayList<>();
     await(
@@ -146,7 +146,11 @@ final class Cluster {
         "status",
         status -> {
           var layout = new Layout(status, all);
-          return condition.test(layout) && found.add(layout);
+          if (!condition.test(layout)) {
+            return false;
+          }
+          recorder.write("status", "", Time.micros(), status);
+          return found.add(layout);
         });
     return found.get(0);
   }

@@ -22,8 +22,8 @@ final class Recorder {
   /**
    * A request and its answer, or something that the audit did.
    *
-   * @param kind {@code stream}, {@code report}, {@code page}, {@code final}, {@code change} or
-   *     {@code act}
+   * @param kind {@code stream}, {@code report}, {@code page}, {@code final}, {@code change}, {@code
+   *     status} or {@code act}
    */
   record Entry(String kind, String node, long askedMicros, long answeredMicros, JsonNode body) {}
 

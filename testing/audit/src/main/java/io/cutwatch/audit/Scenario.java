@@ -83,6 +83,7 @@ record Scenario(String name, Kind kind, Shape shape, Script script) {
           plain("several-runs", s -> new SeveralRuns(s).play()),
           plain("garbage", Scenario::garbage),
           new Scenario("strangers", Kind.ENCRYPTED, Shape.USUAL, Scenario::strangers),
+          new Scenario("revoked", Kind.ENCRYPTED, Shape.USUAL, s -> new Revocation(s).play()),
           isolated("chaos", s -> new Chaos(s).play()),
           plain("medley", Scenario::medley),
           plain("surplus-dropped", s -> new Growth(s).loseNodesAfterJoin()),

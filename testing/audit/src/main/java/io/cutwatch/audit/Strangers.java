@@ -46,7 +46,7 @@ final class Strangers {
     Http trusting = Http.showing(other, stage.directory.resolve("cluster.p12"));
     for (Server node : stage.cluster.members()) {
       for (Http stranger : List.of(trusting, new Http(null))) {
-        stage.findings.require(!isServed(stranger, node), STRANGERS_REFUSED, node.name());
+        stage.findings.require(!isServed(stranger, node, "runs"), STRANGERS_REFUSED, node.name());
       }
     }
     String known = stage.cluster.members().get(0).name();
@@ -72,9 +72,9 @@ final class Strangers {
     }
   }
 
-  private static boolean isServed(Http stranger, Server node) {
+  static boolean isServed(Http client, Server node, String path) {
     try {
-      return stranger.open(node, "runs").getResponseCode() == 200;
+      return client.open(node, path).getResponseCode() == 200;
     } catch (IOException refused) {
       return false;
     }
