@@ -22,6 +22,10 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.cutwatch</groupId>
       <artifactId>cutwatch-store</artifactId>
       <version>${project.version}</version>

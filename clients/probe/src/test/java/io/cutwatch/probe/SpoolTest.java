@@ -118,6 +118,30 @@ class SpoolTest {
     }
   }
 
+  @Test
+  void aWindowedReaderSeesTheSameBytesThroughOnePageAtATime() throws IOException {
+    List<ByteBuffer> unmapped = new ArrayList<>();
+    long length = 0;
+    try (Probe probe = Shipment.probe(root, "a", DIRECT).open();
+        Shipment shipment = new Shipment(root, "a");
+        SpoolReader windowed = shipment.entry.openWindowed(unmapped::add)) {
+      for (int tick = 0; tick < 200; tick++) {
+        toggle(probe, 100 + 2 * tick);
+        byte[] expected = new byte[(int) (windowed.length() - length)];
+        byte[] actual = new byte[expected.length];
+        shipment.reader.read(length, expected, 0, expected.length);
+        windowed.read(length, actual, 0, actual.length);
+        assertThat(actual).isEqualTo(expected);
+        length += actual.length;
+        windowed.release(length);
+      }
+    }
+    assertThat(length).isGreaterThan(80_000);
+    assertThat(unmapped)
+        .hasSize((int) ((length + 4095) / 4096))
+        .allMatch(page -> page.capacity() == 4096);
+  }
+
   private static List<String> mappingsOf(SpoolEntry entry) throws IOException {
     return Files.readAllLines(Path.of("/proc/self/maps")).stream()
         .filter(mapping -> mapping.endsWith(entry.file().getFileName().toString()))

@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.agrona.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The spools under a root directory. */
@@ -31,6 +33,11 @@ final class LocalSpools implements Spools {
   /** The mapping of a deleted file keeps its disk space, and so counts as many. */
   private static final int DELETED_MAPPING_WEIGHT = 50;
 
+  /**
+   * Further histories cost a little more time and far less memory: see journal/shipper-memory.md.
+   */
+  private static final int MAX_FULLY_MAPPED = 640;
+
   private final SpoolRoot root;
   private final Spool spool;
   private final UnshippedMarks marks;
@@ -39,6 +46,7 @@ final class LocalSpools implements Spools {
   private Provenance provenance;
   private List<String> runNames = List.of();
   private int staleMappings;
+  private int fullyMapped;
 
   LocalSpools(SpoolRoot root, String host) {
     listedFile = "listed-" + UUID.nameUUIDFromBytes(host.getBytes(UTF_8));
@@ -201,8 +209,10 @@ final class LocalSpools implements Spools {
     public List<Long> histories(boolean fresh) throws IOException {
       if (fresh || watch.isDue(ids.size())) {
         List<SpoolEntry> found = run.histories();
-        entries.clear();
-        found.forEach(entry -> entries.put(entry.id(), entry));
+        entries.keySet().retainAll(found.stream().map(SpoolEntry::id).collect(Collectors.toSet()));
+        // An open history has its entry already, and two of each would add up.
+        found.forEach(
+            entry -> entries.merge(entry.id(), entry, (had, now) -> had.equals(now) ? had : now));
         ids = List.copyOf(entries.keySet());
       } else if (ids.size() != entries.size()) {
         ids = List.copyOf(entries.keySet());
@@ -275,11 +285,13 @@ final class LocalSpools implements Spools {
     private final LocalRun run;
     private final SpoolEntry entry;
     private final SpoolReader reader;
+    private final boolean windowed = fullyMapped >= MAX_FULLY_MAPPED;
 
     LocalHistory(LocalRun run, SpoolEntry entry) throws IOException {
       this.run = run;
       this.entry = entry;
-      this.reader = entry.open();
+      this.reader = windowed ? entry.openWindowed(BufferUtil::free) : entry.open();
+      fullyMapped += windowed ? 0 : 1;
     }
 
     @Override
@@ -368,7 +380,7 @@ final class LocalSpools implements Spools {
     @Override
     public void close() {
       reader.close();
-
+      fullyMapped -= windowed ? 0 : 1;
       staleMappings++;
     }
 

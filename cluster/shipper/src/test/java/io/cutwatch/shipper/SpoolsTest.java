@@ -59,6 +59,35 @@ class SpoolsTest {
   }
 
   @Test
+  void laterSpoolsMapOnlyTheirHeaderAndOnePage() throws Exception {
+    List<Probe> probes = IntStream.range(0, 700).parallel().mapToObj(i -> open("p" + i)).toList();
+    try (TestCluster cluster = new TestCluster(directory, 1, null)) {
+      cluster.setRun(RunState.RUNNING);
+      List<String> ofProbes = spoolMappings();
+      try (Shipper shipper = ship(cluster)) {
+        assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+        await("all histories", () -> cluster.lengths(0).size() == 700);
+
+        long mapped =
+            spoolMappings().stream()
+                .filter(mapping -> !ofProbes.contains(mapping))
+                .map(mapping -> mapping.split("[- ]"))
+                .mapToLong(ends -> Long.parseLong(ends[1], 16) - Long.parseLong(ends[0], 16))
+                .sum();
+        assertThat(mapped >> 10).isEqualTo(640 * 20 + 60 * 8);
+      }
+    } finally {
+      probes.parallelStream().forEach(Probe::close);
+    }
+  }
+
+  private List<String> spoolMappings() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/maps")).stream()
+        .filter(mapping -> mapping.contains(directory.toString()) && mapping.endsWith(".spool"))
+        .toList();
+  }
+
+  @Test
   void aRunsBoardIsDeletedAfterItsFinish() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1, null);
         Shipper shipper = ship(cluster)) {

@@ -2,7 +2,6 @@ package io.cutwatch.probe.spool;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,7 @@ final class ExitDetector {
     MAYBE_EXITING
   }
 
-  private final Path ownerFile;
+  private final SpoolEntry entry;
   private final SpoolFile file;
   private final WriterLock lock;
 
@@ -30,7 +29,7 @@ final class ExitDetector {
   private @Nullable ProcessIdentity hiddenOwner;
 
   ExitDetector(SpoolEntry entry, SpoolFile file, WriterLock lock) {
-    this.ownerFile = entry.ownerFile();
+    this.entry = entry;
     this.file = file;
     this.lock = lock;
   }
@@ -42,7 +41,7 @@ final class ExitDetector {
       return Finding.NOT_EXITING;
     }
     forgetOwner();
-    ProcessIdentity owner = ProcessIdentity.readFrom(ownerFile);
+    ProcessIdentity owner = ProcessIdentity.readFrom(entry.ownerFile());
     if (owner == null) {
       return Finding.NOT_EXITING;
     }

@@ -29,20 +29,22 @@ final class Ownership {
     UNKNOWN
   }
 
-  private final Path ownerFile;
-  private final Path socketFile;
-  private final Path root;
+  /** Its paths are made when needed, since a shipper has thousands of these. */
+  private final SpoolEntry entry;
+
   private @Nullable ProcessIdentity claimant;
   private @Nullable LivenessSocket socket;
 
   Ownership(SpoolEntry entry) {
-    ownerFile = entry.ownerFile();
-    socketFile = entry.socketFile();
-    root = entry.file().resolveSibling("..");
+    this.entry = entry;
+  }
+
+  private Path root() {
+    return entry.file().resolveSibling("..");
   }
 
   Owner owner() throws IOException {
-    ProcessIdentity owner = ProcessIdentity.readFrom(ownerFile);
+    ProcessIdentity owner = ProcessIdentity.readFrom(entry.ownerFile());
     if (owner == null) {
       return Owner.NONE;
     }
@@ -52,8 +54,8 @@ final class Ownership {
     if (owner.hasLastingLocks()) {
       return Owner.NONE;
     }
-    if (Files.exists(socketFile)) {
-      return LivenessSocket.isListening(socketFile) ? Owner.ALIVE : Owner.NONE;
+    if (Files.exists(entry.socketFile())) {
+      return LivenessSocket.isListening(entry.socketFile()) ? Owner.ALIVE : Owner.NONE;
     }
     ProcessIdentity shipper = shipper();
     boolean watched = shipper != null && shipper.view().equals(owner.view()) && isShipperRunning();
@@ -69,12 +71,12 @@ final class Ownership {
           // First, since a kill must not leave a claim that nobody can judge.
           ProcessIdentity shipper = shipper();
           if (shipper == null || !shipper.isVisible() || !shipper.isAlive()) {
-            socket = LivenessSocket.listen(socketFile);
+            socket = LivenessSocket.listen(entry.socketFile());
           }
         } catch (IOException | UnsupportedOperationException e) {
           Warnings.warn("a shipper in another container will not see this process die: " + e);
         }
-        self.writeTo(ownerFile);
+        self.writeTo(entry.ownerFile());
         claimant = self;
       }
     } catch (IOException e) {
@@ -85,7 +87,7 @@ final class Ownership {
 
   /** Whether no other process has written over this claim. */
   boolean isIntact() throws IOException {
-    return claimant == null || claimant.equals(ProcessIdentity.readFrom(ownerFile));
+    return claimant == null || claimant.equals(ProcessIdentity.readFrom(entry.ownerFile()));
   }
 
   boolean hasSocket() {
@@ -114,17 +116,17 @@ final class Ownership {
 
   /** Removes a claim whose owner writes no more. */
   void erase() throws IOException {
-    ProcessIdentity.erase(ownerFile);
-    Files.deleteIfExists(socketFile);
+    ProcessIdentity.erase(entry.ownerFile());
+    Files.deleteIfExists(entry.socketFile());
   }
 
   private @Nullable ProcessIdentity shipper() throws IOException {
-    return ProcessIdentity.readFrom(root.resolve(Spool.SHIPPER_IDENTITY_FILE));
+    return ProcessIdentity.readFrom(root().resolve(Spool.SHIPPER_IDENTITY_FILE));
   }
 
   /** Only for a shipper in another container: closing the file would unlock one in this process. */
   private boolean isShipperRunning() throws IOException {
-    try (FileChannel channel = FileChannel.open(root.resolve(Spool.SHIPPER_LOCK_FILE))) {
+    try (FileChannel channel = FileChannel.open(root().resolve(Spool.SHIPPER_LOCK_FILE))) {
       return channel.tryLock(0, 1, true) == null;
     } catch (NoSuchFileException | OverlappingFileLockException noneElsewhere) {
       return false;

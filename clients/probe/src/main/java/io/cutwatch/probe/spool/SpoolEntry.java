@@ -1,10 +1,12 @@
 package io.cutwatch.probe.spool;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -40,12 +42,22 @@ public record SpoolEntry(String run, long id, Path file) {
    * @throws IOException if the file is damaged or of an unknown version, among other causes
    */
   public SpoolReader open() throws IOException {
-    return new SpoolReader(this, SpoolReader.MAPPED_SLOTS);
+    return new SpoolReader(this, SpoolReader.MAPPED_SLOTS, null);
+  }
+
+  /**
+   * As {@link #open}, but in 8 KiB of resident memory, not 20, and with a new mapping for each 4
+   * KiB that it reads.
+   *
+   * @param unmap ends a mapping at once, for which Java 17 has no call
+   */
+  public SpoolReader openWindowed(Consumer<ByteBuffer> unmap) throws IOException {
+    return new SpoolReader(this, 0, new PageWindow(file, unmap));
   }
 
   /** As {@link #open}, but in 4 KiB of resident memory, not 20, and with a system call a read. */
   public SpoolReader openFrugally() throws IOException {
-    return new SpoolReader(this, 0);
+    return new SpoolReader(this, 0, null);
   }
 
   /** Removes the history's files. A process that restarts afterwards cannot inherit its clock. */

@@ -56,6 +56,7 @@ public final class SpoolReader implements AutoCloseable {
   private final WriterLock lock;
   private final ExitDetector exits;
   private final boolean fromThisBoot;
+  private final @Nullable PageWindow window;
   private @Nullable RandomAccessFile unmapped;
 
   /** When its process was first found exiting, with the history at this commit. */
@@ -75,7 +76,8 @@ public final class SpoolReader implements AutoCloseable {
   private int aheadEnd;
   private int aheadCount;
 
-  SpoolReader(SpoolEntry entry, int mappedSlots) throws IOException {
+  SpoolReader(SpoolEntry entry, int mappedSlots, @Nullable PageWindow window) throws IOException {
+    this.window = window;
     this.entry = entry;
     this.file = SpoolFile.openFront(entry, mappedSlots);
     this.released = file.released();
@@ -281,6 +283,9 @@ public final class SpoolReader implements AutoCloseable {
   @Override
   public void close() {
     lock.close();
+    if (window != null) {
+      window.close();
+    }
     try {
       if (unmapped != null) {
         unmapped.close();
@@ -351,6 +356,10 @@ public final class SpoolReader implements AutoCloseable {
   private void readSlot(int address, byte[] into, int at, int count) throws IOException {
     if (file.isMapped(address)) {
       file.get(address, into, at, count);
+      return;
+    }
+    if (window != null && count < PageWindow.BYTES) {
+      window.read(address, into, at, count);
       return;
     }
     if (unmapped == null) {
