@@ -56,7 +56,7 @@ final class ProcessNames {
       histories.read(run, copy.history(), 0, start, start.length);
       var decoder = new HistoryDecoder();
       decoder.feed(start, 0, start.length);
-      return decoder.next() == HistoryDecoder.INCOMPLETE ? "" : decoder.text();
+      return decoder.next() == HistoryDecoder.INCOMPLETE ? "" : decoder.text().intern();
     } catch (CorruptHistoryException | UncheckedIOException e) {
       return "";
     }

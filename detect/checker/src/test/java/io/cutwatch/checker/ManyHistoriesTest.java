@@ -71,6 +71,53 @@ class ManyHistoriesTest {
     assertThat(HeldWords.bytesOf(run)).isLessThan(MEMORY_BYTES);
   }
 
+  @Test
+  void anEndedHistoryKeepsNeitherItsPeersNorItsRows() {
+    var run = new ScriptedRun(MEMORY_BYTES, "up@job-0 AND up@manager-0");
+    ScriptedProbe[] managers =
+        IntStream.range(0, 50)
+            .mapToObj(i -> run.open("manager-" + i))
+            .toArray(ScriptedProbe[]::new);
+    managers[0].probe().flag("up").set(true);
+    managers[0].probe().flag("up").set(false);
+    int jobs = 4_000;
+    ScriptedProbe first = runJobs(run, managers, 0, jobs);
+    long before = HeldWords.bytesOf(run);
+    runJobs(run, managers, jobs, 2 * jobs);
+    assertThat((HeldWords.bytesOf(run) - before) / jobs).isLessThan(500);
+
+    first.restart();
+    first.probe().flag("up").set(true);
+    run.ship(first);
+    run.settle();
+    assertThat(run.detections).as("it had heard of the end in its first life").isEmpty();
+    managers[0].probe().flag("up").set(true);
+    run.ship(managers);
+    run.settle();
+    assertThat(run.detections).hasSize(1);
+  }
+
+  /** Each hears from all managers, and ends. Returns the first. */
+  private static ScriptedProbe runJobs(
+      ScriptedRun run, ScriptedProbe[] managers, int from, int to) {
+    List<ScriptedProbe> jobs =
+        IntStream.range(from, to).mapToObj(i -> run.open("job-" + i)).toList();
+    for (ScriptedProbe job : jobs) {
+      for (ScriptedProbe manager : managers) {
+        manager.probe().flag("serving").set(true);
+        ScriptedRun.send(manager, job);
+      }
+      job.probe().flag("busy").set(true);
+      job.probe().close();
+    }
+    run.ship(managers);
+    for (ScriptedProbe job : jobs) {
+      run.ship(job);
+      run.pass(1_000_000);
+    }
+    return jobs.get(0);
+  }
+
   private static ScriptedProbe[] ended(ScriptedRun run, int processes, int turns) {
     ScriptedProbe[] all =
         IntStream.range(0, processes)

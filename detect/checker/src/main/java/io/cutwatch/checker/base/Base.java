@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,9 @@ public final class Base {
   private final Contents contents;
   private final List<Cutoff> cutoffs;
 
-  /** As in the contents, but fit for a look-up at every read. */
-  private final Long2ObjectHashMap<Contents.HistoryEntry> histories = new Long2ObjectHashMap<>();
+  /** Those of the contents. Threads iterate at once, so it must not reuse its iterators. */
+  private final Long2ObjectHashMap<Contents.HistoryEntry> histories =
+      new Long2ObjectHashMap<>(0, Hashing.DEFAULT_LOAD_FACTOR, false);
 
   private final long latestWall;
   private final long untraceablyHiddenThrough;
@@ -54,7 +56,7 @@ public final class Base {
           }
         };
     this.number = number;
-    this.contents = contents;
+    this.contents = contents.withHistories(histories);
     histories.putAll(contents.histories());
     cutoffs = contents.histories().values().stream().map(Contents.HistoryEntry::cutoff).toList();
     latestWall = cutoffs.stream().mapToLong(Cutoff::wall).max().orElse(HistoryFormat.NO_WALL);

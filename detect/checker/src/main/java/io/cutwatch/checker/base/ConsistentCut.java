@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -42,6 +43,15 @@ final class ConsistentCut implements Cut {
   private final HistorySource source;
   private final Set<Long> lost;
   private final Set<Long> silent = new HashSet<>();
+
+  /**
+   * The replay of an edge that has not begun or has stopped, as those of ended processes soon do.
+   */
+  private final Replay closed = Replay.of(new byte[0]);
+
+  /** The parent's cut has lost nothing, so a prelude's receive need not wait for its sender. */
+  private final boolean preludesAreWhole;
+
   private List<Needs.Hold> holds = List.of();
   private long hiddenThrough;
 
@@ -66,6 +76,7 @@ final class ConsistentCut implements Cut {
     silent.addAll(ended);
     this.source = source;
     this.lost = lost;
+    preludesAreWhole = parent.hiddenThrough() == 0 && parent.untraced().isEmpty();
     int share = Math.min(MAX_BUFFER_BYTES, ALL_BUFFERS_BYTES / Math.max(1, lengths.size()));
     int bufferBytes = Math.max(2 * HistoryDecoder.MAX_RECORD_BYTES, share);
     lengths.forEach(
@@ -152,8 +163,9 @@ final class ConsistentCut implements Cut {
 
   /** The cut's place in one history, and the record after it. */
   private final class Edge {
-    final Replay replay;
-    final List<Edge> peers = new ArrayList<>();
+    final Supplier<Replay> opener;
+    Replay replay = closed;
+    List<Edge> peers = new ArrayList<>();
     final LossesHeard suspects = new LossesHeard();
 
     /** By a hole's last time, the first at which it may hide a doubt. */
@@ -183,7 +195,8 @@ final class ConsistentCut implements Cut {
     Edge(long history, long length, int bufferBytes, long limit, long preludeBytes) {
       this.limit = limit;
       this.preludeBytes = preludeBytes;
-      replay = new Replay(source, history, length, new byte[(int) Math.min(length, bufferBytes)]);
+      opener =
+          () -> new Replay(source, history, length, new byte[(int) Math.min(length, bufferBytes)]);
       name = "history " + HistoryIds.format(history);
       isLost = lost.contains(history);
       exhausted = length == 0;
@@ -196,16 +209,25 @@ final class ConsistentCut implements Cut {
     /** Returns whether anything changed that another edge may be waiting for. */
     boolean advance() {
       long before = bytes;
+      replay = replay == closed ? opener.get() : replay;
       while (!stopped) {
         int type = waiting == INCOMPLETE ? read() : waiting;
         stopped = exhausted || replay.record.time() > limit;
-        waiting = !stopped && type == HEARD && !isSent() ? HEARD : INCOMPLETE;
+        waiting = !stopped && type == HEARD && !isSettled() && !isSent() ? HEARD : INCOMPLETE;
         if (stopped || waiting == HEARD) {
           break;
         }
         take(type);
       }
+      if (stopped) {
+        replay = closed;
+        peers = List.of();
+      }
       return stopped || bytes > before;
+    }
+
+    private boolean isSettled() {
+      return preludesAreWhole && replay.offset() <= preludeBytes;
     }
 
     private int read() {
@@ -277,7 +299,7 @@ final class ConsistentCut implements Cut {
     }
 
     private void take(int type) {
-      if (type == HEARD) {
+      if (type == HEARD && !isSettled()) {
         hear(sender(), replay.record);
       } else if (type == OPEN) {
         name = replay.record.text();

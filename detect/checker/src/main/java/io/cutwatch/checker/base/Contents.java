@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,16 @@ record Contents(
       int preludeBytes,
       Map<String, Long> tables,
       long[] omitted,
-      @Nullable FirstHolds firstHolds) {}
+      @Nullable FirstHolds firstHolds) {
+    HistoryEntry {
+      // Most histories have the same shapes.
+      tables =
+          tables.entrySet().stream()
+              .collect(
+                  Collectors.toUnmodifiableMap(
+                      table -> table.getKey().intern(), Map.Entry::getValue));
+    }
+  }
 
   /** For each term, how many of the changes that make it hold are in no prelude, nor omitted. */
   record WatchEntry(long id, WatchCoverage coverage, List<Long> uncountedByTerm) {}
@@ -71,6 +81,11 @@ record Contents(
         .mapToLong(entry -> entry.cutoff().wall())
         .max()
         .orElse(HistoryFormat.NO_WALL);
+  }
+
+  Contents withHistories(Map<Long, HistoryEntry> same) {
+    return new Contents(
+        wholeCounts, hiddenThrough, unnamedLosses, untraced, keepsFirstNews, counts, same, watches);
   }
 
   /** The bytes that end a base which has so many before them. */
@@ -109,8 +124,9 @@ record Contents(
     Map<Long, FormatOneTable> formatOne = new HashMap<>();
     LongSupplier table = version == 1 ? () -> formatOneTable(in, base, formatOne) : in::number;
     Map<Long, HistoryEntry> histories = new LinkedHashMap<>();
+    Map<FlagKind, FlagKind> flags = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
-      HistoryEntry history = history(in, table, version);
+      HistoryEntry history = history(in, table, version, flags);
       histories.put(history.cutoff().history(), history);
     }
     Map<String, WatchEntry> watches = new LinkedHashMap<>();
@@ -177,7 +193,8 @@ record Contents(
     }
   }
 
-  private static HistoryEntry history(Unpacking in, LongSupplier table, long version) {
+  private static HistoryEntry history(
+      Unpacking in, LongSupplier table, long version, Map<FlagKind, FlagKind> flags) {
     var cutoff =
         new Cutoff(
             in.number(),
@@ -195,7 +212,10 @@ record Contents(
     }
     long[] omitted = new long[version < 3 ? 0 : in.count()];
     Arrays.setAll(omitted, index -> in.number());
-    FirstHolds first = version >= 4 && in.flag() ? FirstHolds.read(in) : null;
+    FirstHolds first =
+        version >= 4 && in.flag()
+            ? FirstHolds.read(in, flag -> flags.computeIfAbsent(flag, same -> same))
+            : null;
     return new HistoryEntry(cutoff, preludeAt, preludeBytes, tables, omitted, first);
   }
 

@@ -19,4 +19,8 @@ public record Cutoff(
     long lastEvent) {
   /** Of a history that the base leaves whole. */
   static final Cutoff NONE = new Cutoff(0, "", 0, 0, 0, HistoryFormat.NO_WALL, 0);
+
+  public Cutoff {
+    process = process.intern(); // Each open base and each checker has the name.
+  }
 }

@@ -1,8 +1,10 @@
 package io.cutwatch.checker.base;
 
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,44 +50,29 @@ public record FirstHolds(boolean heardNothing, Map<FlagKind, Map<String, Hold>> 
     return byKey == null ? Map.of() : byKey.isEmpty() ? null : byKey;
   }
 
+  /** The same in little heap. Each open base has these for every process that its run has had. */
+  FirstHolds packed() {
+    Map<FlagKind, Map<String, Hold>> packed = new HashMap<>(byFlag);
+    packed.replaceAll((flag, byKey) -> PackedHolds.of(byKey));
+    return new FirstHolds(heardNothing, Map.copyOf(packed));
+  }
+
   void write(Packing out) {
     out.flag(heardNothing).number(byFlag.size());
-    byFlag.forEach(
-        (flag, byKey) -> {
-          out.text(flag.name()).flag(flag.keyed()).number(byKey.size());
-          byKey.forEach((key, hold) -> write(out.text(key), hold));
-        });
+    Map<FlagKind, Map<String, Hold>> sorted =
+        new TreeMap<>(Comparator.comparing(FlagKind::name).thenComparing(FlagKind::keyed));
+    sorted.putAll(byFlag);
+    sorted.forEach(
+        (flag, byKey) -> PackedHolds.of(byKey).write(out.text(flag.name()).flag(flag.keyed())));
   }
 
-  private static void write(Packing out, Hold hold) {
-    out.number(hold.from).signed(hold.startWall).flag(hold.note != null);
-    if (hold.note != null) {
-      out.text(hold.note);
-    }
-    out.flag(hold.heardNothing).flag(hold.end != null);
-    if (hold.end != null) {
-      out.number(hold.end.position).signed(hold.end.wall).flag(hold.end.exited);
-    }
-  }
-
-  static FirstHolds read(Unpacking in) {
-    var first = new FirstHolds(in.flag(), new LinkedHashMap<>());
+  /** {@code shared} gives the one object for all equal flags. */
+  static FirstHolds read(Unpacking in, UnaryOperator<FlagKind> shared) {
+    boolean heardNothing = in.flag();
+    Map<FlagKind, Map<String, Hold>> byFlag = new HashMap<>();
     for (int flags = in.count(); flags > 0; flags--) {
-      Map<String, Hold> byKey = new TreeMap<>();
-      first.byFlag.put(new FlagKind(in.text(), in.flag()), byKey);
-      for (int keys = in.count(); keys > 0; keys--) {
-        byKey.put(in.text(), readHold(in));
-      }
+      byFlag.put(shared.apply(new FlagKind(in.text(), in.flag())), PackedHolds.read(in));
     }
-    return first;
-  }
-
-  private static Hold readHold(Unpacking in) {
-    return new Hold(
-        in.number(),
-        in.signed(),
-        in.flag() ? in.text() : null,
-        in.flag(),
-        in.flag() ? new End(in.number(), in.signed(), in.flag()) : null);
+    return new FirstHolds(heardNothing, Map.copyOf(byFlag));
   }
 }

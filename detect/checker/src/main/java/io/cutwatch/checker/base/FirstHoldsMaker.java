@@ -90,6 +90,6 @@ final class FirstHoldsMaker {
 
   /** Null if the records leave them in doubt. */
   @Nullable FirstHolds finish() {
-    return known ? new FirstHolds(heardNothing, byFlag) : null;
+    return known ? new FirstHolds(heardNothing, byFlag).packed() : null;
   }
 }

@@ -3,6 +3,7 @@ package io.cutwatch.checker.base;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link Packing} wrote. */
@@ -19,6 +20,10 @@ final class Unpacking {
 
   int position() {
     return bytes.position();
+  }
+
+  byte[] bytesSince(int position) {
+    return Arrays.copyOfRange(bytes.array(), position, bytes.position());
   }
 
   Unpacking skipTo(int position) {

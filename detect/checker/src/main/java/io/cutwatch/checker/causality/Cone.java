@@ -304,9 +304,9 @@ public final class Cone {
   private void refresh() {
     int timelines = run.all().size();
     if (timelines > reached.length) {
-      reached = Arrays.copyOf(reached, timelines);
-      queued = Arrays.copyOf(queued, timelines);
-      touched = Arrays.copyOf(touched, timelines);
+      reached = Arrays.copyOf(reached, Math.max(timelines, reached.length + reached.length / 16));
+      queued = Arrays.copyOf(queued, reached.length);
+      touched = Arrays.copyOf(touched, reached.length);
     }
     if (danglingVersion != run.version()) {
       danglingVersion = run.version();

@@ -14,12 +14,17 @@ final class Band {
   /** An index of {@link #peers} leaves room for a slot in an {@code int}. */
   static final int PEER_BITS = Integer.SIZE - SLOT_BITS;
 
+  private static final int NO_SLOT = -1;
+
   /** The first timeline's peers and some room, then the second's. */
   long[] peers = {};
 
   final int[] peerStarts = new int[TIMELINES + 1];
   final int[] peerCounts = new int[TIMELINES];
   final int[] flagCounts = new int[TIMELINES];
+
+  /** A bit for each slot whose peers are not in the array: see {@link EndedPeers}. */
+  private long shelved;
 
   // Neighbours mostly use the same flags, so these have the first of each, then the second of each.
   int[] flags = {};
@@ -49,19 +54,48 @@ final class Band {
     peers[peerStarts[slot] + peerCounts[slot]++] = word;
   }
 
+  boolean isShelved(int slot) {
+    return (shelved >>> slot & 1) != 0;
+  }
+
+  void shelve(int slot, int peerCount) {
+    shelved |= 1L << slot;
+    peerCounts[slot] = peerCount;
+    long kept = 0;
+    for (int other = 0; other < TIMELINES; other++) {
+      kept += roomFor(other);
+    }
+    if (2 * kept < peers.length) {
+      spreadPeers(NO_SLOT);
+    }
+  }
+
+  void unshelve(int slot, long[] words) {
+    shelved &= ~(1L << slot);
+    if (!hasRoomForPeer(slot)) {
+      spreadPeers(slot);
+    }
+    System.arraycopy(words, 0, peers, peerStarts[slot], words.length);
+  }
+
+  private int roomFor(int slot) {
+    return isShelved(slot) ? 0 : peerCounts[slot] + peerCounts[slot] / 4 + 2;
+  }
+
   /** Gives all more room, and the full one enough to pay for the copying. */
   private void spreadPeers(int full) {
     int[] before = peerStarts.clone();
     for (int slot = 0; slot < TIMELINES; slot++) {
-      int more = peerCounts[slot] / 4 + 2 + (slot == full ? peers.length / TIMELINES : 0);
-      peerStarts[slot + 1] = peerStarts[slot] + peerCounts[slot] + more;
+      int more = slot == full ? peers.length / TIMELINES : 0;
+      peerStarts[slot + 1] = peerStarts[slot] + roomFor(slot) + more;
     }
     if (peerStarts[TIMELINES] > 1 << PEER_BITS) {
       throw new IllegalStateException(TIMELINES + " histories have declared too many peers");
     }
     long[] spread = new long[peerStarts[TIMELINES]];
     for (int slot = 0; slot < TIMELINES; slot++) {
-      System.arraycopy(peers, before[slot], spread, peerStarts[slot], peerCounts[slot]);
+      int held = isShelved(slot) ? 0 : Math.min(peerCounts[slot], before[slot + 1] - before[slot]);
+      System.arraycopy(peers, before[slot], spread, peerStarts[slot], held);
     }
     peers = spread;
   }

@@ -62,18 +62,19 @@ final class Block {
   /** For the cache. Threads race to set it, which can only spare the wrong block. */
   boolean used;
 
-  Block(Blocks owner, Extent extent, byte[] bytes, boolean direct, Declarations declared) {
+  Block(Blocks owner, Extent extent, byte[] bytes, IndexedRecords records) {
     this.owner = owner;
     this.extent = extent;
     events.add(EventRow.ofState(extent.time(), extent.position(), extent.wall()).words);
     var record = new HistoryDecoder();
-    record.resume(direct, extent.time(), extent.position(), extent.wall());
+    record.resume(records.isDirect(), extent.time(), extent.position(), extent.wall());
     record.feed(bytes, 0, bytes.length);
     // A receive has at least two bytes.
-    receives = decode(record, declared, bytes.length / 2);
+    receives = decode(record, records, bytes.length / 2);
   }
 
-  private long[] decode(HistoryDecoder record, Declarations declared, int mostReceives) {
+  private long[] decode(HistoryDecoder record, IndexedRecords records, int mostReceives) {
+    Declarations declared = records.declared;
     int[] peers = new int[mostReceives];
     long[] pairs = new long[2 * mostReceives];
     var draft = new EventRowDraft();
@@ -83,7 +84,7 @@ final class Block {
       int named = count;
       count = record.nextReceives(declared.peerCount(), peers, pairs, count, mostReceives);
       for (; named < count; named++) {
-        pairs[2 * named + 1] = declared.heard(peers[named], pairs[2 * named + 1]);
+        pairs[2 * named + 1] = records.heard(peers[named], pairs[2 * named + 1]);
       }
       long wallBefore = record.wall();
       long positionBefore = record.position();
@@ -98,7 +99,7 @@ final class Block {
         }
         case HistoryDecoder.HEARD -> {
           pairs[2 * count] = record.heardAt();
-          pairs[2 * count++ + 1] = declared.heard(record.argument(), record.sentAt());
+          pairs[2 * count++ + 1] = records.heard(record.argument(), record.sentAt());
         }
         case NOTE -> note = record.text();
         case RAISE, LOWER, RAISE_KEY, LOWER_KEY, DAMAGE, GAP, RESUME, RESTART ->

@@ -88,7 +88,7 @@ final class Blocks {
       if (bytes.length > 0) {
         run.source().read(records.history(), extent.offset(), bytes, bytes.length);
       }
-      block = run.cache().add(new Block(this, extent, bytes, records.isDirect(), records.declared));
+      block = run.cache().add(new Block(this, extent, bytes, records));
     }
     recent = block;
     return block;

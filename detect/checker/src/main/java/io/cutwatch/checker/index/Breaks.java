@@ -2,7 +2,6 @@ package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.history.HistoryFormat;
 import java.util.List;
 
@@ -14,39 +13,39 @@ public final class Breaks {
   private static final int UNBORN_RESTART = -2;
 
   /** The events that end every interval: time, and GAP, RESUME, RESTART or one of the two above. */
-  private final Marks splits;
+  private Marks splits;
 
   /** The stretches with no records: the GAP's time, and the last time that is missing. */
-  private final Marks holes;
+  private Marks holes;
 
   /** For each hole, its time and its GAP's argument. */
-  private final Marks causes;
+  private Marks causes;
 
   /** For each hole: the GAP's time, and the first time at which it may hide a doubt. */
-  private final Marks soundBefore;
+  private Marks soundBefore;
 
   /** The doubts: time and wall time. */
-  private final Marks doubts;
+  private Marks doubts;
 
   /** The restarts of a process that was found dead after it was last seen: time, and when found. */
-  private final Marks deaths;
+  private Marks deaths;
 
   /** The restarts: time, and nothing more. */
-  private final Marks restarts;
+  private Marks restarts;
 
   private long taintedAfter = NEVER;
   private long firstHole = NEVER;
   private boolean forked;
   private long unbornRestarts;
 
-  Breaks(Scratch scratch) {
-    splits = new Marks(scratch);
-    holes = new Marks(scratch);
-    causes = new Marks(scratch);
-    soundBefore = new Marks(scratch);
-    doubts = new Marks(scratch);
-    deaths = new Marks(scratch);
-    restarts = new Marks(scratch);
+  Breaks(Marks none) {
+    splits = none;
+    holes = none;
+    causes = none;
+    soundBefore = none;
+    doubts = none;
+    deaths = none;
+    restarts = none;
   }
 
   void markForked() {
@@ -62,7 +61,7 @@ public final class Breaks {
     boolean inPart = type == HistoryFormat.RESUME && argument == HistoryFormat.RESUME_KEYS_MISSING;
     boolean unborn = type == HistoryFormat.RESTART && argument == HistoryFormat.RESTART_UNBORN;
     unbornRestarts += unborn ? 1 : 0;
-    splits.add(time, inPart ? RESUME_IN_PART : unborn ? UNBORN_RESTART : type);
+    splits = splits.plus(time, inPart ? RESUME_IN_PART : unborn ? UNBORN_RESTART : type);
     if (type == HistoryFormat.GAP) {
       addHole(time, argument);
     }
@@ -72,13 +71,13 @@ public final class Breaks {
   private void addHole(long time, long cause) {
     long previous = holeCount() - 1;
     if (cause == HistoryFormat.GAP_AT_END) {
-      holes.add(time, previous < 0 ? 0 : holes.value(previous));
-      soundBefore.add(time, previous < 0 ? 0 : soundBefore.value(previous));
+      holes = holes.plus(time, previous < 0 ? 0 : holes.value(previous));
+      soundBefore = soundBefore.plus(time, previous < 0 ? 0 : soundBefore.value(previous));
     } else {
-      holes.add(time, NEVER);
-      soundBefore.add(time, 0);
+      holes = holes.plus(time, NEVER);
+      soundBefore = soundBefore.plus(time, 0);
     }
-    causes.add(time, cause);
+    causes = causes.plus(time, cause);
     firstHole = Math.min(firstHole, time);
   }
 
@@ -91,7 +90,7 @@ public final class Breaks {
   }
 
   void restarted(long time) {
-    restarts.add(time, 0);
+    restarts = restarts.plus(time, 0);
   }
 
   /** The time of the first restart after this time. */
@@ -101,7 +100,7 @@ public final class Breaks {
   }
 
   void died(long restartTime, long deadByWall) {
-    deaths.add(restartTime, deadByWall);
+    deaths = deaths.plus(restartTime, deadByWall);
   }
 
   /** What {@link #died} was told for this time, or {@code NO_WALL}. */
@@ -113,7 +112,7 @@ public final class Breaks {
   }
 
   void doubted(long time, long wall) {
-    doubts.add(time, wall);
+    doubts = doubts.plus(time, wall);
     taint(time - 1);
   }
 
@@ -248,8 +247,13 @@ public final class Breaks {
   }
 
   void load(Loader in) {
-    List.of(splits, holes, causes, doubts, deaths, restarts, soundBefore)
-        .forEach(marks -> marks.load(in));
+    splits = splits.plusSaved(in);
+    holes = holes.plusSaved(in);
+    causes = causes.plusSaved(in);
+    doubts = doubts.plusSaved(in);
+    deaths = deaths.plusSaved(in);
+    restarts = restarts.plusSaved(in);
+    soundBefore = soundBefore.plusSaved(in);
     taintedAfter = in.nextLong();
     firstHole = in.nextLong();
     forked = in.nextBoolean();

@@ -29,6 +29,19 @@ final class Declarations {
     slot = Band.slotOf(timeline);
   }
 
+  /** If so, only the count of its peers is here. */
+  boolean isShelved() {
+    return band.isShelved(slot);
+  }
+
+  void shelvePeers(int count) {
+    band.shelve(slot, count);
+  }
+
+  void unshelvePeers(long[] words) {
+    band.unshelve(slot, words);
+  }
+
   /** The {@link PackedPoint} word of the peer with this number. */
   long peerWord(int peer) {
     return band.peers[band.peerStarts[slot] + peer];
@@ -139,11 +152,6 @@ final class Declarations {
   /** A receive's number for its sender, once that is known to have been declared. */
   int peer(long number) {
     return checked(number, peerCount());
-  }
-
-  /** The {@link PackedPoint} word of a receive. */
-  long heard(long peer, long sentAt) {
-    return PackedPoint.of(PackedPoint.timeline(peerWord(peer(peer))), sentAt);
   }
 
   private static int checked(long number, int count) {

@@ -249,6 +249,10 @@ final class DecodeTask implements Runnable {
     if (!state.isOpened()) {
       opened.add(timeline());
     }
+    if (state.declared.isShelved()) {
+      flush(); // As before making room for a peer.
+      timeline().unshelvePeers();
+    }
     state.resume(record);
     record.feed(bytes, from, to);
     int accepted = from;

@@ -11,6 +11,9 @@ import java.util.Arrays;
  * entry goes into the tail of the next level. That entry has the node's place, and the other words
  * of its last row.
  *
+ * <p>A band whose rows are all gone <em>rests</em>: it has no tails, and each of its histories has
+ * one row that stands for all that it had.
+ *
  * <pre>
  * entry:  the latest time so far, the place; for events, also the position and the wall time
  * </pre>
@@ -33,6 +36,12 @@ final class Directory {
   /** For each {@link Band} and level, the tails. */
   private long[][] pages = {};
 
+  /** For each band that rests, its histories' only entries. */
+  private long[][] resting = {};
+
+  /** For each band, a place of one of its rows. While the ring has that, the band cannot rest. */
+  private long[] witnesses = {};
+
   private long bytes;
 
   /** Its entries have the words up to this one. */
@@ -48,7 +57,44 @@ final class Directory {
       int before = pages.length;
       pages = Arrays.copyOf(pages, pageIndex(counts.length, LEVELS));
       Arrays.fill(pages, before, pages.length, EMPTY_PAGE);
+      resting = Arrays.copyOf(resting, pages.length / LEVELS);
+      witnesses = Arrays.copyOf(witnesses, resting.length);
     }
+  }
+
+  /** Frees the tails of the bands whose rows are all gone. Call it while no task runs. */
+  void restIdleBands() {
+    for (int band = 0; band < witnesses.length; band++) {
+      if (pages[band * LEVELS] != EMPTY_PAGE && !ring.has(witnesses[band])) {
+        restIfIdle(band);
+      }
+    }
+  }
+
+  private void restIfIdle(int band) {
+    int first = band * Band.TIMELINES;
+    int end = Math.min(counts.length, first + Band.TIMELINES);
+    long[] lasts = new long[Band.TIMELINES * width];
+    for (int timeline = first; timeline < end; timeline++) {
+      int at = Band.slotOf(timeline) * width;
+      System.arraycopy(
+          pages[band * LEVELS], tail(timeline) + offset(counts[timeline] - 1), lasts, at, width);
+      witnesses[band] = Math.max(witnesses[band], lasts[at + PLACE]);
+    }
+    if (!ring.has(witnesses[band])) {
+      resting[band] = lasts;
+      for (int timeline = first; timeline < end; timeline++) {
+        counts[timeline] = Math.min(1, counts[timeline]);
+      }
+      for (int index = band * LEVELS; index < (band + 1) * LEVELS; index++) {
+        dropPage(index);
+      }
+    }
+  }
+
+  private synchronized void dropPage(int index) {
+    bytes -= pages[index] == EMPTY_PAGE ? 0 : (long) Long.BYTES * pages[index].length;
+    pages[index] = EMPTY_PAGE;
   }
 
   /** Loads what {@link #add} will write into the processor's cache. The result means nothing. */
@@ -108,6 +154,11 @@ final class Directory {
   private synchronized long[] addPage(int index) {
     pages[index] = new long[Band.TIMELINES * NODE_ENTRIES * width];
     bytes += (long) Long.BYTES * pages[index].length;
+    long[] lasts = resting[index / LEVELS];
+    resting[index / LEVELS] = null;
+    for (int slot = 0; lasts != null && slot < Band.TIMELINES; slot++) {
+      System.arraycopy(lasts, slot * width, pages[index], tail(slot), width);
+    }
     return pages[index];
   }
 
@@ -135,6 +186,11 @@ final class Directory {
     long end = rows(timeline);
     for (int level = 0; end > 0; level++, end >>= NODE_BITS) {
       long[] page = pages[pageIndex(timeline, level)];
+      if (page == EMPTY_PAGE) {
+        return resting[timeline / Band.TIMELINES][Band.slotOf(timeline) * width + word] > bound
+            ? 0
+            : 1;
+      }
       int above = countAbove(page, tail(timeline) + word, bound);
       if (above < NODE_ENTRIES || level == LEVELS - 1) {
         long place = page[tail(timeline) + offset(end - above) + PLACE];
@@ -177,6 +233,10 @@ final class Directory {
     }
     long[] words = pages[pageIndex(timeline, shift / NODE_BITS)];
     int at = tail(timeline) + offset(Math.max(row >> shift, (count >> shift) - NODE_ENTRIES));
+    if (words == EMPTY_PAGE) {
+      words = resting[timeline / Band.TIMELINES];
+      at = Band.slotOf(timeline) * width;
+    }
     for (long place = words[at + PLACE]; shift > 0 && ring.has(place); place = words[at + PLACE]) {
       shift -= NODE_BITS;
       words = ring.chunk(place);

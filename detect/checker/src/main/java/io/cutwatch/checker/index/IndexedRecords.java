@@ -112,6 +112,15 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     return declared.peerCount();
   }
 
+  private long peerWord(int peer) {
+    return declared.isShelved() ? summaries.shelvedPeer(peer) : declared.peerWord(peer);
+  }
+
+  /** The {@link PackedPoint} word of a receive. */
+  long heard(long peer, long sentAt) {
+    return PackedPoint.of(PackedPoint.timeline(peerWord(declared.peer(peer))), sentAt);
+  }
+
   /**
    * Whether nothing that it had heard by this time is later than these times, which are indexed by
    * timeline. It looks at no record, only at its peers.
@@ -120,7 +129,7 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     // The peers' times leave out what was read before a snapshot was loaded.
     boolean whole = summaries.hasWholeVector();
     for (int i = 0; i < declared.peerCount(); i++) {
-      long peer = declared.peerWord(i);
+      long peer = peerWord(i);
       if (known[PackedPoint.timeline(peer)]
           < (whole ? Math.min(time, PackedPoint.time(peer)) : time)) {
         return false;

@@ -26,7 +26,14 @@ final class Marks {
     return new Lists(scratch, Arena.INDEX, 2);
   }
 
-  void add(long time, long value) {
+  /** Returns the marks to use from now on. Empty ones never change, so histories share them. */
+  Marks plus(long time, long value) {
+    Marks own = size == 0 ? new Marks(scratch) : this;
+    own.add(time, value);
+    return own;
+  }
+
+  private void add(long time, long value) {
     synchronized (scratch) {
       list = size++ == 0 ? pairs().create() : list;
       pairs().append(list, time);
@@ -88,7 +95,14 @@ final class Marks {
     out.put(list).put(size).put(freed).put(lastTime).put(lastValue);
   }
 
-  void load(Loader in) {
+  /** Of empty ones, and as {@link #plus}. */
+  Marks plusSaved(Loader in) {
+    var saved = new Marks(scratch);
+    saved.load(in);
+    return saved.size == 0 ? this : saved;
+  }
+
+  private void load(Loader in) {
     list = in.nextLong();
     size = in.nextLong();
     freed = in.nextLong();

@@ -87,6 +87,9 @@ final class RereadTask implements Runnable {
     if (!place.begun) {
       begin(place);
     }
+    if (timeline.declared.isShelved()) {
+      timeline.unshelvePeers();
+    }
     record.resume(timeline.isDirect(), place.time, place.position, place.wall);
     long until = Math.min(work.untilTime, timeline.known());
     for (decode(place, until);

@@ -50,6 +50,8 @@ public final class RunIndex {
   private final Revisit revisit;
   private final Intake intake;
   private final Scratch scratch;
+  private final Marks noMarks;
+  private final EndedPeers endedPeers = new EndedPeers();
   private final FlagNames flagNames = new FlagNames();
   private final Frontier frontier;
   private final HeapAllowance forLogs = new HeapAllowance();
@@ -104,6 +106,7 @@ public final class RunIndex {
     trimming = new Trimming(this, base);
     store = source;
     this.scratch = scratch;
+    noMarks = new Marks(scratch);
     slabs = new Slabs(this, 0);
     revisit = new Revisit(this);
     revisit.resize(memoryBytes * 3 / 4);
@@ -124,6 +127,7 @@ public final class RunIndex {
     forLogs.resize(Math.max(LEAST_ALLOWANCE_BYTES, memoryBytes / 8));
     forPending.resize(Math.max(LEAST_ALLOWANCE_BYTES, memoryBytes / 8));
     forSearches.resize(memoryBytes / 8);
+    endedPeers.resize(memoryBytes / 16);
   }
 
   /** For the changes that watches have taken from the logs, and have yet to match. */
@@ -184,6 +188,7 @@ public final class RunIndex {
     }
     intake.updateWatermark(nowNanos);
     trimming.freeSome();
+    endedPeers.shelveSurplus();
   }
 
   public ReadingClock readingClock() {
@@ -481,6 +486,14 @@ public final class RunIndex {
   /** Lock it for each use. */
   Scratch scratch() {
     return scratch;
+  }
+
+  Marks noMarks() {
+    return noMarks;
+  }
+
+  EndedPeers endedPeers() {
+    return endedPeers;
   }
 
   /** Where the index's histories start. */

@@ -34,6 +34,7 @@ final class SlabWriter {
 
   void beginPass() {
     out.beginPass();
+    bySender.beginPass();
   }
 
   /** Adds receives whose senders have been named, and clears the batch. */

@@ -72,6 +72,9 @@ final class Slabs {
     all.add(1, () -> landmarks.update(newRecords, sample, run.liveCount(), run.all().size()));
     tasks.runAll(all);
     makeRoom();
+    byReceiver.restIdleBands();
+    bySender.restIdleBands();
+    events.directory.restIdleBands();
   }
 
   private void makeRoom() {

@@ -51,7 +51,7 @@ public final class Summaries {
   /** A snapshot has the peers but not their times, so those start again where it is loaded. */
   private long vectorAfter;
 
-  /** The peers' timelines, as far as they have been copied for snapshots. */
+  /** The peers' words, as far as they have been copied. The times count only while shelved. */
   private long savedPeers = NULL;
 
   private int savedPeerCount;
@@ -103,8 +103,34 @@ public final class Summaries {
     Lists peers = lists(1);
     for (; savedPeerCount < declared.peerCount(); savedPeerCount++) {
       savedPeers = savedPeers == NULL ? peers.create() : savedPeers;
-      peers.append(savedPeers, PackedPoint.timeline(declared.peerWord(savedPeerCount)));
+      peers.append(savedPeers, declared.peerWord(savedPeerCount));
     }
+  }
+
+  /** Moves the peers from the heap to the scratch. */
+  void shelvePeers() {
+    synchronized (scratch) {
+      Lists peers = lists(1);
+      for (int i = 0; i < savedPeerCount; i++) {
+        scratch.set(peers.entry(savedPeers, i), declared.peerWord(i));
+      }
+      savePeers();
+    }
+    declared.shelvePeers(savedPeerCount);
+  }
+
+  long shelvedPeer(int peer) {
+    synchronized (scratch) {
+      return lists(1).get(savedPeers, peer, 0);
+    }
+  }
+
+  long[] shelvedPeers() {
+    long[] peers = new long[savedPeerCount];
+    synchronized (scratch) {
+      lists(1).getAll(savedPeers, 0, peers);
+    }
+    return peers;
   }
 
   private Lists lists(int width) {
@@ -162,7 +188,7 @@ public final class Summaries {
   void save(Saver out) {
     out.put(words).put(freedEntries).put(freedWords);
     out.put(list).put(newestTime).put(newestOffset).put(savedPeers).put(savedPeerCount);
-    out.put(declared.peerCount() - savedPeerCount);
+    out.put(declared.isShelved()).put(declared.peerCount() - savedPeerCount);
     for (int i = savedPeerCount; i < declared.peerCount(); i++) {
       out.put(PackedPoint.timeline(declared.peerWord(i)));
     }
@@ -179,8 +205,11 @@ public final class Summaries {
     newestOffset = in.nextLong();
     savedPeers = in.nextLong();
     savedPeerCount = in.nextInt();
-    for (int i = 0; i < savedPeerCount; i++) {
-      declared.addPeer((int) lists(1).get(savedPeers, i, 0));
+    if (in.nextBoolean()) {
+      declared.shelvePeers(savedPeerCount);
+    }
+    for (int i = declared.peerCount(); i < savedPeerCount; i++) {
+      declared.addPeer(PackedPoint.timeline(lists(1).get(savedPeers, i, 0)));
     }
     for (int left = in.nextInt(); left > 0; left--) {
       declared.addPeer(in.nextInt());

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * process name once its first record has been read. Times are Lamport times.
  */
 public final class Timeline extends IndexedRecords {
+  private static final long[] NO_COUNTS = {};
+
   private final Breaks breaks;
 
   private String process = "";
@@ -54,17 +56,17 @@ public final class Timeline extends IndexedRecords {
   private long deadBy;
 
   /** For each plain flag, what the records of that name add up to. */
-  private long[] raisedTwice = {};
+  private long[] raisedTwice = NO_COUNTS;
 
   /** The changes that the prelude which it read left out: see {@link Base#omittedChanges}. */
   private long[] omitted;
 
   /** The same by the run's numbers for flags: how often each was raised, then how often lowered. */
-  private long[] omittedByFlag = {};
+  private long[] omittedByFlag = NO_COUNTS;
 
   Timeline(RunIndex run, long history, int number) {
     super(run, history, number);
-    breaks = new Breaks(run.scratch());
+    breaks = new Breaks(run.noMarks());
     omitted = run.base().omittedChanges(history);
   }
 
@@ -106,7 +108,7 @@ public final class Timeline extends IndexedRecords {
   }
 
   private void open(HistoryDecoder record, long endOffset) {
-    process = record.text();
+    process = record.text().intern();
     provenance = record.provenance();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     if ((record.argument() & OPEN_UNBORN) != 0) {
@@ -134,7 +136,14 @@ public final class Timeline extends IndexedRecords {
     if (ended != now) {
       ended = now;
       run.countEnded(now ? 1 : -1);
+      run.endedPeers().offer(this);
     }
+  }
+
+  /** For a task that is about to decode its records, while its peers are shelved. */
+  void unshelvePeers() {
+    declared.unshelvePeers(summaries().shelvedPeers());
+    run.endedPeers().offer(this);
   }
 
   /** A live process that nobody sealed was found dead by its successor. A trace hides nothing. */
@@ -372,7 +381,7 @@ public final class Timeline extends IndexedRecords {
   @Override
   void load(Loader in) {
     super.load(in);
-    process = in.nextText();
+    process = in.nextText().intern();
     provenance = new Provenance(in.nextLong(), in.nextLong(), in.nextLong());
     scripted = in.nextBoolean();
     setEnded(in.nextBoolean());
@@ -380,7 +389,7 @@ public final class Timeline extends IndexedRecords {
     unstamped = in.nextLong();
     deadBy = in.nextLong();
     omitted = in.nextLongs();
-    omittedByFlag = new long[0];
+    omittedByFlag = NO_COUNTS;
     IntStream.range(0, declared.flagCount()).forEach(this::fileOmitted);
     raisedTwice = in.nextLongs();
     breaks.load(in);

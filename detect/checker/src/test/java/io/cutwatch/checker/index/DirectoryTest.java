@@ -3,6 +3,7 @@ package io.cutwatch.checker.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +29,40 @@ class DirectoryTest {
       ring.endPass(ringBytes, ringBytes);
       check(row - random.nextInt(Math.min(row + 1, 1 << random.nextInt(18))), row + 1);
     }
+  }
+
+  @Test
+  void aBandThatRestsHasNoTailsAndKnowsHowFarEachHistoryGot() {
+    var out = ring.new Writer();
+    directory.makeRoom(3);
+    for (int row = 1; row <= 200; row++) {
+      directory.add(row % 2, row, out.put(new long[3], 0, 3, 0), out);
+    }
+    directory.restIdleBands();
+    assertThat(directory.rows(0)).isEqualTo(100);
+    ring.endPass(0, 0);
+    directory.restIdleBands();
+    assertThat(directory.bytes()).isZero();
+    assertGoneThrough(1, 199);
+
+    out.beginPass();
+    long place = out.put(new long[3], 0, 3, 0);
+    directory.add(0, 300, place, out);
+    assertGoneThrough(0, 200);
+    assertGoneThrough(1, 199);
+    assertThat(directory.rows(2)).isZero();
+    var entry = new Directory.Entry();
+    directory.find(0, directory.firstAbove(0, Directory.TIME, 200), entry);
+    assertThat(entry.place).isEqualTo(place);
+  }
+
+  private void assertGoneThrough(int timeline, long time) {
+    var entry = new Directory.Entry();
+    long row = directory.firstAbove(timeline, Directory.TIME, time - 1);
+    directory.find(timeline, row, entry);
+    assertThat(entry.time).isEqualTo(time);
+    assertThat(ring.has(entry.place)).isFalse();
+    assertThat(directory.firstAbove(timeline, Directory.TIME, time)).isEqualTo(row + 1);
   }
 
   private void check(int wanted, int rows) {
