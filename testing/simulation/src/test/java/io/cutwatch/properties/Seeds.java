@@ -58,15 +58,15 @@ final class Seeds {
     }
   }
 
-  /**
-   * So many, and a sixth as many each whose scenarios have keys with parts, gauges, and holders.
-   */
+  /** So many, and a sixth as many of each special kind of scenario. */
   private static LongStream seeds(long count) {
     Long first = Long.getLong("first");
     if (first != null) {
       return LongStream.range(first, first + count);
     }
-    long[] kinds = {Scenarios.WITH_TOKENS, Scenarios.WITH_GAUGES, Scenarios.WITH_HOLDERS};
+    long[] kinds = {
+      Scenarios.WITH_TOKENS, Scenarios.WITH_GAUGES, Scenarios.WITH_HOLDERS, Scenarios.WITH_SYNONYMS
+    };
     return LongStream.range(-count, kinds.length * (count / 6))
         .map(i -> i < 0 ? i + count : kinds[(int) (i % kinds.length)] + i / kinds.length);
   }
