@@ -66,7 +66,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [catching-up](catching-up.md), [waiting-keys](waiting-keys.md) | what a late host's return cost, and new keys in a table on disk | |
 | | [own-backlog](own-backlog.md), [passed-permits](passed-permits.md) | six causes that kept a live checker behind, and four of a semaphore's stall | |
 | | [bursts](bursts.md) | where the live fleet's time goes, and caches by rate | |
-| | [evidence](evidence.md), [retention-and-churn](retention-and-churn.md) | explaining a detection after its trim, and trimming while processes come and go | |
+| | [evidence](evidence.md), [retention-and-churn](retention-and-churn.md), [ended-processes](ended-processes.md) | explaining a detection after its trim, trimming while processes come and go, and what those keep | |
 | teams | [projects](projects.md), [credentials](credentials.md) | hosts and runs kept apart; roles, revocation and the log of acts | |
 | | [nightly-jobs](nightly-jobs.md), [incidents](incidents.md), [exports](exports.md) | what a job expects, grouping detections, and a run in one file | |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |
@@ -76,6 +76,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [access](access.md) | one credential for a cluster | roles, by [credentials](credentials.md) |
 | | [tuning](tuning.md) | a node's compilers and heap | its heap, by [node-loop](node-loop.md) |
 | | [jvm](jvm.md) | the JVM's flags, tried one by one | |
+| | [shipper-memory](shipper-memory.md) | a shipper of 1,800 processes in 128 MiB | |
 | | [keepers](keepers.md), [splitting](splitting.md) | a third node's copy of each snapshot, and splitting a live share | |
 | ledger | [ledger](ledger.md), [ledger-transport](ledger-transport.md) | Ratis, made safe against lost disks, on blocking sockets | |
 | | [commits](commits.md) | batches, packed detections, early elections, and a budget for requests | |

@@ -28,6 +28,6 @@ At most 750 MB were live. The `soak` above was played again, but on a busy machi
 
 With the default heap, most growth had [another cause](../retention-and-churn.md#memory), which is mended.
 
-**Still open.** An ended history keeps its timeline, and the store's 500 bytes for each history are charged to nobody. Moving ended timelines to the scratch file was not tried.
+**Still open.** An ended history keeps its timeline, and the store's 500 bytes for each history are charged to nobody. [Over half of the rest](../ended-processes.md) is now freed.
 
 **Tests.** `ManyHistoriesTest.aBacklogKeepsNoBufferForEachHistory`, and the two of `RunCheckerTest` that start with `aRunThatOutgrows`. `ManyHistoriesTest.endedHistoriesStayWithinTheCheckersMemory` is expected to fail.
