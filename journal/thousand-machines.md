@@ -66,3 +66,11 @@ The last build, warm, was 6 s behind at 9M in the next round, so the gain there 
 A checker that reads so gets through 2 to 3M records a second, and one that reads pages through over 15M. Release 0.3.0 held 15M on such nodes, in a run whose checkers presumably never left their pages. So this is a step back.
 
 What should end it is a backlog in pages: a holder keeps its confirmed pages in order, for a minute or more, and a mirror or a checker that is behind asks for them by number. A stream now keeps them for 0.3 s. That was not built.
+
+## Headroom again
+
+**The question.** Once a checker that is behind stays on its pages, do twelve nodes hold 15M again, and does capacity grow from three nodes to six and twelve?
+One machine cannot say: the load and twelve nodes need over a hundred cores, and the slow path was a round trip to another machine.
+
+**The plan.** Five clusters run side by side: three and twelve nodes of 8 cores, and three, six and twelve of 2. Each rate gets new JVMs and empty disks, so every run starts behind.
+At the highest rate that holds, a checking machine is destroyed.

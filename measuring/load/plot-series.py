@@ -44,7 +44,7 @@ def plots(rows: Rows) -> list[tuple[str, bool, Lines, Lines]]:
             "Delay, ms",
             True,
             {"longest": column(rows, "delay_max_ms"), "p50": column(rows, "delay_p50_ms")},
-            {"p50 20": level(20), "p99 50": level(50), "longest 1,000 in a fault": level(1000)},
+            {"p50 10": level(10), "p99 25": level(25), "longest 1,000 in a fault": level(1000)},
         ),
         (
             "Resident memory of the largest, MiB",
