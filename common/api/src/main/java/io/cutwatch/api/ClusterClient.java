@@ -31,7 +31,7 @@ public final class ClusterClient implements Debugger {
 
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("client"));
   private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
-  private final List<HttpNode> nodes;
+  private final KnownNodes nodes;
   private final Failover failover;
 
   /** Talks plain HTTP, as nodes on loopback do. */
@@ -57,10 +57,15 @@ public final class ClusterClient implements Debugger {
     if (addresses.isEmpty()) {
       throw new BadInputException("give the address of at least one node");
     }
-    addresses.forEach(address -> Credential.requireBeyondLoopback(address, credential));
     SSLSocketFactory sockets =
         credential == null ? null : credential.sslContext().getSocketFactory();
-    nodes = addresses.stream().map(address -> new HttpNode(address, sockets, project)).toList();
+    nodes =
+        new KnownNodes(
+            addresses,
+            address -> {
+              Credential.requireBeyondLoopback(address, credential);
+              return new HttpNode(address, sockets, project);
+            });
     failover = new Failover(nodes, patience, threads);
   }
 

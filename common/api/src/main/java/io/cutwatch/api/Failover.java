@@ -2,7 +2,6 @@ package io.cutwatch.api;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,8 @@ final class Failover {
   private final Duration patience;
   private volatile @Nullable Choice choice;
 
-  Failover(List<HttpNode> nodes, Duration patience, ExecutorService threads) {
-    race = new Race(nodes, threads);
+  Failover(KnownNodes nodes, Duration patience, ExecutorService threads) {
+    race = new Race(nodes::list, threads);
     this.patience = patience;
   }
 

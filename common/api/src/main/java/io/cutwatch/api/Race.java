@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Puts a request to a few nodes at once and takes the first answer. It brings in more as they fail
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 final class Race {
   private static final int AT_ONCE = 3;
 
-  private final List<HttpNode> nodes;
+  private final Supplier<List<HttpNode>> known;
   private final Executor threads;
 
   /** The first to be asked next time. */
@@ -32,13 +33,14 @@ final class Race {
 
   private record Win<T>(HttpNode node, T answer) {}
 
-  Race(List<HttpNode> nodes, Executor threads) {
-    this.nodes = nodes;
+  Race(Supplier<List<HttpNode>> known, Executor threads) {
+    this.known = known;
     this.threads = threads;
   }
 
   /** Throws once every node has failed. The number that are asked doubles after each head start. */
   <T> T run(Failover.Attempt<T> attempt, Duration headStart) throws IOException {
+    List<HttpNode> nodes = known.get();
     List<HttpNode> order = new ArrayList<>(nodes);
     Collections.rotate(order, -lastWinner);
     Map<HttpNode, Exception> failures = new ConcurrentHashMap<>();

@@ -27,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -106,6 +107,42 @@ class ClusterClientTest {
       }
     }
     assertThat(seen).isEmpty();
+  }
+
+  @Test
+  void aSubscriberOutlivesTheOnlyNodeThatItWasGiven() throws Exception {
+    Address joiner =
+        node(
+            request ->
+                answerPacked(request, after(request) == 0 ? List.of(reported(1)) : List.of()));
+    BlockingQueue<Reported> seen = new LinkedBlockingQueue<>();
+    try (var client = new ClusterClient(List.of(nodeThatNames(self -> List.of(self, joiner))))) {
+      client.follow("r", 0, seen::add);
+      assertThat(seen.take()).isEqualTo(reported(1));
+    }
+  }
+
+  @Test
+  void learnsNoMembersThroughATunnel() throws IOException {
+    Address stranger = pausedNode();
+    Address tunnel = nodeThatNames(self -> List.of(stranger));
+    var known = new KnownNodes(List.of(tunnel), address -> new HttpNode(address, null));
+    known.learnFrom(known.list().get(0));
+    assertThat(known.list()).map(HttpNode::toString).containsExactly(tunnel.toString());
+  }
+
+  /** Its streams end with no detection. */
+  private Address nodeThatNames(Function<Address, List<Address>> members) throws IOException {
+    return node(
+        request -> {
+          if (request.getRequestURI().getPath().equals("/api/ready")) {
+            var self = new Address(Address.LOOPBACK, request.getLocalAddress().getPort());
+            List<String> names = members.apply(self).stream().map(Address::toString).toList();
+            answer(request, 200, Json.MAPPER.writeValueAsString(new Ready(1, names)));
+          } else {
+            answerPacked(request, List.of());
+          }
+        });
   }
 
   @ParameterizedTest

@@ -26,7 +26,7 @@ class RaceTest {
           .mapToObj(port -> new HttpNode(new Address(Address.LOOPBACK, port), null))
           .toList();
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final Race race = new Race(nodes, threads);
+  private final Race race = new Race(() -> nodes, threads);
 
   @AfterEach
   void stop() {

@@ -12,11 +12,14 @@ import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Incidents;
+import io.cutwatch.api.Ready;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Settled;
 import io.cutwatch.api.Shortage;
+import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
@@ -43,7 +46,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -93,7 +95,7 @@ public final class ApiRoutes implements Routes {
 
   private void addQueries(RoutesConfig routes) {
     routes.get("/api/status", request -> answer(request, inProject(request).status()));
-    routes.get("/api/ready", query(r -> Map.of("version", debugger.caughtUp().version())));
+    routes.get("/api/ready", query(r -> ready()));
     routes.get("/api/runs", query(this::runs));
     routes.get("/api/acts", query(r -> inProject(r).acts()));
     routes.get("/api/watches", query(r -> debugger.watches(run(r))));
@@ -142,6 +144,11 @@ public final class ApiRoutes implements Routes {
     routes.get(
         "/api/history",
         granted(r -> number(r, "length"), r -> Routes.answerWithHistory(r, debugger::readHistory)));
+  }
+
+  private Ready ready() {
+    LedgerView ledger = debugger.caughtUp();
+    return new Ready(ledger.version(), ledger.members().stream().map(Member::name).toList());
   }
 
   private void addChanges(RoutesConfig routes) {
