@@ -44,12 +44,15 @@ public final class Spreader {
   /** An heir is level for a moment as it opens, before its node has mirrored the run. */
   private static final long PROBATION_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final long LATE_ANSWER_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Ledger ledger;
   private final Plans plans;
   private final Overloads overloads;
   private Map<Job, Long> heirsReadyNanos = Map.of();
   private List<Member> members = List.of();
   private long membersChangedNanos;
+  private @Nullable Long allHeardNanos;
 
   /** {@code spooledBytes} is what the connected hosts have yet to ship. */
   public Spreader(Ledger ledger, Plans plans, LongSupplier spooledBytes) {
@@ -135,7 +138,9 @@ public final class Spreader {
       }
       unfinished.forEach(job -> round.expect(plan.racers(job).subList(0, 1)));
       List<Job> overloaded = plan.split().jobs().stream().filter(this::needsSplitting).toList();
-      if (overloaded.isEmpty() || nowNanos - membersChangedNanos < SETTLE_NANOS) {
+      if (overloaded.isEmpty()
+          || awaitsLateAnswer()
+          || nowNanos - membersChangedNanos < SETTLE_NANOS) {
         return;
       }
       unfinished.stream()
@@ -149,6 +154,15 @@ public final class Spreader {
       for (int i = 0; i < overloaded.size() && i * each < idle.size(); i++) {
         split(overloaded.get(i), donors.get(i), idle.subList(i * each, (i + 1) * each));
       }
+    }
+
+    /** A split is for good, so a node that is left out for one late answer would make it uneven. */
+    private boolean awaitsLateAnswer() {
+      if (plan.nodes().members().stream().allMatch(node -> round.of(node) != null)) {
+        allHeardNanos = nowNanos;
+        return false;
+      }
+      return allHeardNanos != null && nowNanos - allHeardNanos < LATE_ANSWER_NANOS;
     }
 
     private boolean needsSplitting(Job job) {
@@ -208,9 +222,12 @@ public final class Spreader {
     }
 
     private boolean isIdle(@Nullable NodeHealth node, Job job) {
-      return node != null
-          && HealthRound.state(node, job) != NodeState.DOWN
-          && node.checkers().stream()
+      if (node == null || HealthRound.state(node, job) == NodeState.DOWN) {
+        return false;
+      }
+      // If it does the job already, that is what slows its other runs, and a share would be less.
+      return node.checking(job) != null
+          || node.checkers().stream()
                   .filter(other -> !other.job().isOf(run))
                   .mapToInt(other -> other.behind() ? 100 : other.pace().matchingPercent())
                   .sum()
