@@ -227,6 +227,12 @@ final class SimulatedResumption implements Resumption {
     return workspace.manifest != null;
   }
 
+  /** Here another node's snapshot is copied all at once. */
+  @Override
+  public boolean isBorrowing() {
+    return false;
+  }
+
   @Override
   public boolean isIdle() {
     return true;

@@ -139,11 +139,13 @@ public final class CheckerHost implements Agent, LedgerListener, AutoCloseable {
   }
 
   private void begin(Job job) {
+    LOG.log(Level.DEBUG, "The work on {0} begins here", job.describe());
     context.histories().mirror(job.run(), true);
     checkers.add(new RunChecker(job, context));
   }
 
   private void stop(Job job) {
+    LOG.log(Level.DEBUG, "The work on {0} ends here", job.describe());
     RunChecker stopped = checkers.remove(job);
     awaitEnd(stopped, stopped.stop());
     if (checkers.of(job.run()).isEmpty()) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where the checker of one job starts, and what it leaves for the next. It has one checker open at
- * a time. Only {@link #bases} is called on any thread but that checker's.
+ * a time. Only {@link #bases} and {@link #isBorrowing} are called on any thread but that checker's.
  */
 public interface Resumption {
   /** The saved state of all of a node's jobs. Thread-safe. */
@@ -63,6 +63,9 @@ public interface Resumption {
 
   /** Whether this node has stored a snapshot of the open checker, or the one that it opened. */
   boolean isSaved();
+
+  /** Whether the checker rests on another node's snapshot, and has yet to store one of its own. */
+  boolean isBorrowing();
 
   /** Whether nothing is asked of the checker, so that it may rest. */
   boolean isIdle();

@@ -149,7 +149,8 @@ final class RunChecker implements Agent {
     boolean behind =
         state != State.RESTING && context.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
     int failed = memory.isTooLarge() ? NodeHealth.Checking.FOR_GOOD : failures.get();
-    return new NodeHealth.Checking(job, behind, problem, failed, pace.latest());
+    return new NodeHealth.Checking(
+        job, behind, resumption.isBorrowing(), problem, failed, pace.latest());
   }
 
   List<Timing> timings() {
@@ -413,6 +414,7 @@ final class RunChecker implements Agent {
       problem =
           (cause instanceof HistoryUnreadable ? "waiting for the store: " : "")
               + cause.getMessage();
+      LOG.log(Level.DEBUG, () -> "The work on " + job.describe() + " must wait", cause);
     } else {
       problem = "the checker failed: " + cause;
       LOG.log(Level.ERROR, "The work on " + job.describe() + " failed, and starts again", cause);

@@ -89,6 +89,7 @@ final class SnapshotResumption implements Resumption {
   private long lastSnapshotNanos;
   private long workSinceSnapshotNanos;
   private boolean saved;
+  private volatile boolean borrowing;
 
   private Runnable endLease = () -> {};
   private boolean lastBegun;
@@ -152,8 +153,12 @@ final class SnapshotResumption implements Resumption {
       lender.startOver();
     }
 
+    borrowing = other != null;
     endLease = other == null ? () -> {} : other.endLease();
     transfer = other == null ? null : new StateTransfer(pages, other.lengths(), other.chunks());
+    if (transfer != null) {
+      copyInBackground(transfer);
+    }
     PageFile file = transfer == null ? pages : transfer;
 
     Outbox outbox = supplies.outbox();
@@ -299,18 +304,20 @@ final class SnapshotResumption implements Resumption {
     return more;
   }
 
-  /** Keeps any transfer going, and throws if that has failed. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail, and a lease lapses.
+  /** It does not go by the checker's steps, whose first few may each take seconds. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Waking cannot fail.
+  private void copyInBackground(StateTransfer begun) {
+    background = CompletableFuture.runAsync(begun::copyTheRest, config.background());
+    background.whenComplete((ignored, failure) -> wake.run());
+  }
+
+  /** Throws if the transfer has failed. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A lease lapses.
   private boolean hasAllPages() {
     if (transfer != null && background.isDone()) {
       Threads.join(background);
-      if (transfer.isComplete()) {
-        transfer = null;
-        CompletableFuture.runAsync(endLease, config.background());
-      } else {
-        background = CompletableFuture.runAsync(transfer::copySome, config.background());
-        background.whenComplete((ignored, failure) -> wake.run());
-      }
+      transfer = null;
+      CompletableFuture.runAsync(endLease, config.background());
     }
     return transfer == null;
   }
@@ -320,6 +327,7 @@ final class SnapshotResumption implements Resumption {
         () -> {
           failures = 0;
           saved = true;
+          borrowing = false;
           if (lender.stored()) {
             current.checker().releaseOlderSnapshots();
           }
@@ -339,6 +347,11 @@ final class SnapshotResumption implements Resumption {
   @Override
   public boolean isSaved() {
     return saved;
+  }
+
+  @Override
+  public boolean isBorrowing() {
+    return borrowing;
   }
 
   @Override
@@ -370,6 +383,9 @@ final class SnapshotResumption implements Resumption {
     Open closing = open;
     open = null;
     needsRequests.reset();
+    if (transfer != null) {
+      transfer.stop();
+    }
     background.exceptionally(failure -> null).join();
     background = CompletableFuture.completedFuture(null);
     transfer = null;

@@ -214,7 +214,7 @@ public final class Standby {
           move(
               last,
               Role.STEPPED_IN,
-              !needed,
+              !needed && !isAnyBorrowing(job, ahead, round),
               Role.WATCHING,
               ownJobs(run).isEmpty() ? STEP_OUT_NANOS : HAND_OVER_NANOS,
               nowNanos);
@@ -222,11 +222,17 @@ public final class Standby {
           move(
               last,
               Role.HANDING_OVER,
-              isOvertaken(job, ahead, round),
+              isOvertaken(job, ahead, round) && !isAnyBorrowing(job, ahead, round),
               Role.WATCHING,
               HAND_OVER_NANOS,
               nowNanos);
     };
+  }
+
+  /** Such a racer would be lost along with its lender, which may even be this node. */
+  private static boolean isAnyBorrowing(Job job, List<Address> ahead, HealthRound round) {
+    return round.checkers(job, ahead.subList(0, JobPlacement.RACERS)).values().stream()
+        .anyMatch(NodeHealth.Checking::borrowing);
   }
 
   /**

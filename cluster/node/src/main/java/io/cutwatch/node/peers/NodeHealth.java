@@ -51,11 +51,17 @@ public record NodeHealth(
    * One of its checkers.
    *
    * @param behind it has not been through all of its input for some seconds
+   * @param borrowing it is copying another node's snapshot, and starts over if that node fails
    * @param failures how often it has failed since it last got through its input, or {@link
    *     #FOR_GOOD}
    */
   public record Checking(
-      Job job, boolean behind, @Nullable String problem, int failures, Pace pace) {
+      Job job,
+      boolean behind,
+      boolean borrowing,
+      @Nullable String problem,
+      int failures,
+      Pace pace) {
     /** It will never get through on this node. */
     public static final int FOR_GOOD = Integer.MAX_VALUE;
   }

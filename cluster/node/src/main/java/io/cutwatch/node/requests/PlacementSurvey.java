@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Works out where the copies are, and what the loss of each zone would do. */
@@ -83,6 +84,21 @@ final class PlacementSurvey {
     if (2 * left <= voters) {
       risks.add("without zone %s, %d of %d voters would answer".formatted(zone, left, voters));
     }
+    if (leavesOnlyBorrowers(nodes)) {
+      risks.add(
+          "without zone %s, a run would have only checkers that are still copying a snapshot"
+              .formatted(zone));
+    }
+  }
+
+  private boolean leavesOnlyBorrowers(List<String> lost) {
+    return health.entrySet().stream()
+        .filter(node -> !lost.contains(node.getKey().toString()))
+        .flatMap(node -> node.getValue().checkers().stream())
+        .collect(
+            Collectors.toMap(
+                NodeHealth.Checking::job, NodeHealth.Checking::borrowing, Boolean::logicalAnd))
+        .containsValue(true);
   }
 
   private List<Status.Group> groups() {

@@ -13,8 +13,8 @@ import java.util.stream.LongStream;
 
 /**
  * A page file that is still being copied from another node. A checker can use it at once: what it
- * touches is fetched first, and {@link #copySome} fetches the rest. So the time to get level does
- * not depend on the snapshot's size. Thread-safe.
+ * touches is fetched first, and {@link #copyTheRest} fetches the rest. So the time to get level
+ * does not depend on the snapshot's size. Thread-safe.
  */
 public final class StateTransfer implements PageFile {
   static final int CHUNK_BYTES = 256 << 10;
@@ -41,6 +41,7 @@ public final class StateTransfer implements PageFile {
   private final Map<Integer, BitSet> missing = new HashMap<>();
 
   private volatile boolean complete;
+  private volatile boolean stopped;
 
   /** {@code lender} gives the {@link Lender#chunk} at an offset. */
   public StateTransfer(PageFile local, Map<Integer, Long> lengths, LongFunction<byte[]> lender) {
@@ -62,12 +63,19 @@ public final class StateTransfer implements PageFile {
         .toArray();
   }
 
-  public boolean isComplete() {
-    return complete;
+  /** Returns once every chunk is here, or soon after {@link #stop}. */
+  public void copyTheRest() {
+    while (!complete && !stopped) {
+      copySome();
+    }
+  }
+
+  public void stop() {
+    stopped = true;
   }
 
   /** Copies and syncs a few chunks, the last of a part first, since those are the newest. */
-  public void copySome() {
+  private void copySome() {
     long offset = lastMissing();
     for (int left = CHUNKS_PER_SYNC; left > 0 && offset != NONE; left--, offset = lastMissing()) {
       fetch(offset);

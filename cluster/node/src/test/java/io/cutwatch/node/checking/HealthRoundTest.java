@@ -28,7 +28,8 @@ class HealthRoundTest {
   private static NodeHealth troubled(int failures) {
     NodeHealth well = lackingCopies(false);
     var checking =
-        new NodeHealth.Checking(JOB, true, "some problem", failures, NodeHealth.Pace.UNKNOWN);
+        new NodeHealth.Checking(
+            JOB, true, false, "some problem", failures, NodeHealth.Pace.UNKNOWN);
     return new NodeHealth(well.quorum(), 0, 0, well.store(), List.of(checking), List.of());
   }
 
@@ -38,7 +39,7 @@ class HealthRoundTest {
         0,
         0,
         new NodeHealth.Store(0, 40, unfillable, null),
-        List.of(new NodeHealth.Checking(JOB, false, null, 0, NodeHealth.Pace.UNKNOWN)),
+        List.of(new NodeHealth.Checking(JOB, false, false, null, 0, NodeHealth.Pace.UNKNOWN)),
         List.of());
   }
 }

@@ -24,6 +24,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,8 @@ class JobPlacementTest {
   private final List<Address> members = new ArrayList<>();
   private final Map<Address, Standby> standbys = new HashMap<>();
   private final Set<Address> down = new HashSet<>();
+  private final Set<Address> withAnotherRun = new HashSet<>();
+  private final Set<Address> borrowing = new HashSet<>();
   private BiPredicate<Address, Job> behind = (node, job) -> false;
   private BiPredicate<Address, Job> troubled = (node, job) -> false;
   private ToLongBiFunction<Address, Job> lag = (node, job) -> 1;
@@ -71,6 +74,29 @@ class JobPlacementTest {
     behind = (node, job) -> false;
     assertThat(checkersAfter(2)).containsExactly(0, 1, 2);
     assertThat(checkersAfter(60)).containsExactly(0, 1);
+  }
+
+  @Test
+  void theNextNodeCoversWhileARacerIsStillCopyingItsSnapshot() {
+    down.add(ranked.get(0));
+    pass(2);
+    down.clear();
+    borrowing.add(ranked.get(0));
+    assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
+    borrowing.clear();
+    assertThat(checkersAfter(60)).containsExactly(0, 1);
+  }
+
+  @Test
+  void aRacerHandsOverOnlyOnceItsSuccessorHasCopiedTheSnapshot() {
+    pass(1);
+    ledger.submit(new Command.MarkSlow(ranked.get(0).toString(), true)).join();
+    borrowing.add(ranked.get(2));
+    pass(60);
+    assertThat(jobs(ranked.get(0))).containsExactly(WHOLE);
+    borrowing.clear();
+    pass(5);
+    assertThat(jobs(ranked.get(0))).isEmpty();
   }
 
   @Test
@@ -289,6 +315,31 @@ class JobPlacementTest {
     assertThat(run().spread().size()).isEqualTo(2);
   }
 
+  @Test
+  void aSplitIsEvenThoughTheOverloadHoldsUpAnotherRunOnItsThirdChecker() {
+    join(1);
+    behind = (node, job) -> true;
+    assertThat(checkersAfter(60)).containsExactly(0, 1, 2);
+    withAnotherRun.add(plan().ranking(WHOLE).get(2));
+    overload((node, job) -> nowNanos);
+    pass(12);
+    assertThat(run().spread().size()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "30, 2"})
+  void aSplitWaitsBrieflyForANodeThatHasJustFallenSilent(int silentSeconds, int shares) {
+    overload((node, job) -> nowNanos);
+    pass(7);
+    join(1);
+    pass(9);
+    down.add(members.get(5));
+    pass(silentSeconds);
+    down.clear();
+    pass(silentSeconds < 5 ? 5 : 0);
+    assertThat(run().spread().cover()).isEqualTo(Share.WHOLE.split(shares));
+  }
+
   private void overload(ToLongBiFunction<Address, Job> lagBytes) {
     behind = (node, job) -> true;
     lag = lagBytes;
@@ -448,12 +499,15 @@ class JobPlacementTest {
         0,
         0,
         new NodeHealth.Store(0, 0, false, null),
-        jobs(node).stream()
+        Stream.concat(
+                jobs(node).stream(),
+                Stream.of(Job.whole("other")).filter(job -> withAnotherRun.contains(node)))
             .map(
                 job ->
                     new NodeHealth.Checking(
                         job,
                         behind.test(node, job),
+                        borrowing.contains(node),
                         troubled.test(node, job) ? "waiting for the store" : null,
                         0,
                         new NodeHealth.Pace(

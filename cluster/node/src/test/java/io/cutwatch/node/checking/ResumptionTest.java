@@ -239,6 +239,29 @@ class ResumptionTest {
   }
 
   @Test
+  void aTransferBeginsBeforeTheFirstReadOfHistoryAndItsCheckerBorrowsUntilItHasSaved() {
+    var first = new Node("first", Lenders.NONE);
+    takeTurns(1_000);
+    first.storeSnapshot();
+    takeTurns(1_000);
+    var second = new Node("second", first::lend);
+    second.paused = true;
+    List<Integer> backgroundTasksAtEachRead = new ArrayList<>();
+    second.unreadable =
+        offset -> {
+          backgroundTasksAtEachRead.add(second.held.size());
+          return false;
+        };
+    time.pass(Duration.ofSeconds(1));
+    assertThat(backgroundTasksAtEachRead).containsOnly(1);
+    assertThat(second.health().borrowing()).isTrue();
+
+    second.resume();
+    time.pass(Duration.ofSeconds(1));
+    assertThat(second.health().borrowing()).isFalse();
+  }
+
+  @Test
   void aTransferThatBreaksOffLeavesTheNodesOwnSnapshot() {
     var first = new Node("first", Lenders.NONE);
     var second = new Node("second", first::lend);
