@@ -11,3 +11,11 @@ Found by the tester of `engine`, a model.
 **Cost.** A watch whose ring cannot grow scans the histories, which is slower.
 
 **Test.** `BoundedHeapTest.flagsThatAreBusyInTurnShareTheLogsAndFreeThem`.
+
+## Scans made the time quadratic
+
+On six busy cores the case had no verdict after 140 s. A watch that had fallen behind scanned to the end of each history, through all later stages.
+Each log now keeps its highest Lamport time, even if it has no ring, and a scan ends there. The effort for 50 and 200 stages fell from 6M and 76M to 4M and 16M.
+The case then took 48 and 59 s. Release 0.3.0 took 73 s in one play. A watch that is added late still scans all that was read before it.
+
+**Test.** `UnevenBacklogTest.aWatchDoesNotScanWhatFollowsItsLastChange`.

@@ -42,6 +42,7 @@ public final class ChangeLog {
 
   private long entries;
   private long step;
+  private long latestTime;
 
   ChangeLog(int flag, HeapAllowance.Lease heap) {
     this.flag = flag;
@@ -91,6 +92,7 @@ public final class ChangeLog {
     }
     end += length;
     entries++;
+    latestTime = Math.max(latestTime, PackedPoint.time(entry[at + TYPE_AND_TIME]));
     first = Math.max(first, end - ring.length);
   }
 
@@ -133,6 +135,11 @@ public final class ChangeLog {
     /** Whether an entry that it has not read has been overwritten. Only skipping helps then. */
     public boolean hasMissed() {
       return next < first;
+    }
+
+    /** The highest Lamport time of any entry, even of one that has been overwritten. */
+    public long latestTime() {
+      return latestTime;
     }
 
     public long unread() {

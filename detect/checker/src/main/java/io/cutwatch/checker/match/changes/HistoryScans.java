@@ -53,6 +53,9 @@ final class HistoryScans {
 
   private int firstRaisesSeen;
 
+  /** Nothing of interest has been read after this Lamport time, so a scan ends there. */
+  private long horizon;
+
   HistoryScans(Shard shard, List<Interest> interests, Share share, EventOrder order) {
     this.shard = shard;
     interests.forEach(interest -> byFlag.put(interest.flag(), interest));
@@ -61,6 +64,11 @@ final class HistoryScans {
     effort = shard.effort();
     walk = new Walk(shard.run(), effort);
     filter = FlagFilter.of(interests.stream().mapToInt(Interest::flag).toArray(), share::bucketsOf);
+  }
+
+  /** Notes that the index may have events of interest up to this time. */
+  void expectThrough(long time) {
+    horizon = Math.max(horizon, time);
   }
 
   /** Starts to scan each process that has newly raised one of the flags. */
@@ -133,18 +141,25 @@ final class HistoryScans {
   private void queue(int timeline) {
     EventCursor cursor = cursors[timeline];
     long from = cursor.passed();
-    while (cursor.hasNext() && !isOfInterest(timeline, cursor) && !rests(cursor)) {
+    while (hasMore(cursor) && !isOfInterest(timeline, cursor) && !rests(cursor)) {
       cursor.skip();
     }
     long reached = cursor.hasNext() ? cursor.position() : cursor.passed();
     effort.spend((reached - from) / FILTERED_PER_EFFORT);
     cursor.chargeBlocksTo(effort);
-    loggedThrough[timeline] = cursor.hasNext() ? SCANNING : 0;
-    if (cursor.hasNext()) {
+    if (hasMore(cursor)) {
+      loggedThrough[timeline] = SCANNING;
       nextTimes[timeline] = cursor.time();
       nextRanks[timeline] = order.rank(cursor.time(), cursor.wall(), cursor.raises());
       place(timeline);
+    } else {
+      loggedThrough[timeline] = 0;
+      cursor.skipAll();
     }
+  }
+
+  private boolean hasMore(EventCursor cursor) {
+    return cursor.hasNext() && cursor.time() <= horizon;
   }
 
   /** A walk may rest on an event of no interest, or it would run ahead of the slabs. */

@@ -72,10 +72,14 @@ public final class MergedEvents {
       return false;
     }
     boolean missed = followedVersion < 0;
+    if (missed) {
+      run.all().forEach(process -> scans.expectThrough(process.known()));
+    }
     followedVersion = run.changes().version();
     long coming = 0;
     long comingBytes = 0;
     for (ChangeLog.Reader log : logs) {
+      scans.expectThrough(log.latestTime());
       missed |= log.hasMissed();
       coming += log.unread();
       comingBytes += log.unreadBytes();

@@ -59,7 +59,7 @@ public final class HoldProposer {
   private final BitSet otherFlags = new BitSet();
 
   /** A hold that is to be proposed once its table is idle. */
-  private record Due(int table, long crowd, SweepPosition start) {}
+  private record Due(int table, long crowd, SweepPosition start, Timeline holder) {}
 
   private final Queue<Due> due = new ArrayDeque<>();
 
@@ -124,7 +124,8 @@ public final class HoldProposer {
         }
         long crowd = table.take(change);
         if (crowd != NULL) {
-          due.add(new Due(i, crowd, new SweepPosition(change.wall(), change.time())));
+          due.add(
+              new Due(i, crowd, new SweepPosition(change.wall(), change.time()), change.process()));
         }
       }
     }
@@ -180,7 +181,7 @@ public final class HoldProposer {
     for (Atom atom : others) {
       if (atom.flag() == flag && pattern.admits(atom, process)) {
         if (bindsAll(atom)) {
-          propose(atom, key, start);
+          propose(atom, key, start, null);
         } else {
           forAll = true;
         }
@@ -207,14 +208,14 @@ public final class HoldProposer {
       HoldTable table = tables.get(hold.table);
       if (!bindsAll(table.atom)) {
         proposeAll(hold.start);
-      } else if (propose(table.atom, table.crowded.key(hold.crowd), hold.start)) {
+      } else if (propose(table.atom, table.crowded.key(hold.crowd), hold.start, hold.holder)) {
         table.crowded.settle(hold.crowd);
       }
     }
     for (;
         unproposed != NULL && !watch.shard().effort().exhausted();
         unproposed = lead.crowded.after(unproposed)) {
-      if (propose(lead.atom, lead.crowded.key(unproposed), unproposedFrom)) {
+      if (propose(lead.atom, lead.crowded.key(unproposed), unproposedFrom, null)) {
         lead.crowded.settle(unproposed);
       }
     }
@@ -222,7 +223,7 @@ public final class HoldProposer {
   }
 
   /** Returns whether the key needs no further proposal. */
-  private boolean propose(Atom atom, String key, SweepPosition start) {
+  private boolean propose(Atom atom, String key, SweepPosition start, @Nullable Timeline holder) {
     Binding binding = bind(atom, key);
     if (binding == null) {
       return true;
@@ -230,7 +231,7 @@ public final class HoldProposer {
     var instance = new Instance(pattern, binding);
     return !share.owns(instance, binding)
         || (lead.crowdOf(Key.of(Objects.requireNonNull(binding.keyOf(lead.atom)))) != NULL
-            && decider.propose(instance, binding, start));
+            && decider.propose(instance, binding, start, holder));
   }
 
   private @Nullable Binding bind(Atom atom, String key) {
@@ -293,8 +294,10 @@ public final class HoldProposer {
   public void save(Saver out) {
     tables.forEach(table -> table.save(out));
     out.put(unproposed).put(unproposedFrom.wall()).put(unproposedFrom.time()).put(due.size());
-    due.forEach(
-        hold -> out.put(hold.table).put(hold.crowd).put(hold.start.wall()).put(hold.start.time()));
+    for (Due hold : due) {
+      out.put(hold.table).put(hold.crowd).put(hold.start.wall()).put(hold.start.time());
+      out.put(hold.holder.number());
+    }
   }
 
   public void load(Loader in) {
@@ -303,7 +306,11 @@ public final class HoldProposer {
     unproposedFrom = new SweepPosition(in.nextLong(), in.nextLong());
     for (int left = in.nextInt(); left > 0; left--) {
       due.add(
-          new Due(in.nextInt(), in.nextLong(), new SweepPosition(in.nextLong(), in.nextLong())));
+          new Due(
+              in.nextInt(),
+              in.nextLong(),
+              new SweepPosition(in.nextLong(), in.nextLong()),
+              watch.run().numbered(in.nextInt())));
     }
   }
 }

@@ -11,6 +11,7 @@ import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;
 import io.cutwatch.checker.match.pattern.Instance;
@@ -101,6 +102,30 @@ final class CandidateSources {
     SeekableIntervals part = intervals(source);
     part.moveTo(part.lastChange(time -> SweepPosition.of(source.process, time).isBefore(moment)));
     return part;
+  }
+
+  /**
+   * Whether each demand has enough intervals that start before then, and may overlap the member.
+   */
+  boolean mayMatchBefore(SweepPosition moment, Newcomer member) {
+    for (int demand = 0; demand < demands.size(); demand++) {
+      if (of(demand).stream().filter(source -> maySupply(source, moment, member)).count()
+          < demands.get(demand).count()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean maySupply(Source source, SweepPosition moment, Newcomer member) {
+    SeekableIntervals part = from(moment, source);
+    if (part.from() > 0 && !member.excludes(source.process, part.from())) {
+      return true;
+    }
+    part.paceBy(watch.shard().effort());
+    return part.findHead()
+        ? SweepPosition.of(part).isBefore(moment)
+        : part.isPaused() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;
   }
 
   /** Moves to the first interval that starts at this moment or later, and says if it found one. */

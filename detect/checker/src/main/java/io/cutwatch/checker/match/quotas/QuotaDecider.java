@@ -100,16 +100,30 @@ public final class QuotaDecider implements Decisions {
   public boolean propose(Instance instance, Binding binding) {
     Newcomer newcomer = context.index().newcomer();
     SweepPosition start = SweepPosition.of(newcomer.process(), newcomer.start());
-    return propose(instance, binding, start, () -> isShort(demands.of(instance), newcomer));
+    return propose(
+        instance,
+        binding,
+        start,
+        newcomer.process(),
+        () -> isShort(demands.of(instance), newcomer));
   }
 
-  /** The same for a start that the index does not have as its newcomer. */
-  public boolean propose(Instance instance, Binding binding, SweepPosition start) {
-    return propose(instance, binding, start, () -> false);
+  /**
+   * The same for a start that the index does not have as its newcomer.
+   *
+   * @param starter its process, or null if it stands for any starts from there on
+   */
+  public boolean propose(
+      Instance instance, Binding binding, SweepPosition start, @Nullable Timeline starter) {
+    return propose(instance, binding, start, starter, () -> false);
   }
 
   private boolean propose(
-      Instance instance, Binding binding, SweepPosition start, BooleanSupplier isHopeless) {
+      Instance instance,
+      Binding binding,
+      SweepPosition start,
+      @Nullable Timeline starter,
+      BooleanSupplier isHopeless) {
     effort.spend(INSTANCE_EFFORT);
     if (watch.isDetected(instance)) {
       return true;
@@ -117,7 +131,7 @@ public final class QuotaDecider implements Decisions {
     long pendingInstance = pendingInstances.find(instance);
     boolean pending = pendingInstances.isPending(pendingInstance);
     unfinished = NULL;
-    if (!pending || start.isBefore(placeOf(pendingInstance))) {
+    if (!pending || mustGoBack(pendingInstance, instance, start, starter)) {
       if (isHopeless.getAsBoolean()) {
         return false;
       }
@@ -130,6 +144,23 @@ public final class QuotaDecider implements Decisions {
     retries.renew(pendingInstance);
     retries.makeReady(pendingInstance);
     return false;
+  }
+
+  /**
+   * A sweep that goes back finds the waiting match again, which may be costly. It need not for a
+   * start that can match only with one at the instance's place, or later.
+   */
+  private boolean mustGoBack(
+      long pendingInstance, Instance instance, SweepPosition start, @Nullable Timeline starter) {
+    SweepPosition place = placeOf(pendingInstance);
+    if (!start.isBefore(place)) {
+      return false;
+    }
+    if (starter == null || !hasMatch(pendingInstance)) {
+      return true;
+    }
+    tools.member.arrive(starter, start.time());
+    return new CandidateSources(context, demands.of(instance)).mayMatchBefore(place, tools.member);
   }
 
   private SweepPosition firstSinceOutset(Instance instance, SweepPosition start) {
