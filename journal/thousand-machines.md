@@ -65,7 +65,7 @@ The last build, warm, was 6 s behind at 9M in the next round, so the gain there 
 **The trap is the store's layout.** A segment holds under a second of a large run, so a read of one history's last five seconds opens five files, and 10,030 histories need that each. One thread of each holder does it for eleven other nodes.
 A checker that reads so gets through 2 to 3M records a second, and one that reads pages through over 15M. Release 0.3.0 held 15M on such nodes, in a run whose checkers presumably never left their pages. So this is a step back.
 
-What should end it is a backlog in pages: a holder keeps its confirmed pages in order, for a minute or more, and a mirror or a checker that is behind asks for them by number. A stream now keeps them for 0.3 s. That was not built.
+A checker now [stays on its pages](waiting-pages.md).
 
 ## Headroom again
 

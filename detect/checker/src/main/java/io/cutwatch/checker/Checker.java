@@ -67,7 +67,12 @@ public final class Checker {
    * @param memoryBytes for all that grows with the run's length or rate
    */
   public record Resources(
-      HistorySource source, PageFile file, long memoryBytes, TaskRunner runner) {
+      HistorySource source, PageFile file, long memoryBytes, TaskRunner runner, Overflow overflow) {
+
+    public Resources(HistorySource source, PageFile file, long memoryBytes, TaskRunner runner) {
+      this(source, file, memoryBytes, runner, Overflow.NONE);
+    }
+
     /** With no thread but the caller's. */
     public Resources(HistorySource source, PageFile file, long memoryBytes) {
       this(source, file, memoryBytes, TaskRunner.INLINE);
@@ -95,7 +100,9 @@ public final class Checker {
       file.load(saved);
     }
     Scratch scratch = saved == null ? ofIndex.newScratch() : ofIndex.scratch(0);
-    run = new RunIndex(bases.oldest(), resources.source(), scratch, 8 * sixteenth);
+    run =
+        new RunIndex(
+            bases.oldest(), resources.source(), scratch, 8 * sixteenth, resources.overflow());
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager)));
     watches = new Watches(run, shards, bases, this.findings);
     watches.resize(4 * sixteenth);

@@ -1,6 +1,7 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.HistorySource;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.model.Holdup;
 import io.cutwatch.node.peers.Job;
@@ -9,6 +10,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -31,6 +33,8 @@ final class PaceMeter {
   private long upToDateNanos;
 
   // These are only logged.
+  private final LongAdder storeReads = new LongAdder();
+  private final LongAdder storeReadNanos = new LongAdder();
   private long steps;
   private long steppingNanos;
   private long longestStepNanos;
@@ -69,6 +73,23 @@ final class PaceMeter {
     };
   }
 
+  HistorySource countReads(HistorySource source) {
+    return new HistorySource() {
+      @Override
+      public void read(long history, long offset, byte[] into, int length) {
+        long startNanos = nanoTime.getAsLong();
+        source.read(history, offset, into, length);
+        storeReads.increment();
+        storeReadNanos.add(nanoTime.getAsLong() - startNanos);
+      }
+
+      @Override
+      public void prefetch(long history, long offset, int length) {
+        source.prefetch(history, offset, length);
+      }
+    };
+  }
+
   void stepped(Checker checker, BooleanSupplier isSaved, long nowNanos) {
     long stepNanos = nanoTime.getAsLong() - nowNanos;
     steps++;
@@ -95,7 +116,7 @@ final class PaceMeter {
         Level.DEBUG,
         String.format(
             Locale.ROOT,
-            "%s: %d records and %d effort in %d ms; %d steps, the longest %d ms; %s; %d kB behind%s, %d kB read again",
+            "%s: %d records and %d effort in %d ms; %d steps, the longest %d ms; %s; %d kB behind%s, %d kB read again; %d reads of the store in %d ms",
             job.describe(),
             checker.recordsRead() - recordsBefore,
             checker.effort() - effortBefore,
@@ -105,7 +126,9 @@ final class PaceMeter {
             stages.describe(steppingNanos, 1e6),
             latest.lagBytes() / 1_000,
             checker.hasLateHistory() ? " with late history" : "",
-            checker.bytesReadAgain() / 1_000));
+            checker.bytesReadAgain() / 1_000,
+            storeReads.sum(),
+            storeReadNanos.sum() / 1_000_000));
     recordsBefore = checker.recordsRead();
     effortBefore = checker.effort();
   }
@@ -114,6 +137,8 @@ final class PaceMeter {
     periodStartNanos = nowNanos;
     matchingNanos = 0;
     wasLevel = false;
+    storeReads.reset();
+    storeReadNanos.reset();
     steps = 0;
     steppingNanos = 0;
     longestStepNanos = 0;

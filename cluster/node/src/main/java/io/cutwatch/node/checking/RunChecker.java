@@ -231,7 +231,7 @@ final class RunChecker implements Agent {
     }
     var outbox = new Outbox(context.ledger(), job.run(), () -> first, stopwatch::found, wake);
     outbox.fitInto(memoryBytes);
-    var source = HistoryUnreadable.thrownBy(context.histories(), job.run());
+    var source = pace.countReads(HistoryUnreadable.thrownBy(context.histories(), job.run()));
     var supplies =
         new Resumption.Supplies(
             source,

@@ -3,6 +3,7 @@ package io.cutwatch.node.checking;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.Checker;
+import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.TrimmedUnreadException;
@@ -68,6 +69,7 @@ final class SnapshotResumption implements Resumption {
   private final JobSnapshots.Config config;
   private final Runnable wake;
   private final Workspace workspace;
+  private final DiskPageFile waiting;
   private final Lender lender;
   private final NeedsRequests needsRequests = new NeedsRequests();
   private @Nullable Open open;
@@ -104,6 +106,7 @@ final class SnapshotResumption implements Resumption {
     this.config = config;
     this.wake = wake;
     workspace = new Workspace(job.directory(config.directory()));
+    waiting = workspace.waiting();
     Scheduler time = config.scheduler();
     lender = new Lender(workspace, time.wallMicros(), time::nanoTime, wake);
   }
@@ -163,7 +166,12 @@ final class SnapshotResumption implements Resumption {
 
     Outbox outbox = supplies.outbox();
     var resources =
-        new Checker.Resources(supplies.source(), file, supplies.memoryBytes(), supplies.runner());
+        new Checker.Resources(
+            supplies.source(),
+            file,
+            supplies.memoryBytes(),
+            supplies.runner(),
+            new Overflow(waiting, this::freeBytes));
     Checker checker =
         from == null
             ? Checker.at(start, resources, outbox)
@@ -182,6 +190,14 @@ final class SnapshotResumption implements Resumption {
         nowNanos + (other != null || (run != null && donorIn(run).isPresent()) ? 0 : firstNanos);
     lastSnapshotNanos = nowNanos;
     return checker;
+  }
+
+  private long freeBytes() {
+    try {
+      return workspace.freeBytes();
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   /** Erases whatever else the workspace holds. */
@@ -395,6 +411,7 @@ final class SnapshotResumption implements Resumption {
     if (pages != null) {
       pages.close();
     }
+    waiting.keepOnly(part -> false);
   }
 
   @Override

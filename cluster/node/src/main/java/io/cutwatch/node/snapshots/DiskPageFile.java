@@ -205,6 +205,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
         if (!parts.test(part)) {
           FileChannel channel = channels.remove(part);
           if (channel != null) {
+            unsynced.remove(channel);
             channel.close();
           }
           Files.deleteIfExists(fileOf(part));

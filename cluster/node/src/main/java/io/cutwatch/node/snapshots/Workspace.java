@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * snapshot:  its state's version, a {@link Manifest} as the ledger encodes records, a CRC-32C
  * pages-N:   a {@link DiskPageFile}
+ * waiting:   another, with the history that a checker which is behind has yet to read
  * </pre>
  */
 public final class Workspace {
@@ -35,6 +36,10 @@ public final class Workspace {
 
   public DiskPageFile pages(long number) {
     return new DiskPageFile(pagesDirectory(number));
+  }
+
+  public DiskPageFile waiting() {
+    return new DiskPageFile(directory.resolve("waiting"));
   }
 
   private Path pagesDirectory(long number) {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.ToLongFunction;
 
@@ -58,10 +59,22 @@ final class Backlog {
     counts = new ByteCounts(tables);
   }
 
+  /** Has the history read from the store up to a {@link ByteCounts#place}. */
+  void add(int timeline, long place) {
+    counts.moveTo(timeline);
+    counts.makeDue(place);
+    add(timeline);
+  }
+
   void add(int timeline) {
-    if (!farBehind.get(timeline)) {
+    counts.moveTo(timeline);
+    if (counts.dueBytes() > 0 && !farBehind.get(timeline)) {
       newlyBehind.set(timeline);
     }
+  }
+
+  boolean hasAny(int[] timelines) {
+    return Arrays.stream(timelines).anyMatch(each -> farBehind.get(each) || newlyBehind.get(each));
   }
 
   boolean isEmpty() {
@@ -77,8 +90,8 @@ final class Backlog {
     return lagged.get(timeline);
   }
 
-  long unreadBytes() {
-    return sum(newlyBehind, ByteCounts::unreadBytes) + sum(farBehind, ByteCounts::unreadBytes);
+  long dueBytes() {
+    return sum(newlyBehind, ByteCounts::dueBytes) + sum(farBehind, ByteCounts::dueBytes);
   }
 
   /**
@@ -92,9 +105,9 @@ final class Backlog {
     boolean grew = false;
     for (int next = newlyBehind.nextSetBit(0); next >= 0; next = newlyBehind.nextSetBit(next + 1)) {
       counts.moveTo(next);
-      if (!swamped && counts.unreadBytes() <= SHORT_READ_BYTES && bytes < roomBytes) {
+      if (!swamped && counts.dueBytes() <= SHORT_READ_BYTES && bytes < roomBytes) {
         slightlyBehind.set(next);
-        bytes += counts.unreadBytes();
+        bytes += counts.dueBytes();
       } else {
         farBehind.set(next);
         grew = true;
@@ -117,7 +130,7 @@ final class Backlog {
   private long choosePunctual() {
     var punctual = (BitSet) newlyBehind.clone();
     run.watermark().late().forEach(punctual::clear);
-    long bytes = sum(punctual, ByteCounts::unreadBytes);
+    long bytes = sum(punctual, ByteCounts::dueBytes);
     if (bytes > PUNCTUAL_PASSES_AT_ONCE * run.passBytes()) {
       return 0;
     }
@@ -203,15 +216,13 @@ final class Backlog {
     slightlyBehind.clear();
     for (int next = farBehind.nextSetBit(0); next >= 0; next = farBehind.nextSetBit(next + 1)) {
       counts.moveTo(next);
-      if (counts.unreadBytes() == 0) {
+      if (counts.dueBytes() == 0) {
         farBehind.clear(next);
         freeReadAhead(next);
       }
     }
     swamped =
-        swamped
-            && !farBehind.isEmpty()
-            && (unreadBytes() <= run.passBytes() || hasOverThirdsOfRun(1));
+        swamped && !farBehind.isEmpty() && (dueBytes() <= run.passBytes() || hasOverThirdsOfRun(1));
     if (swamped) {
       lagged.or(farBehind);
     } else {

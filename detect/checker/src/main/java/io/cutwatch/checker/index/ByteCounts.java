@@ -15,8 +15,8 @@ public sealed class ByteCounts permits ReadProgress {
   private static final int READ = 1;
   private static final int TRIED = 2;
 
-  /** The furthest end of a piece that has been handed over with its bytes. */
-  private static final int OFFERED = 3;
+  /** No queued page is waited for up to here: what is unread must come from the store. */
+  private static final int DUE = 3;
 
   /** The length of the prelude that was read in place of the bytes before the first base. */
   private static final int PRELUDE = 4;
@@ -75,8 +75,8 @@ public sealed class ByteCounts permits ReadProgress {
     return Math.max(get(PRELUDE), place(storedLength));
   }
 
-  final void offered(long storedLength) {
-    set(OFFERED, Math.max(get(OFFERED), place(storedLength)));
+  final void makeDue(long place) {
+    set(DUE, Math.max(get(DUE), place));
   }
 
   /** Whether the next bytes to read are among a piece's, which starts at this {@link #place}. */
@@ -84,9 +84,9 @@ public sealed class ByteCounts permits ReadProgress {
     return get(READ) >= Math.max(place, get(PRELUDE));
   }
 
-  /** Whether some confirmed bytes will not come in any piece that has been handed over. */
-  final boolean needsStore() {
-    return get(CONFIRMED) > get(OFFERED) && unreadBytes() > 0;
+  /** How many of the {@link #unreadBytes} are to be read from the store now. */
+  final long dueBytes() {
+    return unreadBefore(get(DUE));
   }
 
   /** Bytes up to here have been tried. Any beyond {@link #readBytes} are part of one record. */
@@ -132,7 +132,11 @@ public sealed class ByteCounts permits ReadProgress {
   }
 
   public final long unreadBytes() {
-    return get(STOPPED) == 0 && get(CONFIRMED) > get(TRIED) ? get(CONFIRMED) - get(READ) : 0;
+    return unreadBefore(get(CONFIRMED));
+  }
+
+  private long unreadBefore(long place) {
+    return get(STOPPED) == 0 && place > get(TRIED) ? place - get(READ) : 0;
   }
 
   void save(Saver out) {

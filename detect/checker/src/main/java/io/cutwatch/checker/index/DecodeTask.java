@@ -10,7 +10,6 @@ import static io.cutwatch.history.HistoryFormat.SKIP;
 
 import io.cutwatch.history.CorruptHistoryException;
 import io.cutwatch.history.HistoryDecoder;
-import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -106,10 +105,10 @@ final class DecodeTask implements Runnable {
     BitSet behind = work.slightlyBehind();
     for (int next = nextOwn(behind, 0); next != END; next = nextOwn(behind, next + 1)) {
       enter(next);
-      if (counts.unreadBytes() > 0) {
+      if (counts.dueBytes() > 0) {
         do {
           readShort();
-        } while (counts.unreadBytes() > 0);
+        } while (counts.dueBytes() > 0);
         leave();
       }
     }
@@ -155,7 +154,7 @@ final class DecodeTask implements Runnable {
     }
   }
 
-  private void readPiece(Pieces pieces, int index) {
+  private void readPiece(QueuedPage pieces, int index) {
     long place = counts.place(pieces.offsets()[index]);
     int length = pieces.lengths()[index];
     if (place + length <= counts.triedBytes() || counts.unreadBytes() == 0) {
@@ -168,7 +167,10 @@ final class DecodeTask implements Runnable {
           start + (int) (counts.readBytes() - place),
           start + length,
           Long.MAX_VALUE);
-    } else if (counts.unreadBytes() <= Backlog.SHORT_READ_BYTES) {
+      return;
+    }
+    counts.makeDue(place + length);
+    if (counts.dueBytes() <= Backlog.SHORT_READ_BYTES) {
       readShort();
     } else {
       missed.add(timeline());
@@ -217,7 +219,7 @@ final class DecodeTask implements Runnable {
   private void readFetched(int timeline, @Nullable ReadAhead ahead, List<Timeline> spent) {
     enter(timeline);
     while (state.known() < work.untilTime()
-        && counts.unreadBytes() > 0
+        && counts.dueBytes() > 0
         && backlogBytesRead < work.backlogBytes()) {
       if (ahead == null || ahead.isSpent(counts)) {
         spent.add(timeline());

@@ -1,16 +1,15 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.model.Pieces;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * Chooses the confirmed bytes that each step reads. Mostly they come in pages, as their hosts
- * shipped them. Any others are its {@link Backlog}.
+ * shipped them, and are read so however long they must wait. Any others are its {@link Backlog}.
  */
 final class Intake {
 
@@ -25,8 +24,8 @@ final class Intake {
 
   private static final int MIN_PASS_BYTES = 128 << 10;
 
-  /** Enough for the seconds that a busy run loses to a cold start, or to a snapshot. */
-  private static final int QUEUE_BYTES_PER_HISTORY = 64 << 10;
+  /** A second or two of a busy run. Further pages wait on disk. */
+  private static final int QUEUE_BYTES_PER_HISTORY = 16 << 10;
 
   /** Pages may take so many times the intake's memory, since they do so only for seconds. */
   private static final int QUEUE_FACTOR = 4;
@@ -39,39 +38,43 @@ final class Intake {
   private static final int BURST_BYTES_PER_PIECE = 16 << 10;
   private static final int CATCHING_UP_BYTES_PER_PIECE = 1 << 10;
 
-  /** The pages of hosts that catch up are out of step, so less of the queue is for them. */
-  private static final int CATCHING_UP_DIVISOR = 8;
+  /** The pages of hosts that catch up are out of step, so only so much of them is queued. */
+  private static final int FLOOD_BYTES_PER_HISTORY = 8 << 10;
+
+  private static final int MIN_FLOOD_BYTES = 1 << 20;
 
   /** Each goes through the table of every page. */
   private static final int MAX_TASKS = 32;
-
-  private static final int PIECE_OVERHEAD_BYTES = 40;
 
   private final RunIndex run;
   private long memoryBytes;
   private final Watermark watermark;
   private final List<DecodeTask> decodeTasks = new ArrayList<>();
   private final PiecesByTimeline piecesOfPass = new PiecesByTimeline();
-  private final Queue<PiecesByTimeline.Page> pages = new ArrayDeque<>();
+  private final PageQueue pages;
   private final Backlog backlog;
+  private final UnpagedBytes unpaged;
+  private final ByteCounts counts;
 
-  /**
-   * Pages that have come while it is swamped. The histories that are behind know nothing of them.
-   */
-  private final Queue<PiecesByTimeline.Page> setAside = new ArrayDeque<>();
+  /** By how much the queue's latest pages of hosts that catch up outweigh the others. */
+  private long floodBytes;
 
-  private long queuedBytes;
-  private long queuedMemory;
-  private boolean overflowed;
+  private boolean flooded;
+
+  /** The queue was dropped, and it has been swamped ever since. */
+  private boolean backlogHasAll;
 
   private long records;
 
   /** The intake may hold so much in bytes that it has fetched, beside its pages. */
-  Intake(RunIndex run, long memoryBytes) {
+  Intake(RunIndex run, long memoryBytes, Overflow overflow) {
     this.run = run;
     this.memoryBytes = memoryBytes;
     watermark = new Watermark(run);
     backlog = new Backlog(run);
+    pages = new PageQueue(overflow, this::readAllFromStore);
+    unpaged = new UnpagedBytes(run.tables(), backlog);
+    counts = new ByteCounts(run.tables());
   }
 
   void resize(long bytes) {
@@ -79,113 +82,87 @@ final class Intake {
   }
 
   void grew(long history, long storedLength, long aliveMicros) {
-    Timeline timeline = run.timeline(history);
-    if (timeline.readProgress().grew(storedLength, aliveMicros)) {
+    if (grewUnpaged(run.timeline(history).number(), storedLength, aliveMicros)) {
       run.changed();
     }
-    if (timeline.readProgress().needsStore()) {
-      backlog.add(timeline.number());
-    }
   }
 
-  /** If too many pages wait, only the lengths are kept. The bytes are then read from the store. */
+  /** Returns whether this is news. */
+  private boolean grewUnpaged(int timeline, long storedLength, long aliveMicros) {
+    counts.moveTo(timeline);
+    long before = counts.confirmedBytes();
+    boolean news = counts.grew(storedLength, aliveMicros);
+    if (counts.confirmedBytes() > before) {
+      unpaged.addRest(timeline, before);
+    }
+    return news;
+  }
+
   void offer(Pieces pieces) {
-    int[] numbers = run.numbers().ofEach(pieces.histories(), pieces.count());
+    var page = QueuedPage.of(pieces, run.numbers().ofEach(pieces.histories(), pieces.count()));
     run.addNamedTimelines();
-    long bytes = 0;
-    for (int i = 0; i < numbers.length; i++) {
-      bytes += pieces.lengths()[i];
+    boolean queued = page.count() > 0 && admit(page);
+    for (int i = 0; i < page.count(); i++) {
+      int timeline = page.timelines()[i];
+      // A history that was quiet or late would otherwise keep all of the backlog from being ready.
+      boolean joinsBacklog = backlogHasAll && !backlog.hasLagged(timeline);
+      grewUnpaged(timeline, queued && !joinsBacklog ? page.offsets()[i] : page.end(i), 0);
+      counts.grew(page.end(i), pieces.aliveMicros()[i]);
     }
-    var page = new PiecesByTimeline.Page(pieces, numbers, bytes);
-    if (backlog.isSwamped()) {
-      putAside(page);
-    } else {
-      boolean full = queuedMemory >= maxQueued() / (isCatchingUp(page) ? CATCHING_UP_DIVISOR : 1);
-      overflowed |= full;
-      take(page, pages.isEmpty() || (!full && !isBurst(page)));
+    if (queued) {
+      pages.add(page, maxQueueHeap());
     }
+    run.changed();
   }
 
-  /**
-   * A backlog that grew with each page would never end, and each pass would fetch a few bytes of
-   * every history.
-   */
-  private void putAside(PiecesByTimeline.Page page) {
-    Pieces pieces = page.pieces();
-    for (int i = 0; i < pieces.count(); i++) {
-      if (!backlog.hasLagged(page.numbers()[i])) {
-        grew(
-            pieces.histories()[i],
-            pieces.offsets()[i] + pieces.lengths()[i],
-            pieces.aliveMicros()[i]);
-      }
+  /** Whether to queue a page. If not, its bytes are read from the store, in Lamport order. */
+  private boolean admit(QueuedPage page) {
+    floodBytes = Math.min(floodBytes, pages.length());
+    if (!isCatchingUp(page)) {
+      floodBytes = Math.max(0, floodBytes - page.length());
+      return true;
     }
-    setAside.add(page);
-    queuedMemory += memoryOf(pieces);
-    if (queuedMemory > maxQueued()) {
-      takeSetAside();
-    }
+    boolean full = floodBytes >= maxFlood();
+    flooded |= full;
+    boolean admitted = pages.isEmpty() || (!full && !isBurst(page));
+    floodBytes += admitted ? page.length() : 0;
+    return admitted;
   }
 
   /**
    * After an outage, the pages that fit the queue would take their histories far ahead of the rest.
    */
-  private void dropCatchingUp() {
-    for (var queued = pages.iterator(); queued.hasNext(); ) {
-      PiecesByTimeline.Page page = queued.next();
-      if (isCatchingUp(page)) {
-        queued.remove();
-        queuedBytes -= page.bytes();
-        queuedMemory -= memoryOf(page.pieces());
-        Arrays.stream(page.numbers()).forEach(backlog::add);
+  private void dropFlood() {
+    for (QueuedPage page : pages.removeFromMemory(Intake::isCatchingUp)) {
+      for (int i = 0; i < page.count(); i++) {
+        counts.moveTo(page.timelines()[i]);
+        backlog.add(page.timelines()[i], counts.length(page.end(i)));
       }
     }
   }
 
-  private static boolean isCatchingUp(PiecesByTimeline.Page page) {
-    return page.bytes() > (long) CATCHING_UP_BYTES_PER_PIECE * page.numbers().length;
+  private void readAllFromStore() {
+    backlogHasAll = true;
+    run.all().forEach(each -> backlog.add(each.number(), each.readProgress().confirmedBytes()));
   }
 
-  /** Afterwards every timeline knows its confirmed length. */
-  void takeSetAside() {
-    for (PiecesByTimeline.Page page; (page = setAside.poll()) != null; ) {
-      queuedMemory -= memoryOf(page.pieces());
-      take(page, !backlog.isSwamped() && !isBurst(page));
-    }
-  }
-
-  private void take(PiecesByTimeline.Page page, boolean kept) {
-    Pieces pieces = page.pieces();
-    int[] numbers = page.numbers();
-    var counts = new ByteCounts(run.tables());
-    for (int i = 0; i < numbers.length; i++) {
-      counts.moveTo(numbers[i]);
-      long end = pieces.offsets()[i] + pieces.lengths()[i];
-      counts.grew(end, pieces.aliveMicros()[i]);
-      if (kept && pieces.lengths()[i] > 0) {
-        counts.offered(end);
-      } else if (counts.needsStore()) {
-        backlog.add(numbers[i]);
-      }
-    }
-    if (kept && numbers.length > 0) {
-      pages.add(page);
-      queuedBytes += page.bytes();
-      queuedMemory += memoryOf(pieces);
-    }
-    run.changed();
+  private static boolean isCatchingUp(QueuedPage page) {
+    return page.length() > (long) CATCHING_UP_BYTES_PER_PIECE * page.count();
   }
 
   /** Pages are read in order, so a burst of a few histories would hold up all others behind it. */
-  private static boolean isBurst(PiecesByTimeline.Page page) {
-    return page.bytes() > (long) BURST_BYTES_PER_PIECE * page.numbers().length;
+  private static boolean isBurst(QueuedPage page) {
+    return page.length() > (long) BURST_BYTES_PER_PIECE * page.count();
   }
 
-  /** With thousands of histories, reading from the store is far slower than from pages. */
-  private long maxQueued() {
-    return Math.min(
-        QUEUE_FACTOR * memoryBytes,
-        Math.max(MIN_QUEUE_BYTES, (long) QUEUE_BYTES_PER_HISTORY * run.liveCount()));
+  private long maxQueueHeap() {
+    long wanted = Math.max(MIN_QUEUE_BYTES, (long) QUEUE_BYTES_PER_HISTORY * run.liveCount());
+    return Math.min(QUEUE_FACTOR * memoryBytes, wanted);
+  }
+
+  private long maxFlood() {
+    long wanted = Math.max(MIN_FLOOD_BYTES, (long) FLOOD_BYTES_PER_HISTORY * run.liveCount());
+    return Math.min(memoryBytes / 2, wanted);
   }
 
   long passBytes() {
@@ -193,35 +170,42 @@ final class Intake {
     return Math.max(MIN_PASS_BYTES, Math.min(memoryBytes / 8, wanted));
   }
 
-  private static long memoryOf(Pieces pieces) {
-    return pieces.bytes().length + (long) PIECE_OVERHEAD_BYTES * pieces.count();
-  }
-
   /** Reads one step's bytes, in one pass over the histories. */
   void read(TaskRunner tasks) {
-    if (overflowed) {
-      overflowed = false;
-      dropCatchingUp();
+    if (flooded && !pages.hasSpilled()) {
+      dropFlood();
     }
+    flooded = false;
     if (hasBacklog()) {
       run.changes().beginStep();
       readPass(tasks, passBytes());
     }
-    if (!backlog.isSwamped()) {
-      takeSetAside();
+    backlogHasAll &= backlog.isSwamped();
+    pages.dropAllIfDiskFailed();
+    // A short queue may have causes of the backlog's records, and costs little to fetch with them.
+    if (backlog.isSwamped() && !backlogHasAll && pages.length() < backlog.dueBytes() / 4) {
+      pages.dropAll();
     }
+    unpaged.releaseReached();
+  }
+
+  /**
+   * A piece is of no use until its history has left the backlog. A backlog of most histories that
+   * grew with each page would never end, and one that is shorter than the queue delays it little.
+   */
+  private boolean pagesWaitForBacklog() {
+    return backlog.isSwamped() || (!backlog.isEmpty() && backlog.dueBytes() < pages.length());
   }
 
   private void readPass(TaskRunner tasks, long passBytes) {
-    List<PiecesByTimeline.Page> taken = new ArrayList<>();
+    List<QueuedPage> taken = new ArrayList<>();
+    boolean wait = pagesWaitForBacklog();
+    Predicate<QueuedPage> isDue = page -> !wait || !backlog.hasAny(page.timelines());
     long bytes = 0;
-    while (!pages.isEmpty() && bytes < passBytes) {
-      PiecesByTimeline.Page page = pages.remove();
+    for (QueuedPage page; bytes < passBytes && (page = pages.pollIf(isDue)) != null; ) {
       taken.add(page);
-      bytes += page.bytes();
-      queuedMemory -= memoryOf(page.pieces());
+      bytes += page.length();
     }
-    queuedBytes -= bytes;
     bytes += backlog.beginPass(2 * passBytes - bytes);
     int count = tasksFor(bytes + (backlog.farBehind.isEmpty() ? 0 : passBytes), tasks);
     piecesOfPass.sort(taken, run.all().size());
@@ -238,7 +222,12 @@ final class Intake {
     List<SlabWriter> writers = run.slabs().begin(count);
     List<DecodeTask> chosen = decodeTasks(writers);
     chosen.forEach(decodeTask -> decodeTask.assign(work));
-    tasks.runAll(chosen);
+    List<Runnable> all = new ArrayList<>(chosen);
+    if (pages.hasSpilled()) {
+      // Early, since it may be the longest. The first task tells the runner the kind of them all.
+      all.add(1, pages::writeBehind);
+    }
+    tasks.runAll(all);
     run.addNamedTimelines();
     piecesOfPass.clear();
 
@@ -266,23 +255,20 @@ final class Intake {
     for (DecodeTask decodeTask : chosen) {
       decodeTask.publishProgress();
       records += decodeTask.receivesRead + decodeTask.eventsRead;
-      decodeTask.missed.stream()
-          .filter(t -> t.readProgress().unreadBytes() > 0)
-          .forEach(t -> backlog.add(t.number()));
+      decodeTask.missed.forEach(timeline -> backlog.add(timeline.number()));
     }
 
     Runnable logChanges = () -> chosen.forEach(decodeTask -> decodeTask.changes.moveToLogs());
-    run.slabs()
-        .finish(
-            writers,
-            records - recordsBefore,
-            List.of(logChanges, run.tables()::writeToScratch),
-            tasks);
+    var chores = new ArrayList<Runnable>(List.of(logChanges, run.tables()::writeToScratch));
+    if (pages.hasSpilled()) {
+      chores.add(() -> pages.readAhead(3 * passBytes()));
+    }
+    run.slabs().finish(writers, records - recordsBefore, chores, tasks);
     run.changed();
   }
 
   void updateWatermark(long nowNanos) {
-    watermark.update(backlog, hasBacklog(), nowNanos);
+    watermark.update(backlog, pagesWaitForBacklog(), hasBacklog(), nowNanos);
   }
 
   boolean hasBacklog() {
@@ -290,9 +276,7 @@ final class Intake {
   }
 
   long unreadBytes() {
-    return queuedBytes
-        + backlog.unreadBytes()
-        + setAside.stream().mapToLong(PiecesByTimeline.Page::bytes).sum();
+    return pages.length() + backlog.dueBytes() + unpaged.length();
   }
 
   /** How many receives and events have been read since this checker was made or restored. */

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.index;
 
-import io.cutwatch.model.Pieces;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -13,24 +12,21 @@ final class PiecesByTimeline {
   /** What follows the last piece of a timeline. */
   static final int END = -1;
 
-  /** Pieces with the number of each one's timeline. */
-  record Page(Pieces pieces, int[] numbers, long bytes) {}
-
   private final BitSet timelines = new BitSet();
-  private List<Page> pages = List.of();
+  private List<QueuedPage> pages = List.of();
   private int[] firstOfTimeline = {};
 
   /** For each piece: its page, its index there, and its timeline's next piece. */
   private int[] links = {};
 
-  void sort(List<Page> taken, int timelineCount) {
+  void sort(List<QueuedPage> taken, int timelineCount) {
     pages = taken;
     if (timelineCount > firstOfTimeline.length) {
       firstOfTimeline = new int[2 * timelineCount];
     }
     int end = 0;
     for (int page = taken.size() - 1; page >= 0; page--) {
-      int[] numbers = taken.get(page).numbers();
+      int[] numbers = taken.get(page).timelines();
       if (end + 3 * numbers.length > links.length) {
         links = Arrays.copyOf(links, 2 * end + 3 * numbers.length);
       }
@@ -63,8 +59,8 @@ final class PiecesByTimeline {
     return links[piece + 2];
   }
 
-  Pieces page(int piece) {
-    return pages.get(links[piece]).pieces();
+  QueuedPage page(int piece) {
+    return pages.get(links[piece]);
   }
 
   int indexInPage(int piece) {

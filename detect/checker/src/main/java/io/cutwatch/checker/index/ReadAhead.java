@@ -45,7 +45,7 @@ final class ReadAhead {
   }
 
   private int nextLength(Timeline timeline) {
-    return (int) Math.min(bytes.length, timeline.readProgress().unreadBytes());
+    return (int) Math.min(bytes.length, timeline.readProgress().dueBytes());
   }
 
   int length() {

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.index;
 
 import io.cutwatch.checker.HistorySource;
+import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.scratch.Loader;
@@ -101,8 +102,13 @@ public final class RunIndex {
   private long version;
   private long wholeThrough;
 
-  /** The index reads a prelude in place of each history's bytes before the base. */
   public RunIndex(Base base, HistorySource source, Scratch scratch, long memoryBytes) {
+    this(base, source, scratch, memoryBytes, Overflow.NONE);
+  }
+
+  /** The index reads a prelude in place of each history's bytes before the base. */
+  public RunIndex(
+      Base base, HistorySource source, Scratch scratch, long memoryBytes, Overflow overflow) {
     trimming = new Trimming(this, base);
     store = source;
     this.scratch = scratch;
@@ -111,7 +117,7 @@ public final class RunIndex {
     revisit = new Revisit(this);
     revisit.resize(memoryBytes * 3 / 4);
     cache = new BlockCache(memoryBytes / 8);
-    intake = new Intake(this, memoryBytes / 16);
+    intake = new Intake(this, memoryBytes / 16, overflow);
     frontier = slabs.frontier;
     resizeAllowances(memoryBytes);
   }
@@ -373,8 +379,6 @@ public final class RunIndex {
   }
 
   public void setFacts(RunFacts newFacts) {
-    // A loss counts only once all that was confirmed before it has been read.
-    intake.takeSetAside();
     List<String> names = newFacts.roster();
     if (!Objects.equals(names, facts.roster())) {
       roster = names == null ? null : new HashSet<>(names);

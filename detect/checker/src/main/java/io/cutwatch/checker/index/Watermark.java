@@ -62,10 +62,10 @@ public final class Watermark {
   /**
    * Looks again, after reading.
    *
+   * @param swamped whether all else waits for the backlog
    * @param moreAtHand whether any confirmed bytes are unread
    */
-  void update(Backlog backlog, boolean moreAtHand, long nowNanos) {
-    boolean swamped = backlog.isSwamped();
+  void update(Backlog backlog, boolean swamped, boolean moreAtHand, long nowNanos) {
     swampedNanos = swamped ? nowNanos : swampedNanos;
     long roundNanos = Math.max(0, Math.min(MOST_PATIENCE_NANOS, whole.ageNanos(nowNanos)));
     whole.update(backlog.farBehind, moreAtHand, nowNanos);

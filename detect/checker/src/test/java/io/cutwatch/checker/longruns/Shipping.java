@@ -31,6 +31,7 @@ final class Shipping implements HistorySource {
   private final int mostTicksLate;
   private int[] confirmed = {};
   final LongAdder reads = new LongAdder();
+  final LongAdder bytesRead = new LongAdder();
 
   /** With {@code mostTicksLate} above 0, hosts fall silent, and pieces may end within a record. */
   Shipping(List<Actor> actors, long seed, Mode mode, int hosts, int mostTicksLate) {
@@ -115,6 +116,7 @@ final class Shipping implements HistorySource {
   @Override
   public void read(long history, long offset, byte[] into, int length) {
     reads.increment();
+    bytesRead.add(length);
     int actor = (int) history - 1;
     assertThat(offset + length).as("the end of a read").isLessThanOrEqualTo(confirmed[actor]);
     actors.get(actor).read(offset, into, 0, length);

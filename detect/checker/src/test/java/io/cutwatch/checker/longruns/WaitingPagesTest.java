@@ -1,0 +1,182 @@
+package io.cutwatch.checker.longruns;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.Overflow;
+import io.cutwatch.checker.PageFile;
+import io.cutwatch.checker.TaskRunner;
+import io.cutwatch.checker.longruns.Relay.Shape;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A checker that is further behind than its memory for pages reaches. */
+class WaitingPagesTest {
+  private static final long AMPLE_BYTES = 1L << 40;
+  private static final int PROCESSES = 400;
+  private static final int TICKS_BEHIND = 150;
+
+  private final MemoryPageFile disk = new MemoryPageFile();
+
+  @Test
+  void itCatchesUpFromItsPagesAtAboutTheLiveEffort() {
+    var live = new Play();
+    var behind = new Play();
+    live.checking.watch(Relay.TWO_HOLDERS);
+    behind.checking.watch(Relay.TWO_HOLDERS);
+    for (int tick = 0; tick < 2 * TICKS_BEHIND; tick++) {
+      live.tick();
+      live.checking.catchUp();
+    }
+
+    behind.standStill(TICKS_BEHIND);
+    assertThat(disk.bytes()).isGreaterThan(behind.writtenBytes() / 2);
+    behind.catchUpWhileTheRunGoesOn();
+
+    assertThat(behind.bytesFetchedToIndex()).isZero();
+    assertThat(behind.shipping.reads.sum()).isLessThan(live.shipping.reads.sum() + PROCESSES);
+    assertThat(behind.checking.checker.effort()).isLessThan(live.checking.checker.effort() * 3 / 2);
+    assertThat(disk.bytes()).isZero();
+  }
+
+  @Test
+  void itAsksTheStoreOnlyForWhatItsPagesLack() {
+    var play = new Play();
+    long lacking = 0;
+    for (int outage = 0; outage < 3; outage++) {
+      play.standStill(20);
+      lacking += play.missPages(15);
+    }
+    play.standStill(TICKS_BEHIND);
+
+    play.catchUpWhileTheRunGoesOn();
+
+    assertThat(play.bytesFetchedToIndex()).isBetween(lacking, lacking * 5 / 4);
+  }
+
+  private final class Play {
+    final Relay relay = new Relay(new Shape(PROCESSES, 100, 4, 8, 5));
+    final Shipping shipping = new Shipping(relay.actors, 0, Shipping.Mode.PAGES, 3, 0);
+    final Checking checking =
+        new Checking(
+            shipping, 24 << 20, TaskRunner.inOrder(4), new Overflow(disk, () -> AMPLE_BYTES));
+
+    void tick() {
+      relay.play(32);
+      checking.shipAll();
+    }
+
+    void standStill(int ticks) {
+      IntStream.range(0, ticks).forEach(each -> tick());
+    }
+
+    /** Returns how many bytes they had. */
+    long missPages(int ticks) {
+      long before = writtenBytes();
+      relay.play(32 * ticks);
+      shipping.shipAll(missed -> {}, checking.checker::historyGrew);
+      shipping.tellLengths(checking.checker::historyGrew);
+      return writtenBytes() - before;
+    }
+
+    void catchUpWhileTheRunGoesOn() {
+      for (int tick = 0; tick < TICKS_BEHIND; tick++) {
+        tick();
+        checking.step();
+      }
+      assertThat(checking.checker.hasUnreadHistory()).isFalse();
+    }
+
+    long writtenBytes() {
+      return relay.actors.stream().mapToLong(Actor::length).sum();
+    }
+
+    long bytesFetchedToIndex() {
+      return shipping.bytesRead.sum() - checking.checker.bytesReadAgain();
+    }
+  }
+
+  static LongStream seeds() {
+    return Seeds.first(6);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyMatchIsFoundWhateverThePagesLackAndTheDiskDoes(long seed) {
+    var random = new SplittableRandom(seed);
+    var relay = new Relay(new Shape(60, 20, 2, 0, 3));
+    var mode = seed % 2 == 0 ? Shipping.Mode.PAGES : Shipping.Mode.MIXED;
+    var shipping = new Shipping(relay.actors, seed, mode, 4, 3);
+    PageFile file = seed % 3 == 0 ? new FaultyFile(random.split()) : disk;
+    var overflow = new Overflow(file, () -> seed % 3 == 1 ? 1 << 20 : AMPLE_BYTES);
+    var checking = new Checking(shipping, 1 << 20, TaskRunner.inOrder(2), overflow);
+    checking.watch(Relay.TWO_HOLDERS);
+
+    int plants = 0;
+    for (int tick = 0; tick < 1_500; tick++) {
+      relay.play(1 + random.nextInt(8));
+      if (tick % 50 == 0) {
+        byte[] key = ("plant" + plants++).getBytes(UTF_8);
+        for (Actor holder : relay.actors.subList(plants, plants + 2)) {
+          holder.set("lock", key, true, null);
+          holder.set("lock", key, false, null);
+        }
+      }
+      checking.ship(relay.actors.stream().mapToInt(Actor::length).toArray());
+      if (random.nextInt(tick % 500 < 400 ? 200 : 5) == 0) {
+        checking.step();
+      }
+    }
+    relay.actors.forEach(Actor::close);
+    checking.finish();
+
+    assertThat(checking.detections).hasSize(plants);
+    assertThat(checking.checker.lagBytes()).isZero();
+    assertThat(disk.bytes()).isZero();
+  }
+
+  /** Now and then it refuses a write, or changes a byte. */
+  private final class FaultyFile implements PageFile {
+    private final SplittableRandom random;
+
+    FaultyFile(SplittableRandom random) {
+      this.random = random;
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer into) {
+      disk.read(offset, into);
+      if (random.nextInt(10) == 0) {
+        int at = random.nextInt(into.limit());
+        into.put(at, (byte) ~into.get(at));
+      }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer from) {
+      if (random.nextInt(50) == 0) {
+        throw new UncheckedIOException(new IOException("the disk has failed"));
+      }
+      disk.write(offset, from);
+    }
+
+    @Override
+    public void sync() {
+      disk.sync();
+    }
+
+    @Override
+    public void keepOnly(IntPredicate parts) {
+      disk.keepOnly(parts);
+    }
+  }
+}
