@@ -15,6 +15,9 @@ The subscriber knew only the three founders, and all three were gone. Had none c
 
 A client that follows no run learns nothing. `notify` polls, and so is such a client.
 
+The next play, on ten cores that builds shared, still failed. Detections now came while no founder was up, but up to 5.4 s late. The last founder had been the only checker that was level. The two joiners were 31 and 73 MB behind, 32 and 23 s after they had begun,
+and spent a fifth of their time reading history again: 80 MB, for the second. `status` names no problem on a node whose checker is behind, so the scenario went on to the next change. That is not mended.
+
 ## A zone that is lost
 
 One play of `full-zone-lost` showed nothing for 5.8 s. A node that had come back 20 s earlier made its checker's directory 1.4 s after the loss, as one does whose transfer breaks off. The logs did not say more, so this cause is likely but not proved.
@@ -26,9 +29,11 @@ The copy now runs by itself from the start. No node steps out or hands over whil
 
 Those first steps are slow because they read history from other nodes. Of 1,727 stack samples of tasks older than 0.5 s, over 1,500 waited for such a read, and 14 for a snapshot's page. About 650 were searches and scans that fetch one block at a time, for up to 12 s. That is not mended.
 
+One play of `full-repair-all-killed` showed nothing for 151 s. Its directories show that the run was split half a minute after the nodes were back, while they were catching up. A wait for another node's history counts as matching, so such a run can look overloaded. Whether that caused the delay is not known.
+
 ## Splits
 
 In `full-heir-wiped` the nodes seemed to use 2.8 cores of eight. But the load counts only the three nodes that it began with, and the scenario tells each JVM that it has two processors. So thread counts are not fixed too early.
 
 The directories showed that six nodes had split the run in two, and one half again 35 to 45 s later, in two plays of two. The other half could never be split, and had half again as much to match as a third would. The logs did not say which node had not counted as idle, so both ways were closed.
-A node that checks the overloaded share now counts as idle, though that share slows its other runs. And a split waits up to 5 s for a node that has just missed an answer.
+A node that checks the overloaded share now counts as idle, though that share slows its other runs. And a split waits up to 5 s for a node that has just missed an answer. Only unit tests have tried these two rules.
