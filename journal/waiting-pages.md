@@ -29,9 +29,16 @@ Runs that were behind were stopped after a minute.
 
 The old build counts queued bytes twice once it reads the store, so its lag is up to 400 MB too high.
 So the trap was gone, but three nodes still did not hold 12M, which is 13.7M records a second. The checker's own thread took about 200 ms of each second beside its tasks, where it takes 60 while the queue is in memory.
-Writing and reading the file are therefore tasks, which run beside decoding and transposing.
+Writing and reading the file are therefore tasks, which run beside decoding and transposing. That step was not timed.
 
 In `WaitingPagesTest`, catching up takes 1.07 times the live effort, and no read of the store.
 
 **What failed.** At first only a swamped checker held its pages back while it fetched missing bytes. Otherwise the pages went on, their pieces for those histories were of no use, and those had to be fetched too: 2.2 times the missing bytes in that test.
 Pages now also wait for any backlog that is shorter than the queue, and it is under 1.25.
+
+## What is left
+
+- Five nodes with 1,800 processes on ten overloaded cores spilled up to 276 MB. All 1,200 plants were found and nothing else, but 538 only after the service had ended.
+- Bytes in no page are still read one history at a time, though only once: after a start from a snapshot, or a stall longer than the 0.3 s for which a stream keeps its pages.
+- A search that looks behind the slabs and the mirror's cache waits for another node, for each block.
+- Each checker of the new build lost about 0.7 s on its own thread some 15 s after its start, and on three nodes up to half of each later second. Neither was profiled. The first resizing of its caches and the first snapshot fall at those times.
