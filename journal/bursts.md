@@ -72,8 +72,28 @@ Shortest paths first, 16,384 questions in place of 64, and 256 spare holds in pl
 The guess was that a chain is begun after only two questions while there is room, but with no such limit it failed at the same rise.
 It then did not recover: the chains grew to 20 and more, and a fifth of all rises went to the join, at about 500,000 of effort each. The causes were [found later](passed-permits.md).
 
+## What the long steps are
+
+A thread sampled both racers every 4 ms, in the same soak on the idle machine. There was one run each, and sampling slows a node, so these show causes and no gains.
+
+| parts of a divided watch or pool | p50; p99, ms | the first racer's longest step, ms | its shards in a burst's busiest second: elapsed; all threads, ms |
+| --- | --- | --- | --- |
+| 4 | 124; 3,752 | 1,872 | 451; 2,596, for 6.2M records |
+| 16 | 53; 911 | 1,866 | 697; 4,031, for 5.3M records |
+
+**Both guesses were wrong.** Sixteen parts read a burst no faster, and the long steps do not wait for a snapshot or a base. They fetch old history in blocks of 2 KiB, one at a time, and mostly wait for another node.
+No effort counts that, so no turn ends.
+
+| who fetches | both racers' seconds, in 32 | why |
+| --- | --- | --- |
+| a survey, in `CommonPast.lastTooEarly` | 2.7-3.0 | It bisects each history from its middle, though the answer is near its end. `TrimBounds.lastTimeBy` does so too |
+| `PrefixCover`, for `AT LEAST` | 2.9-3.1 | It begins at a key's first interval, and pays nothing for fetches |
+| `ChainCover.joinTwoChains` | 2.5 in one run | It asks about old heads, and cannot be interrupted |
+
+Writing snapshots took 0.5 to 0.6 s, in short slices. The collector's longest pauses were 41 and 60 ms.
+
 ## Left
 
-- What a burst's longest task is in a live node was not found. A pool of over 16 members has only four parts, where a watch has sixteen, which fits the gap between 20 watches and 1,000.
-- In four runs of six a racer had a step of 0.8 to 2.7 s outside its tasks. Profiles show no such work, so it probably waits for the disk, in a snapshot or a new base.
+- The stalls above have not been timed with any fix.
+- In a burst, the pool of `dirty-read` has the most work, and then `too-many` and `handled-twice`.
 - Sixteen runs at once were not timed on an idle machine. Eight took 3.2 cores on five busy ones, a third of that for the ledger and HTTP: each node paces its own commits, so three nodes make up to 150 a second.
