@@ -11,6 +11,7 @@ import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,25 @@ class SeenAfterTheFinishTest {
     finish(List.of(new RunFacts.Loss(all.get(1).id(), "b", "abandoned")));
 
     assertThat(run.detections).flatMap(Detection::afterGaps).map(Gap::process).containsExactly("b");
+  }
+
+  @Test
+  void aPairNamesNoTailThatTheStoresStillHave() {
+    open("n@a >= n@b");
+    at(1, 10).gauge("n").set(1);
+    at(0, 20).gauge("n").set(1);
+    all.forEach(run::ship);
+    at(0, 30).flag("up").set(true);
+    ScriptedProbe lost = all.get(0);
+    var losses = List.of(new RunFacts.Loss(lost.id(), "a", "abandoned"));
+    run.checker.factsChanged(new RunFacts(1, ROSTER, false, List.of(), List.of(), losses));
+    run.checker.storesHold(Map.of(lost.id(), (long) lost.length()));
+    IntStream.range(300, 330).forEach(now -> run.sight(now, all.get(1)));
+
+    run.ship(lost);
+    IntStream.range(330, 360).forEach(now -> run.sight(now, all.get(1)));
+
+    assertThat(run.detections).map(Detection::afterGaps).containsExactly(List.of());
   }
 
   private void open(String condition) {

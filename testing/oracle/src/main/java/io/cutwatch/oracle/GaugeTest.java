@@ -93,6 +93,11 @@ public record GaugeTest(
         : List.of(own, new FlagId(test.other, test.otherKeyBeside(flag.key())));
   }
 
+  /** A watch cannot reverse a key that it writes as one variable, so both gauges get the same. */
+  static String withWholeKey(String name) {
+    return name.replace(SEPARATOR + REVERSED_KEY, SEPARATOR + SAME_KEY);
+  }
+
   private @Nullable String otherKeyBeside(@Nullable String key) {
     if (key == null || !REVERSED_KEY.equals(otherKey)) {
       return SAME_KEY.equals(otherKey) || REVERSED_KEY.equals(otherKey) ? key : otherKey;

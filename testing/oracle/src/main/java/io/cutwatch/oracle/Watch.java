@@ -122,6 +122,11 @@ public record Watch(
       return new Term(all, atLeast, negated, flag, other, process, count);
     }
 
+    /** With one variable in place of all the parts of its key. */
+    public Term withWholeKey(String variable) {
+      return withFlag(GaugeTest.withWholeKey(flag)).withKey(variable);
+    }
+
     public boolean countsHolds() {
       return count == Count.HOLDS || count == Count.TWICE;
     }

@@ -136,9 +136,10 @@ class ManyNamesakesTest {
   private static Watch onEveryName(Watch watch, long seed) {
     List<Term> terms = new ArrayList<>();
     for (Term term : watch.terms().stream().limit(1 + seed % 2).toList()) {
-      String key = term.key() != null && term.key().startsWith("$") ? "$k" : term.key();
-      terms.add(
-          new Term(terms.isEmpty(), term.negated(), term.flag(), key, terms.isEmpty() ? "*" : "b"));
+      boolean first = terms.isEmpty();
+      var moved = new Term(first, term.negated(), term.flag(), term.key(), first ? "*" : "b");
+      boolean hasVariable = term.key() != null && term.key().startsWith("$");
+      terms.add(hasVariable ? moved.withWholeKey("$k") : moved);
     }
     return watch.withTerms(terms).withConstraints(List.of());
   }

@@ -1,8 +1,11 @@
 package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -71,7 +75,7 @@ class MissingHistoryTest {
         (scenario, seed) -> {
           Recording recording = Recording.of(scenario, StampKind.DIRECT);
           Judge judge = new Judge(scenario);
-          Host host = host(seed, recording, found -> judge.detected(withoutRivalTails(found)));
+          Host host = host(seed, recording, found -> judgeAmidLosses(found, judge, recording));
           List<RunFacts.Loss> losses =
               seed % 2 == 0
                   ? List.of(new RunFacts.Loss(null, Gap.WHOLE_RUN, "host abandoned"))
@@ -248,31 +252,45 @@ class MissingHistoryTest {
   }
 
   /**
-   * A comparison of gauges names a tail that is said to be lost, if a match there would be first.
+   * No checker can know that a lost history had no more than was stored. So a comparison of two
+   * processes names exactly those whose stored records end by its last start. Nothing else is a gap.
    */
-  private static Detection withoutRivalTails(Detection found) {
-    if (found.cut().stream().allMatch(entry -> entry.values().isEmpty())) {
-      return found;
+  private static void judgeAmidLosses(Detection found, Judge judge, Recording recording) {
+    if (!judge.answer(found.watch()).watch().comparesProcesses()) {
+      judge.detected(found);
+      return;
     }
-    List<Gap> others =
-        found.afterGaps().stream()
-            .filter(gap -> !(gap.reason().equals("rebooted") && beginsByAStart(gap, found)))
-            .toList();
-    return new Detection(
-        found.watch(),
-        found.instance(),
-        found.bindings(),
-        found.cut(),
-        found.join(),
-        found.overlappedOnWallClock(),
-        found.allAlive(),
-        found.exitsCounted(),
-        others);
+    List<Tuple> tails = new ArrayList<>();
+    for (CutEntry entry : found.cut()) {
+      long end = lastWallOf(recording.history(HistoryIds.parse(entry.history())));
+      if (found.cut().stream().map(CutEntry::startMicros).anyMatch(at -> at != null && end <= at)) {
+        tails.add(tuple(entry.history(), end, null));
+      }
+    }
+    assertThat(found.afterGaps())
+        .as("gaps of %s", found)
+        .extracting(Gap::history, Gap::fromMicros, Gap::toMicros)
+        .containsExactlyInAnyOrderElementsOf(tails);
+    judge.detected(
+        new Detection(
+            found.watch(),
+            found.instance(),
+            found.bindings(),
+            found.cut(),
+            found.join(),
+            found.overlappedOnWallClock(),
+            found.allAlive(),
+            found.exitsCounted(),
+            List.of()));
   }
 
-  private static boolean beginsByAStart(Gap gap, Detection found) {
-    return gap.fromMicros() == null
-        || found.cut().stream()
-            .anyMatch(each -> each.startMicros() != null && gap.fromMicros() <= each.startMicros());
+  private static long lastWallOf(History history) {
+    HistoryDecoder decoder = new HistoryDecoder();
+    decoder.feed(history.bytes(), 0, history.bytes().length);
+    long wall = 0;
+    while (decoder.next() != HistoryDecoder.INCOMPLETE) {
+      wall = decoder.wall();
+    }
+    return wall;
   }
 }

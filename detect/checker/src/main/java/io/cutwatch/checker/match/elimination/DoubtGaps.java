@@ -258,7 +258,8 @@ public final class DoubtGaps {
   }
 
   private String describe(Intervals head) {
-    String part = String.join(" AND ", Literal.spell(head.literals()));
+    // The terms' own order depends on which of the instance's bindings was proposed first.
+    String part = String.join(" AND ", Literal.spell(head.literals()).stream().sorted().toList());
     if (part.codePointCount(0, part.length()) > MAX_PART_CHARACTERS) {
       part = part.substring(0, part.offsetByCodePoints(0, MAX_PART_CHARACTERS)) + "...";
     }

@@ -221,18 +221,25 @@ final class PairSweep {
 
   /**
    * A process that may yet show a start before the present one, or null. In a breach, a clock may
-   * take any time to get there, so nothing waits for that.
+   * take any time to get there, so only what is stored is waited for.
    */
   private @Nullable Timeline laggard() {
     long wall = position.wall();
-    if (!watch.run().clocks().breachesIn(wall, wall).isEmpty() || isAllRead(wall)) {
-      return null;
-    }
+    boolean awaitsOthers =
+        watch.run().clocks().breachesIn(wall, wall).isEmpty() && !isAllRead(wall);
     return parts.stream()
-        .filter(part -> part != parts.get(current) && !isKnownThrough(part, wall))
+        .filter(
+            part ->
+                seemsLostTooSoon(part.timeline(), wall)
+                    || (awaitsOthers && part != parts.get(current) && !isKnownThrough(part, wall)))
         .map(Intervals::timeline)
         .findFirst()
         .orElse(null);
+  }
+
+  /** A detection would name its tail as lost by this time, though the stores have more of it. */
+  private static boolean seemsLostTooSoon(Timeline process, long wall) {
+    return process.latestWall() <= wall && process.lossCause() != null && !process.isSpent();
   }
 
   private static boolean isKnownThrough(Intervals part, long wall) {
