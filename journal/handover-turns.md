@@ -59,11 +59,16 @@ A Kafka client's first call took up to 180 ms here, and takes more with TLS, so 
 | --- | --- | --- |
 | A Kafka member is told of a revocation, stores its stamp, and the next owner reads it | It had been expelled, woke, closed and stored its stamp just before that read. Kafka says "revoked" in both | ordered: the successor did hear of the release |
 | A listener throws in `poll`. Kafka keeps the partition, and the member is then paused and expelled | It throws in `unsubscribe`, and Kafka lets go | a gap: see [below](#when-the-adapter-cannot-tell-whether-ownership-ended). Only a walk of the caller's stack could tell, and the adapters have none |
+| A cooperative member keeps a partition from generation 2 into 3, and closes before its `poll` has learned of 3. Its stamp names 3, and the next owner has 4 | It was expelled, and another member owned the partition in 3 and lost its stamp | a doubt |
 | A wrapped consumer is paused | It has closed with no callback | the flag stays true |
 | A new Kafka group has its first owner | The group was deleted, after its only owner had lost its stamp | no doubt. Otherwise every group's first assignment would turn a run's predictions into gaps |
 | Two holders of `/lock` overlap, as one was paused | They are under two chroots | detected, as the watch was written. The chroot in the key would make each watch that names a key match nothing. `withKeyPrefix` is the user's way to say which |
 | A client is closed, and its holder goes on working | It stops, and never calls `release` | the flag stays true |
 | A process acts on a timer | It acts on a node that another wrote with no stamp | not ordered |
+
+A test of a clean handover met the cooperative case by accident: it closed a member once each had the right number of partitions. We suspected the half-second wait, but nothing had been logged.
+With each callback's generation traced on a crowded machine, 90 of 254 cooperative runs had the doubt. They were exactly those in which the member closed in generation 2, and no wait ran out.
+The test now polls until both members have one generation. Its members also wait for each stamp without a limit, since that wait was its other dependence on speed.
 
 Three uses of reflection stay. Neither library has a public way to hear of a close, which takes a `KafkaConsumer`'s registry of metrics, and the client behind Curator's `usingNamespace`.
 Without the first, a consumer that closes with no callback owns its partitions for ever. Without the second, a selector's clean shutdown races with its stamp. The third reads the parts of a multi-lock.

@@ -2,6 +2,7 @@ package io.cutwatch.kafka;
 
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.ownership.Handovers;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,7 @@ public final class PartitionOwnership {
   private final KeyedFlag flag;
   private final String group;
   private final Map<String, Object> settings;
+  private final StampGroup.Patience patience;
   private final Map<Consumer<?, ?>, Tracked> members = new WeakHashMap<>();
 
   /**
@@ -84,6 +86,10 @@ public final class PartitionOwnership {
    * @throws ConfigException if they name no group
    */
   public PartitionOwnership(Probe probe, String flag, Map<?, ?> settings) {
+    this(probe, flag, settings, Handovers::await);
+  }
+
+  PartitionOwnership(Probe probe, String flag, Map<?, ?> settings, StampGroup.Patience patience) {
     Map<String, Object> copy = KafkaStamps.copyOf(settings);
     if (!(copy.get(ConsumerConfig.GROUP_ID_CONFIG) instanceof String id) || id.isBlank()) {
       throw new ConfigException("PartitionOwnership needs settings with a group.id");
@@ -92,6 +98,7 @@ public final class PartitionOwnership {
     this.flag = probe.keyedFlag(flag);
     this.group = id.trim();
     this.settings = copy;
+    this.patience = patience;
   }
 
   /** The listener for a consumer that has none of its own. */
@@ -144,7 +151,7 @@ public final class PartitionOwnership {
   }
 
   private Tracked newMember(Consumer<?, ?> consumer) {
-    StampGroup stamps = new StampGroup(group, settings);
+    StampGroup stamps = new StampGroup(group, settings, patience);
     GroupMember member = new GroupMember(probe, flag, group, stamps);
     boolean tellsOfItsClose = CloseHook.add(consumer, member::close);
     stamps.openFor(consumer);

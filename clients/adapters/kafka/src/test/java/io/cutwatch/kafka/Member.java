@@ -13,6 +13,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -41,16 +43,34 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
   private boolean failsRevocation;
 
   Member(Probe probe, Map<String, Object> settings) {
-    this(probe, settings, UnaryOperator.identity());
+    this(
+        probe, settings, new PartitionOwnership(probe, "owns", settings), UnaryOperator.identity());
   }
 
   private Member(
-      Probe probe, Map<String, Object> settings, UnaryOperator<ConsumerRebalanceListener> guard) {
+      Probe probe,
+      Map<String, Object> settings,
+      PartitionOwnership ownership,
+      UnaryOperator<ConsumerRebalanceListener> guard) {
     this.probe = probe;
     consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
     consumer.subscribe(
         List.of(settings.get("group.id").toString()),
-        guard.apply(new PartitionOwnership(probe, "owns", settings).listener(consumer, this)));
+        guard.apply(ownership.listener(consumer, this)));
+  }
+
+  /** One whose adapter waits for each stamp, so that a slow machine gives it no doubt. */
+  static Member patient(Probe probe, Map<String, Object> settings) {
+    var ownership = new PartitionOwnership(probe, "owns", settings, Member::resultOf);
+    return new Member(probe, settings, ownership, UnaryOperator.identity());
+  }
+
+  private static <T> T resultOf(Future<T> call) {
+    try {
+      return call.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   static Map<String, Object> settings(
@@ -78,6 +98,17 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
     do {
       Arrays.stream(members).forEach(Member::poll);
     } while (!Arrays.stream(members).allMatch(member -> member.assigned.size() == partitions));
+  }
+
+  /** One that keeps its partitions can look settled before it has heard of the new generation. */
+  static void reachOneGeneration(Member... members) {
+    while (Arrays.stream(members).map(Member::generation).distinct().count() > 1) {
+      Arrays.stream(members).forEach(Member::poll);
+    }
+  }
+
+  private int generation() {
+    return consumer.groupMetadata().generationId();
   }
 
   void failNextRevocation() {
@@ -141,7 +172,12 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
             Protocol.valueOf(arguments[2]),
             Integer.parseInt(arguments[3]));
     try (Probe probe = Probe.open(Holder.NAME);
-        Member member = new Member(probe, settings, Member::haltIfItThrows)) {
+        Member member =
+            new Member(
+                probe,
+                settings,
+                new PartitionOwnership(probe, "owns", settings),
+                Member::haltIfItThrows)) {
       while (!input.isDone()) {
         int before = member.assigned.size();
         member.poll();

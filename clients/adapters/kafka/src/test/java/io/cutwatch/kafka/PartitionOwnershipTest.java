@@ -107,10 +107,11 @@ class PartitionOwnershipTest {
   @EnumSource(names = {"EAGER", "COOPERATIVE"})
   void workThatOutlastsARevocationIsFoundThoughItEndedInTime(Protocol protocol) {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("drains"), Overlaps.of("owns")))) {
-      Member a = new Member(run.probe("a"), settings(protocol));
+      Member a = Member.patient(run.probe("a"), settings(protocol));
       settle(2, a);
-      try (Member b = new Member(run.probe("b"), settings(protocol))) {
+      try (Member b = Member.patient(run.probe("b"), settings(protocol))) {
         settle(1, a, b);
+        Member.reachOneGeneration(a, b);
         run.probe("a").keyedFlag("drains").set(0, true);
         a.close();
         run.probe("a").keyedFlag("drains").set(0, false);
