@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.cutwatch.history.HistoryDecoder;
-import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.Answer;
@@ -253,7 +253,8 @@ class MissingHistoryTest {
 
   /**
    * No checker can know that a lost history had no more than was stored. So a comparison of two
-   * processes names exactly those whose stored records end by its last start. Nothing else is a gap.
+   * processes names exactly those whose stored records end by its last start. Nothing else is a
+   * gap.
    */
   private static void judgeAmidLosses(Detection found, Judge judge, Recording recording) {
     if (!judge.answer(found.watch()).watch().comparesProcesses()) {
