@@ -104,3 +104,4 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [jet](jet.md) | the race against Hazelcast Jet | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
 | | [thousand-machines](thousand-machines.md) | a thousand hosts, the wait for causes, and the headroom of three and twelve nodes | |
+| | [release-figures](release-figures.md) | the builds behind the published figures, and earlier figures | |

@@ -15,7 +15,7 @@ It is advisory: whoever sees the same holder three times takes it over, so a des
 On 32 idle cores the tester's program made the full 12 million calls in three runs of three, with 0.6 to 0.7 in 1,000 over 1 ms. Release 0.3.0, in turn with it, made 1.2 to 1.7 million, with 37 to 53 in 1,000.
 That is within the promise, but not by much.
 
-**Cost.** Two more atomic instructions in each call of a probe whose threads race, and [a longer p99.9 on three cores](../../docs/performance.md#what-the-fixes-since-030-cost). Vector stamps, and rare work with direct ones, still take a lock.
+**Cost.** Two more atomic instructions in each call of a probe whose threads race, and [a longer p99.9 on three cores](../release-figures.md#what-the-fixes-since-030-cost). Vector stamps, and rare work with direct ones, still take a lock.
 
 **Test.** `RightOfWayTest`, and `RacingTest` for a stalled thread. The build has none for the delay, which is a matter of time: `measuring/benchmarks/run crowd` measures it. Expected to fail: `LockedWriterTest`.
 
