@@ -74,3 +74,16 @@ One machine cannot say: the load and twelve nodes need over a hundred cores, and
 
 **The plan.** Five clusters run side by side: three and twelve nodes of 8 cores, and three, six and twelve of 2. Each rate gets new JVMs and empty disks, so every run starts behind.
 At the highest rate that holds, a checking machine is destroyed.
+
+**The result.** One round was fetched, at `50af1ecc`, with `--scale 16.67 --transport memory --warm-up 45 --seconds 30 --pairs 0 --clock-tolerance 500 --seed 51`. Each is one run.
+
+| nodes × cores | messages/s | delay p50, p99 |
+| --- | --- | --- |
+| 3 × 8 | 9M | 15.7 s at p50. The checkers were short of CPU, and read nothing from the stores |
+| 12 × 8, spread 6 | 15M | 89 ms, 15.9 s. One share was behind. All 1,202 plants were right and live |
+| 3 × 2 | 2.5M | 351, 1,111 ms |
+| 6 × 2, spread 3 | 3.5M | 208, 1,600 ms |
+| 12 × 2 | 5M | behind |
+
+So twelve nodes nearly hold 15M, and capacity still grows slowly. A second round was lost when the machine that drove it restarted. No machine was destroyed.
+The nodes' CPU was not measured, since they listened on 0.0.0.0. So there is no plot of CPU against nodes.

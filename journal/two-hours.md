@@ -140,3 +140,17 @@ cutwatch soak --transport memory --seconds 7200 --warm-up 20 --retain 300 --faul
 
 Through 427 kills, pauses and wipes of nodes, all 50,002 plants were reported once and as the earliest cut, nothing else was, and every verdict was right. It had no partition and no paused process.
 The delay was 28 ms at p50, 697 ms at p99 and 19 s at most. All delays over 3 s fell in one stretch of 15 s, whose cause is not known. The largest node reached 1,917 MiB, and the shipper 123.
+
+## Three tries for 0.4.0
+
+None is a finished run of two hours.
+
+| build | run | what happened |
+| --- | --- | --- |
+| `f606456a` | `measuring/benchmarks/two-hours`, seed 270108 | The machine restarted at about minute 101, before the answers were scored. |
+| `2641f980` | the same, seed 270109 | The service filled its 12 cores and sent about 1.35M messages a second. One of its processes ran out of heap at 390 s. |
+| `234cbfe8` | in memory for 3,360 s, with no paused process and the faults closer together, seed 270110 | After all nodes had been killed for 60 s, detections stayed 110 to 146 s late through three more faults. They were on time about 11 minutes after the restart. |
+
+The second was late from its start, by up to 142 s and before any fault. Both racers took about 2.5 cores, and went on for three minutes after the service had died.
+So the checkers were behind, and not only the service. A guess is that messages queued for long in the service make the search costly. It was not profiled, and a regression since `f606456a` is not ruled out:
+that build had been level about 47 s after all its nodes were killed. `2049710d` changed how a checker that is behind reads, so try that first.
