@@ -149,7 +149,7 @@ None is a finished run of two hours.
 | --- | --- | --- |
 | `f606456a` | `measuring/benchmarks/two-hours`, seed 270108 | The machine restarted at about minute 101, before the answers were scored. |
 | `2641f980` | the same, seed 270109 | The service filled its 12 cores and sent about 1.35M messages a second. One of its processes ran out of heap at 390 s. |
-| `234cbfe8` | in memory for 3,360 s, with no paused process and the faults closer together, seed 270110 | After all nodes had been killed for 60 s, detections stayed 110 to 146 s late through three more faults. They were on time about 11 minutes after the restart. |
+| `234cbfe8` | in memory for 3,360 s, with no paused process and the faults closer together, seed 270110 | After all nodes had been killed for 60 s, detections stayed 110 to 146 s late through three more faults. They were on time about 11 minutes after the restart. All 33,602 plants were right, and nothing else was reported. The p50 was 101 ms, and the longest delay 149 s. |
 
 The second was late from its start, by up to 142 s and before any fault. Both racers took about 2.5 cores, and went on for three minutes after the service had died.
 So the checkers were behind, and not only the service. A guess is that messages queued for long in the service make the search costly. It was not profiled, and a regression since `f606456a` is not ruled out:
