@@ -7,6 +7,10 @@ The three ran in turn on one idle virtual machine of 32 cores, three times, with
 - At 10,030 processes, `1fed7a1c` was stopped after 105 s, before its verdicts. Its figures are from `--series`.
 - In the third round, the machine's CPUs waited 13 s in all for the host's while `f818ac2a` ran, against 4 to 7 s otherwise. Whether that explains the slow third run at 10,030 processes is not known.
 
+Faults and other loads ran once each, on a second machine, so they have no spread. The sixteen runs were worse than at `517c80e7`: 4.44 cores and a p99 of 147 ms, against 3.6 to 4.1 and 49 to 83.
+They shared the machine with two other loads, and the cause was not sought. `racers-lost` had 40 s where the earlier runs had 60.
+The probe, the forms of watches, Jet, wide matches, floods, piles, retention and commands were not timed again.
+
 The rest of this page has the figures that were taken before, with their commits.
 
 ## Figures of earlier builds
