@@ -1,5 +1,6 @@
 package io.cutwatch.audit;
 
+import static io.cutwatch.probe.spool.Host.bootMicros;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,8 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * Notes when the disk or the audit itself stalls, by syncing one byte again and again on the disk
- * that the nodes use, and by timing the rests between. What it saw is printed beside a failure, and
- * excuses none.
+ * that the nodes use, and by timing the rests between. It also notes when the machine's clock is
+ * set, which gives watches gaps. What it saw is printed beside a failure, and excuses none.
  */
 final class Witness {
   private static final double REST_SECONDS = 0.05;
@@ -30,6 +31,7 @@ final class Witness {
   }
 
   private final List<Stall> stalls = new CopyOnWriteArrayList<>();
+  private long bootMicros = bootMicros();
 
   /** It watches until this process exits. */
   void start() {
@@ -53,9 +55,19 @@ final class Witness {
         from = Instant.now();
         Time.pass(REST_SECONDS);
         note("a rest", from);
+        noteJump();
       }
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("the witness has stopped", e);
+    }
+  }
+
+  private void noteJump() {
+    long earlierMicros = bootMicros;
+    bootMicros = bootMicros();
+    long millis = (bootMicros - earlierMicros) / 1_000;
+    if (millis != 0) {
+      stalls.add(new Stall("a jump of the clock", Instant.now(), millis));
     }
   }
 
