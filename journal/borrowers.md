@@ -37,3 +37,10 @@ In `full-heir-wiped` the nodes seemed to use 2.8 cores of eight. But the load co
 
 The directories showed that six nodes had split the run in two, and one half again 35 to 45 s later, in two plays of two. The other half could never be split, and had half again as much to match as a third would. The logs did not say which node had not counted as idle, so both ways were closed.
 A node that checks the overloaded share now counts as idle, though that share slows its other runs. And a split waits up to 5 s for a node that has just missed an answer. Only unit tests have tried these two rules.
+
+## A test that hung
+
+`ResumptionTest` once hung on a crowded machine, and not in 150 tries since. There is no thread dump, so this cause comes from reading.
+The test moves time by hand, but an offer gives up on a fresh snapshot after two real seconds. If that falls while a job's first manifest is being synced, the offer gets a lease that the store revokes at once.
+The borrower then fails and waits for its copying task, which the test had paused. A real node asks again 200 ms later.
+The test now takes its lease after the store, and has a time limit.

@@ -48,6 +48,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -55,9 +56,12 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes' checking on one thread, with real files. Two processes hand locks to each other. */
+// A checker that fails while its node is paused would wait for its background task for ever.
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ResumptionTest {
   private static final Job JOB = Job.whole("r");
   private static final String CLASH = "lock[$k]@$x AND lock[$k]@$y";
@@ -607,10 +611,12 @@ class ResumptionTest {
       return new Workspace(JOB.directory(directory));
     }
 
+    /** An offer's patience runs in real time, so the lease is taken once the disk has finished. */
     void storeSnapshot() {
-      CompletableFuture<Offer> asked = snapshots.offer(JOB);
+      snapshots.offer(JOB).cancel(false);
       time.settle();
-      offer = asked.join().manifest() != null ? asked.join() : snapshots.offer(JOB).join();
+      offer = snapshots.offerAfter(JOB, 0);
+      assertThat(offer.manifest()).isNotNull();
       assertThat(workspace().hasSnapshot()).isTrue();
     }
 
