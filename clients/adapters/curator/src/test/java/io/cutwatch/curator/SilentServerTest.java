@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Timeout;
 @Tag("slow")
 class SilentServerTest {
   private static final String PATH = "/lock";
+  private static final String CUTWATCH = "io.cutwatch";
+  private static final String ZOOKEEPER = "org.apache.zookeeper";
 
   @AutoClose private final Server server;
 
@@ -88,22 +90,27 @@ class SilentServerTest {
       latch.close();
       Thread closing = new Thread(client::close);
       closing.start();
-      boolean waitsForTheStamp = false;
-      while (closing.isAlive() && !waitsForTheStamp && !waitsIn(closing, "org.apache.zookeeper")) {
+      StackTraceElement[] frames;
+      do {
         closing.join(1);
-        waitsForTheStamp =
-            waitsIn(closing, "io.cutwatch") && !waitsIn(closing, "org.apache.zookeeper");
-      }
+        // One sample for both questions, since the thread may move on between two.
+        frames = closing.getStackTrace();
+      } while (closing.isAlive() && !waitsIn(frames, CUTWATCH) && !waitsIn(frames, ZOOKEEPER));
       server.cutIgnored();
       closing.join();
-      assertThat(waitsForTheStamp).as("the close waits for the stamp").isFalse();
+      assertThat(waitsIn(frames, CUTWATCH) && !waitsIn(frames, ZOOKEEPER))
+          .as("the close waits for the stamp: %s", Arrays.toString(frames))
+          .isFalse();
     }
   }
 
-  private static boolean waitsIn(Thread thread, String classPrefix) {
-    StackTraceElement[] frames = thread.getStackTrace();
+  /** This test's own frame is below every wait, even Curator's for its executor. */
+  private static boolean waitsIn(StackTraceElement[] frames, String classPrefix) {
     return frames.length > 0
         && frames[0].getMethodName().matches("park|wait0?")
-        && Arrays.stream(frames).anyMatch(frame -> frame.getClassName().startsWith(classPrefix));
+        && Arrays.stream(frames)
+            .map(StackTraceElement::getClassName)
+            .filter(name -> !name.startsWith(SilentServerTest.class.getName()))
+            .anyMatch(name -> name.startsWith(classPrefix));
   }
 }
