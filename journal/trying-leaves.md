@@ -55,3 +55,26 @@ Each was read against its version in the last release. They are as strict, but f
 | `LastCopyTest` | it waits for the record, so it skips the last 10 s | a host's report covers those, and it has no host |
 | `UnsyncedPagesTest` | a page whose sync failed is not verified, but still counts as a copy in `status` after a restart | enough for a leave. The count can be too high until the log is filed, about a second after the start |
 | `DeletedBacklogTest` | it checks the shipper's half, and another test the ledger's | the two were tried together on real nodes |
+
+## A flipped bit that hit no history
+
+`LeaveOfALastCopyTest` with `FLIPPED_ENDS` once let a stopped node leave, which looked like lost history. The same steps were played 31 times, in six JVMs on three cores, with the log's records printed before the flip. Six more plays kept the shipper up for another 0.7 s.
+
+| the flipped record had | plain plays | with the pause | the leave | confirmed bytes lost |
+| --- | --- | --- | --- | --- |
+| the history's last bytes | 22 | 0 | was refused | |
+| only a sighting | 9 | 6 | succeeded | none |
+
+A shipper says twice a second that an ended process is still down, in a page with no bytes. If one came before the test stopped the shipper, the flip destroyed only that, and the leave was right.
+The test now cuts those records off first, so the damage still passes for a torn end. With the pause, it passed seven times of seven.
+
+## A restart that seemed to stall
+
+`LeaveOfADeadNodeTest` once had no clean status 30 s after it had restarted a node in a JVM of its own. That step was timed on three cores, with the scheduler's account of the new JVM's main thread.
+
+| clusters at once | plays | over 30 s | until it listened | its main thread ran | it waited for a core | from then to a clean status |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 13 | 0 | 2.3 to 4.8 s | 1.1 to 1.6 s | 1.0 to 3.1 s | 1.0 to 1.7 s |
+| 8 | 39 | 13 | 9 to 38 s | 1.3 to 1.8 s | 7 to 33 s | 1.5 to 13 s |
+
+Every play ended, so nothing stalled: the test was timing a cold JVM. `NodeProcess` now returns once the node listens, as a start in the test's own JVM does, and the same 30 s count from there. A node that fails to start now shows its log.

@@ -14,11 +14,18 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.server.NodeConfig.Start;
+import io.cutwatch.store.disk.Records;
+import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.Page;
+import io.cutwatch.wire.PageCursor;
+import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -70,6 +77,9 @@ abstract class LeaveFixture {
     cluster.stop(0);
     cluster.stop(1);
     if (disk == Disk.FLIPPED_ENDS) {
+      for (Path log : files(store, "pages-.*")) {
+        cutAfterItsHistory(log);
+      }
       flipABit(files(store, "(pages|segment)-.*"), length -> length - 1);
     } else if (disk == Disk.FLIPPED_TRAILER) {
       flipABit(files(store, "segment-[-0-9]*"), length -> length - 1);
@@ -124,6 +134,32 @@ abstract class LeaveFixture {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Sightings of a process go on after its last byte, and damage to those loses no history. */
+  private static void cutAfterItsHistory(Path log) throws IOException {
+    ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(log));
+    int end = 0;
+    while (records.hasRemaining()) {
+      byte[] body = new byte[records.getInt()];
+      records.position(records.position() + Integer.BYTES).get(body);
+      end = hasHistory(new Decoder(body)) ? records.position() : end;
+    }
+    Files.write(log, Arrays.copyOf(records.array(), end));
+  }
+
+  private static boolean hasHistory(Decoder record) {
+    assertThat(record.number()).isEqualTo(Records.VERSION);
+    while (record.hasMore()) {
+      for (Page page : Stretch.read(record).pages()) {
+        for (var piece = new PageCursor(page); piece.next(); ) {
+          if (piece.length() > 0) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private static void flipABit(List<Path> files, IntUnaryOperator offset) throws IOException {

@@ -1,22 +1,34 @@
 package io.cutwatch.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A stopped node, restarted in a process that can be killed. */
 final class NodeProcess implements AutoCloseable {
+  private static final String LISTENS = "The node listens";
+
+  /** On a busy machine, a new JVM waits far longer for a core than it runs. */
+  private static final Duration START = Duration.ofMinutes(2);
+
   private final Process process;
 
-  NodeProcess(TestCluster cluster, int node) throws IOException {
+  NodeProcess(TestCluster cluster, int node) throws IOException, InterruptedException {
     this(cluster.directory(node), cluster.addresses, node);
   }
 
-  NodeProcess(Path directory, List<Address> addresses, int node) throws IOException {
+  /** Returns once the node listens, as {@link Node#start} does. */
+  NodeProcess(Path directory, List<Address> addresses, int node)
+      throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -29,11 +41,21 @@ final class NodeProcess implements AutoCloseable {
                 directory.toString(),
                 String.valueOf(node)));
     addresses.forEach(address -> command.add(address.toString()));
+    Path log = Path.of(directory + ".log");
     process =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(Path.of(directory + ".log").toFile())
-            .start();
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    awaitListening(log);
+  }
+
+  private void awaitListening(Path log) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!Files.readString(log, ISO_8859_1).contains(LISTENS)) {
+      if (process.waitFor(25, TimeUnit.MILLISECONDS)
+          || System.nanoTime() - startNanos > START.toNanos()) {
+        kill();
+        throw new IOException("the node did not start: " + Files.readString(log, ISO_8859_1));
+      }
+    }
   }
 
   /** As {@code kill -9}. */
@@ -51,6 +73,7 @@ final class NodeProcess implements AutoCloseable {
     Address self = all.get(Integer.parseInt(args[1]));
     Node.start(
         new NodeConfig(self, self, Path.of(args[0]), NodeConfig.Start.RESTART, all, null, null));
+    System.out.println(LISTENS);
     System.in.transferTo(OutputStream.nullOutputStream()); // It ends with the test's process.
     Runtime.getRuntime().halt(0);
   }
