@@ -250,6 +250,7 @@ their file names.
 - [The search for latecomers' matches stalled the other watches](latecomer-search-stalls-other-watches.md)
 - [A silent node left just after the second copy was set back](leave-beside-an-old-backup-loses-history.md)
 - [A leave counted bytes that its heir had only in memory](leave-counts-bytes-in-memory.md)
+- [A leave ended before the spare had its vote](leave-ends-before-the-spare-votes.md)
 - [A silent node left though the second copy was found damaged meanwhile](leave-goes-by-stale-doubts.md)
 - [A hole that nobody could fill refused every leave](leave-refused-for-ever-by-a-hole.md)
 - [A leave with a dead voter ended the ledger](leave-with-a-dead-voter-ends-the-ledger.md)

@@ -198,10 +198,12 @@ public final class RaftLedger implements Ledger {
    * member gets its seat. A repeated request only finishes what the first began.
    *
    * @param handOverCopies runs once the node is marked as leaving, and throws if it must stay
-   * @throws BadInputException unless the other voters have a live majority
+   * @throws BadInputException if the other voters have no live majority, or a live spare does not
+   *     take the seat
    */
   public void removeNode(UUID request, Address node, Runnable handOverCopies) {
-    new Removal(this, supervisor, rpc, node).run(request, handOverCopies);
+    var succession = new Succession(view(), supervisor, knownPeers);
+    new Removal(this, supervisor, rpc, succession, node).run(request, handOverCopies);
   }
 
   /**

@@ -10,8 +10,6 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
-import io.cutwatch.server.raft.log.Voters;
-import io.cutwatch.server.raft.voting.Seating;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,18 +23,17 @@ final class Removal {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  /** The spare may be dead, and must not keep another node from leaving. */
-  private static final Duration SUCCESSION = Duration.ofSeconds(6);
-
   private final Ledger ledger;
   private final Supervisor supervisor;
   private final Rpc rpc;
+  private final Succession succession;
   private final Address node;
 
-  Removal(Ledger ledger, Supervisor supervisor, Rpc rpc, Address node) {
+  Removal(Ledger ledger, Supervisor supervisor, Rpc rpc, Succession succession, Address node) {
     this.ledger = ledger;
     this.supervisor = supervisor;
     this.rpc = rpc;
+    this.succession = succession;
     this.node = node;
   }
 
@@ -59,7 +56,7 @@ final class Removal {
     // Otherwise the request is a repeat, or the node has joined again. The ledger knows which.
     if (ledger.view().leaving().contains(node.toString())) {
       askLeader(new Request.Dismiss(node, false));
-      awaitSuccessor();
+      succession.await(node);
     }
     try {
       Threads.await(ledger.submit(request, new Command.FinishLeave(node.toString())), PATIENCE);
@@ -93,21 +90,5 @@ final class Removal {
         Threads.sleep(PAUSE);
       }
     }
-  }
-
-  /** Until a spare has the seat, the cluster cannot afford the next step of a rolling change. */
-  private void awaitSuccessor() {
-    long startNanos = System.nanoTime();
-    while (!isSucceeded() && System.nanoTime() - startNanos < SUCCESSION.toNanos()) {
-      Threads.sleep(PAUSE);
-    }
-  }
-
-  private boolean isSucceeded() {
-    Voters voters = supervisor.voters();
-
-    return voters.previous().isEmpty()
-        && !voters.addresses().contains(node)
-        && Seating.of(ledger.view()).areEnough(voters.current().size());
   }
 }

@@ -120,11 +120,16 @@ public final class KnownPeers {
 
   /** Asks all of these nodes at once, and returns the answers of those that are not strangers. */
   public List<PeerState> greet(Collection<Address> nodes) throws InterruptedException {
+    return greet(nodes, PATIENCE);
+  }
+
+  public List<PeerState> greet(Collection<Address> nodes, Duration patience)
+      throws InterruptedException {
     var greeting = new Request.Greet(group(), voters());
     List<CompletableFuture<PeerState>> calls =
         nodes.stream()
             .filter(node -> !node.equals(config.self()))
-            .map(node -> rpc.call(node, greeting, PeerState.class, PATIENCE))
+            .map(node -> rpc.call(node, greeting, PeerState.class, patience))
             .toList();
     List<PeerState> answers = new ArrayList<>();
     for (CompletableFuture<PeerState> call : calls) {

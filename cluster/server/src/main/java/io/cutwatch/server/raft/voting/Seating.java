@@ -51,7 +51,11 @@ public final class Seating {
 
   /** As if every member were alive. Only the leader knows better. */
   public static Seating of(LedgerView view) {
-    return new Seating(view.members(), view.leaving(), node -> false);
+    return of(view, node -> false);
+  }
+
+  public static Seating of(LedgerView view, Predicate<Address> dead) {
+    return new Seating(view.members(), view.leaving(), dead);
   }
 
   public static int wantedOf(int members) {
@@ -61,6 +65,17 @@ public final class Seating {
   /** Whether no seat is free, or no member is left to take one. */
   public boolean areEnough(int voters) {
     return voters >= Math.min(wanted, staying.size());
+  }
+
+  /** The live members that may take a free seat. */
+  public List<Address> successors(List<Address> voters, Address leader) {
+    if (areEnough(voters.size())) {
+      return List.of();
+    }
+    return staying.stream()
+        .filter(node -> !voters.contains(node) && !dead.test(node))
+        .filter(node -> beside(node, voters, leader).isPresent())
+        .toList();
   }
 
   /** The voters that stay if the applicant gets a seat. Nothing if it is to have none. */

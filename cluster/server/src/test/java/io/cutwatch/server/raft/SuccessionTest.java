@@ -1,0 +1,111 @@
+package io.cutwatch.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Member;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.os.Directories;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A voter leaves, and a spare member is due its seat. */
+@Tag("slow")
+@Timeout(300)
+class SuccessionTest extends ClusterFixture {
+  /** The spare answers, but cannot apply until the leave has ended, so no length of wait passes. */
+  @Test
+  void aLeaveIsNotDoneWhileALiveSpareHasNoVote() throws IOException {
+    foundThree();
+    var heldBack = new AtomicBoolean(true);
+    cluster.enrol(0, cluster.address(3));
+    cluster.startCutOffWhile(3, heldBack::get);
+
+    assertThatThrownBy(() -> leave(2, 0))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cluster.address(2) + " is still a member");
+    assertThat(cluster.node(0).view().members()).hasSize(4);
+
+    heldBack.set(false);
+    leave(2, 0);
+
+    cluster.stop(1, 2);
+    Directories.deleteTree(cluster.directory(1));
+    cluster.record(0, 10);
+    cluster.assertComplete(3);
+  }
+
+  @Test
+  void aLeaverThatIsAskedItselfHearsOfItsSuccessor() {
+    foundThree();
+    cluster.enrol(0, cluster.address(3));
+    cluster.start(3, false);
+
+    leave(2, 2);
+
+    cluster.stop(1, 2);
+    cluster.record(0, 10);
+    cluster.assertComplete(3);
+  }
+
+  @Test
+  void aDeadSpareKeepsNobodyFromLeaving() {
+    foundThree();
+    cluster.enrol(0, cluster.address(3));
+
+    leave(2, 0);
+
+    assertThat(cluster.node(0).view().members()).hasSize(3);
+  }
+
+  /** Five would vote if nodes 4 and 5 lived. As it is, three do, and node 3 is due no seat. */
+  @Test
+  void norDoesALiveOneWhoseZoneHasItsVoter() {
+    foundThree();
+    String zones = "abcabc";
+    List<Member> members =
+        IntStream.range(0, zones.length())
+            .mapToObj(n -> new Member(cluster.address(n).toString(), zones.substring(n, n + 1)))
+            .toList();
+    cluster.done(cluster.node(0).submit(new Command.PutMembers(members)));
+    cluster.start(3, false);
+
+    leave(5, 0);
+
+    assertThat(cluster.node(0).view().members()).hasSize(5);
+  }
+
+  private void foundThree() {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+  }
+
+  /** As a client does, it asks again if the ledger is unavailable. */
+  private void leave(int node, int via) {
+    RaftLedger asked = cluster.node(via);
+    String leaver = cluster.address(node).toString();
+    Runnable handOver =
+        () ->
+            cluster.done(
+                asked.submit(new Command.RecordLengths(leaver, Map.of(), asked.view().epoch())));
+    UUID request = UUID.randomUUID();
+    cluster.until(
+        () -> {
+          try {
+            asked.removeNode(request, cluster.address(node), handOver);
+            return true;
+          } catch (UnavailableException e) {
+            return false;
+          }
+        });
+  }
+}
