@@ -12,7 +12,6 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.checker.match.pattern.Literal;
-import io.cutwatch.checker.match.quotas.SweepPosition;
 import io.cutwatch.checker.match.results.Gaps;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;

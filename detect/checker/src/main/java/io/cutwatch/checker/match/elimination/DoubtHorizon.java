@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.elimination;
 
-import io.cutwatch.checker.match.quotas.SweepPosition;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import java.util.Arrays;

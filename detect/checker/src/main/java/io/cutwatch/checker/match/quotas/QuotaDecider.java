@@ -5,6 +5,7 @@ import static io.cutwatch.checker.scratch.Scratch.NULL;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Share;
+import io.cutwatch.checker.match.elimination.SweepPosition;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.Newcomer;
 import io.cutwatch.checker.match.keys.SeekableIntervals;

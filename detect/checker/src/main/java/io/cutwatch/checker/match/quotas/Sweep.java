@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Intervals;
+import io.cutwatch.checker.match.elimination.SweepPosition;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.SeekableIntervals;
 import io.cutwatch.checker.match.keys.TrackedIntervals;

@@ -1,13 +1,12 @@
-package io.cutwatch.checker.match.quotas;
+package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.index.Timeline;
-import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
 import org.jspecify.annotations.Nullable;
 
-/** A place in the order in which a {@link Sweep} takes starts: by wall time, then Lamport time. */
+/** A place in the order in which a sweep takes starts: by wall time, then Lamport time. */
 public record SweepPosition(long wall, long time) implements Comparable<SweepPosition> {
   public static final SweepPosition FIRST = new SweepPosition(HistoryFormat.NO_WALL, 0);
 
