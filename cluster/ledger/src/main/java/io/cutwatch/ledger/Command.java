@@ -59,6 +59,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.PutBasePiece.class),
   @JsonSubTypes.Type(Command.CommitBase.class),
   @JsonSubTypes.Type(Command.KeepEvidence.class),
+  @JsonSubTypes.Type(Command.KeepAllEvidence.class),
   @JsonSubTypes.Type(Command.Trim.class),
   @JsonSubTypes.Type(Command.PutMember.class),
   @JsonSubTypes.Type(Command.PutMembers.class),
@@ -388,6 +389,9 @@ public sealed interface Command {
   /** Stores a detection's encoded {@link Evidence}, unless it has some. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record KeepEvidence(String run, long sequence, byte[] bytes) implements OfRetention {}
+
+  /** The evidence of several of one run's detections, in one commit. */
+  record KeepAllEvidence(String run, List<KeepEvidence> parts) implements OfRetention {}
 
   /** Gives up, for good, the history before a base. Refused while a new watch may need it. */
   record Trim(String run, long base) implements OfRetention {}

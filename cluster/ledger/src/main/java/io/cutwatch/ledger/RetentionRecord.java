@@ -68,10 +68,9 @@ final class RetentionRecord {
     } else if (command instanceof Command.CommitBase commit) {
       commit(commit, now, run.id, table);
     } else if (command instanceof Command.KeepEvidence keep) {
-      require(
-          keep.sequence() > 0 && keep.sequence() <= now.detections(), "there is no such detection");
-      evidenceBytes +=
-          table.putEvidence(run.id, keep.sequence(), keep.bytes()) ? keep.bytes().length : 0;
+      keep(List.of(keep), now, run.id, table);
+    } else if (command instanceof Command.KeepAllEvidence all) {
+      keep(all.parts(), now, run.id, table);
     } else {
       long number = ((Command.Trim) command).base();
       require(!toRetention().hasLatecomer(now.watches()), "a watch was added since the last base");
@@ -79,6 +78,16 @@ final class RetentionRecord {
           number > 0 && bases.stream().anyMatch(base -> base.number() == number),
           "there is no such base");
       drop(bases.stream().filter(base -> base.number() < number).toList(), run.id, table);
+    }
+  }
+
+  private void keep(List<Command.KeepEvidence> parts, Run now, long run, BaseTable table) {
+    require(
+        parts.stream().allMatch(part -> part.sequence() > 0 && part.sequence() <= now.detections()),
+        "there is no such detection");
+    for (Command.KeepEvidence part : parts) {
+      evidenceBytes +=
+          table.putEvidence(run, part.sequence(), part.bytes()) ? part.bytes().length : 0;
     }
   }
 

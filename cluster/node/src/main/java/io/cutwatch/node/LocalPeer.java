@@ -106,6 +106,11 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
+  public List<Explained> explainAll(Job job, List<Long> detections) {
+    return insights.answerAll(job, detections);
+  }
+
+  @Override
   public Offer offer(Job job) {
     return snapshots.offer(job).join();
   }

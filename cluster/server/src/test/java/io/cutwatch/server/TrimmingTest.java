@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
+import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Prelude;
 import io.cutwatch.api.Recheck;
 import io.cutwatch.api.Report;
@@ -24,6 +25,9 @@ import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.RemotePeer;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.report.TextReport;
@@ -31,8 +35,10 @@ import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -418,6 +424,36 @@ class TrimmingTest {
         .contains("b -> c -> a", "This is what was known at");
     assertThatThrownBy(() -> client.explainDetection("evidence", 1, List.of("c")))
         .hasMessageContaining("the cut of detection 1 has no");
+  }
+
+  @Test
+  void aNodeExplainsSeveralDetectionsToAnotherInOneCall() {
+    var app = new App("several", Duration.ofHours(1));
+    for (int key = 0; key < 2; key++) {
+      app.round();
+      app.clash(key);
+    }
+    app.finish();
+    Peer peer = new RemotePeer(new HttpNode(cluster.addresses.get(0), null));
+    List<Peer.Explained> answers = new ArrayList<>();
+
+    eventually(
+        "its checker has answered both",
+        () -> {
+          answers.clear();
+          try {
+            answers.addAll(peer.explainAll(Job.whole("several"), List.of(2L, 1L)));
+          } catch (UncheckedIOException stillOpening) {
+            return false;
+          }
+          return answers.size() == 2;
+        });
+
+    assertThat(answers)
+        .map(answer -> answer.insight().excerpt())
+        .containsExactly(
+            client.explainDetection("several", 2, List.of()).excerpt(),
+            client.explainDetection("several", 1, List.of()).excerpt());
   }
 
   private void assertThatEvidenceStandsIn(String run, long sequence) {

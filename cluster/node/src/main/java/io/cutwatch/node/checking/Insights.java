@@ -16,6 +16,10 @@ import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +57,32 @@ public final class Insights {
     // The node that was asked has caught up, but may have passed the question to this one.
     Threads.await(ledger.barrier(), Question.PATIENCE);
     Function<CheckSession, @Nullable Inquiry> inquiry = inquiryFor(question);
-    CompletableFuture<Insight> answer = open(job, deadlineNanos).ask(inquiry);
+    return await(open(job, deadlineNanos).ask(inquiry), deadlineNanos);
+  }
+
+  /** As {@link Peer#explainAll}. */
+  public List<Peer.Explained> answerAll(Job job, List<Long> detections) {
+    long deadlineNanos = System.nanoTime() + Question.PATIENCE.toNanos();
+    Threads.await(ledger.barrier(), Question.PATIENCE);
+    Map<Long, Function<CheckSession, @Nullable Inquiry>> inquiries = new HashMap<>();
+    for (long detection : detections) {
+      inquiries.put(detection, inquiryFor(new Question(job.run(), null, detection, List.of())));
+    }
+    RunChecker checker = open(job, deadlineNanos);
+    var series =
+        new QuestionSeries(
+            detections, next -> checker.ask(Objects.requireNonNull(inquiries.get(next))));
+    try {
+      await(series.start(), deadlineNanos);
+    } catch (UnavailableException e) {
+      if (series.answersSoFar().isEmpty()) {
+        throw e;
+      }
+    }
+    return series.answersSoFar();
+  }
+
+  private static <T> T await(CompletableFuture<T> answer, long deadlineNanos) {
     try {
       return answer.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {

@@ -34,7 +34,7 @@ public final class Plans {
     return self;
   }
 
-  Plan of(Run run) {
+  public Plan of(Run run) {
     return planned(run).plan();
   }
 
@@ -49,6 +49,11 @@ public final class Plans {
       byRun.put(run.name(), known);
     }
     return known;
+  }
+
+  /** How many nodes come before this one for a job of this run. */
+  public int rank(Run run, Job job) {
+    return of(run).rank(job, self);
   }
 
   /** Whether this node is the first racer of the job. */

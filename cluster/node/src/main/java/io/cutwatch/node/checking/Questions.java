@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The questions that wait for one run's checker. Any thread may ask. The checker's own answers
- * them, one slice of one question between its steps.
+ * them, in one short slice between each two of its steps.
  */
 final class Questions {
   private static final int MAX_WAITING = 16;
+
+  /** Stands for the work of an answer that no search counts. */
+  private static final long EFFORT_PER_ANSWER = Inquiry.EFFORT_PER_STEP / 8;
 
   private static final class Asked {
     final Function<CheckSession, @Nullable Inquiry> begin;
@@ -29,6 +32,7 @@ final class Questions {
   }
 
   private final Queue<Asked> waiting = new ConcurrentLinkedQueue<>();
+  private long sliceEffort;
 
   /** Completing or cancelling the result withdraws the question. */
   CompletableFuture<Insight> ask(Function<CheckSession, @Nullable Inquiry> begin) {
@@ -52,6 +56,17 @@ final class Questions {
 
   /** Returns whether there is more to do at once. */
   boolean work(CheckSession session) {
+    // A busy checker's steps are long, so light questions share a slice.
+    sliceEffort = 0;
+    boolean worked = false;
+    while (sliceEffort < Inquiry.EFFORT_PER_STEP && stepFirst(session)) {
+      sliceEffort += EFFORT_PER_ANSWER;
+      worked = true;
+    }
+    return worked;
+  }
+
+  private boolean stepFirst(CheckSession session) {
     for (Asked asked : waiting) {
       if (!asked.answer.isDone() && step(asked, session)) {
         return true;
@@ -68,7 +83,9 @@ final class Questions {
       if (inquiry == null) {
         return false;
       }
+      long before = inquiry.effortSpent();
       boolean more = inquiry.step();
+      sliceEffort += inquiry.effortSpent() - before;
       Insight answer = inquiry.answer();
       if (answer == null) {
         return more;

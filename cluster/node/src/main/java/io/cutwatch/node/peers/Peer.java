@@ -84,6 +84,15 @@ public interface Peer {
   /** Opens the job's checker if it must: from its snapshot or, with none, from nothing. */
   Insight explain(Job job, Question question);
 
+  /** {@code insight} is null if the detection's history has been trimmed. */
+  record Explained(long detection, @Nullable Insight insight) {}
+
+  /**
+   * As {@link #explain}, for each of these detections in turn. It answers for as many as it has
+   * time for, and throws if that is none.
+   */
+  List<Explained> explainAll(Job job, List<Long> detections);
+
   /** A fresh snapshot of the job's checker, if the node has that open. */
   Offer offer(Job job);
 

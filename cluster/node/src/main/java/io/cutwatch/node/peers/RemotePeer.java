@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Another node's answers, over HTTP. {@code PeerRoutes} is the other end. */
@@ -44,6 +45,13 @@ public final class RemotePeer implements Peer, SnapshotSource {
   public Insight explain(Job job, Question question) {
     String target = question.target("/peer/explain", job);
     return get(Insight.class, target, Question.PATIENCE.plus(SILENCE));
+  }
+
+  @Override
+  public List<Explained> explainAll(Job job, List<Long> detections) {
+    String numbers = detections.stream().map(String::valueOf).collect(Collectors.joining(","));
+    String target = job.target("/peer/explain-all", "detections", numbers);
+    return List.of(get(Explained[].class, target, Question.PATIENCE.plus(SILENCE)));
   }
 
   @Override

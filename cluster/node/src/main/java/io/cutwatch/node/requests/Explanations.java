@@ -8,23 +8,17 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Insight;
 import io.cutwatch.node.checking.Candidates;
+import io.cutwatch.node.checking.Explainers;
 import io.cutwatch.node.checking.Plan;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
-import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.watch.Names;
-import io.cutwatch.wire.Address;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
-/** Gets an explanation from whichever node has the checker for it closest to hand. */
+/** Gets an explanation of a detection or a watch from the checkers. */
 final class Explanations {
   /** With the patience of the last share asked, still less than a client waits. */
   private static final Duration SHARES_PATIENCE = Duration.ofSeconds(2);
@@ -84,22 +78,6 @@ final class Explanations {
   }
 
   private Insight ask(Plan plan, Job job, Question question) {
-    if (peers.local().index(job) == Peer.Index.OPEN) {
-      return peers.local().explain(job, question);
-    }
-    List<Address> members = peers.addresses();
-    Map<Address, Peer.Index> indexes = peers.ask(members, peer -> peer.index(job));
-    // Among equals, a racer: the others may have stepped in for only a part of the run.
-    Address best =
-        indexes.keySet().stream()
-            .min(
-                Comparator.comparing((Address node) -> Objects.requireNonNull(indexes.get(node)))
-                    .thenComparing(node -> plan.rank(job, node)))
-            .orElseThrow(() -> new UnavailableException("no node answers"));
-    try {
-      return peers.at(best).explain(job, question);
-    } catch (UncheckedIOException e) {
-      throw new UnavailableException(best + ": " + e.getMessage());
-    }
+    return Explainers.ask(peers, plan, job, peer -> peer.explain(job, question));
   }
 }

@@ -17,6 +17,9 @@ final class EvidenceBudget {
 
   private static final int MOST_PER_TRIM = 5_000;
 
+  /** If a trim's work grew with its lateness, each slow trim would make the next one slower. */
+  static final int MOST_BUDGETS_WHEN_LATE = 4;
+
   /** A watch with so many before, and over so many in one trim, is in a flood. */
   static final int FLOOD_AFTER = 1_000;
 
@@ -33,16 +36,20 @@ final class EvidenceBudget {
   /**
    * Takes one from each watch in turn, the earliest first, and at least one from each.
    *
-   * @param bases how many the trim passes. Each has a budget
+   * @param bases how many the trim passes
+   * @param putOff how many of those were left to it on purpose. Each brings its budget
    */
   static List<Choice> choose(
       LedgerView ledger,
       Run run,
       long retainMillis,
       int bases,
+      int putOff,
       long afterSequence,
       long lastSequence) {
-    long allowed = bases * Math.max(LEAST_PER_TRIM, Math.min(MOST_PER_TRIM, retainMillis / 1_000));
+    int budgets = Math.min(bases, putOff + MOST_BUDGETS_WHEN_LATE);
+    long allowed =
+        budgets * Math.max(LEAST_PER_TRIM, Math.min(MOST_PER_TRIM, retainMillis / 1_000));
     List<Stretch> left = new ArrayList<>();
     for (RunWatch watch : run.watches()) {
       long from = ledger.detectionsUpTo(run.name(), watch, afterSequence);

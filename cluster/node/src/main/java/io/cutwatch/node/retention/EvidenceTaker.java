@@ -1,9 +1,8 @@
 package io.cutwatch.node.retention;
 
-import io.cutwatch.api.Explanation;
-import io.cutwatch.api.Reported;
 import io.cutwatch.api.StoredHistory;
 import io.cutwatch.checker.base.Cutoff;
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Evidence;
@@ -11,30 +10,41 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Detection;
+import io.cutwatch.model.Insight;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.checking.Explainers;
+import io.cutwatch.node.checking.Plan;
 import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer.Explained;
 import io.cutwatch.node.retention.EvidenceBudget.Choice;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verifier;
 import io.cutwatch.wire.DetectionCodec;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.locks.Lock;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Verifies and explains the detections whose history is about to go, and commits both. */
 final class EvidenceTaker {
-  private static final System.Logger LOG = System.getLogger(EvidenceTaker.class.getName());
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** Each batch is a pass over the history, and is in the heap meanwhile. */
   private static final int BATCH_BYTES = 1 << 20;
+
+  /** So many are explained in one call, and their numbers fit its URL. */
+  private static final int PER_CALL = 100;
+
+  /** A commit has little more, so that detections get in between. */
+  private static final int COMMIT_BYTES = 256 << 10;
 
   /** About that of a cut of 30,000 processes. */
   private static final int MAX_BYTES = 8 << 20;
@@ -52,6 +62,8 @@ final class EvidenceTaker {
   private final Retention retention;
   private long usedBytes;
 
+  private record Verified(Choice choice, Verification result) {}
+
   EvidenceTaker(Retainer.Parts parts, Run run, Retention retention) {
     this.parts = parts;
     ledger = parts.ledger().view();
@@ -63,10 +75,11 @@ final class EvidenceTaker {
   /**
    * Goes on from what any node has committed.
    *
+   * @param putOffTo the last base whose trim was left to a later one
    * @param turn held while it reads history
    * @return false if the trim should be left to a later base
    */
-  boolean takeBefore(StoredBase trimmedTo, Lock turn) {
+  boolean takeBefore(StoredBase trimmedTo, long putOffTo, Lock turn) {
     List<StoredBase> dropped =
         retention.bases().stream().filter(base -> base.number() < trimmedTo.number()).toList();
     List<Choice> chosen =
@@ -75,6 +88,7 @@ final class EvidenceTaker {
             run,
             retention.retainMillis(),
             dropped.size(),
+            (int) dropped.stream().filter(base -> base.number() < putOffTo).count(),
             retention.oldest().detections(),
             trimmedTo.detections());
     if (!chosen.isEmpty()
@@ -124,7 +138,10 @@ final class EvidenceTaker {
 
   private boolean isDue(Choice choice) {
     long sequence = choice.detection().sequence();
-    return EvidenceBudget.allows(choice, usedBytes)
+    // Another node may have trimmed meanwhile.
+    Retention now = Objects.requireNonNull(ledger.run(run.name()).retention());
+    return sequence > now.oldest().detections()
+        && EvidenceBudget.allows(choice, usedBytes)
         && ledger
             .evidenceFrom(run.name(), sequence)
             .filter(kept -> kept.sequence() == sequence)
@@ -139,9 +156,17 @@ final class EvidenceTaker {
     } finally {
       turn.unlock();
     }
-    for (int i = 0; i < batch.size(); i++) {
-      if (isDue(batch.get(i))) {
-        keep(batch.get(i).detection().sequence(), results.get(i));
+    List<Verified> left =
+        IntStream.range(0, batch.size())
+            .mapToObj(i -> new Verified(batch.get(i), results.get(i)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    while (!left.isEmpty()) {
+      List<Verified> next = left.subList(0, Math.min(PER_CALL, left.size()));
+      next.removeIf(each -> !isDue(each.choice()));
+      if (!next.isEmpty()) {
+        List<Explained> answers = explain(next);
+        keep(next, answers);
+        next.subList(0, answers.size()).clear();
       }
     }
   }
@@ -165,33 +190,56 @@ final class EvidenceTaker {
         new WatchSpec(spec.name(), spec.condition(), null), choice.detection().detection());
   }
 
-  private void keep(long sequence, Verification verification) {
-    Explanation explanation;
-    try {
-      explanation = parts.debugger().explainDetection(run.name(), sequence, List.of());
-    } catch (BadInputException trimmedAlready) {
-      LOG.log(Level.DEBUG, "No evidence of detection " + sequence, trimmedAlready);
-      return;
+  /** The first few of them at least. */
+  private List<Explained> explain(List<Verified> asked) {
+    List<Long> sequences =
+        asked.stream().map(each -> each.choice().detection().sequence()).toList();
+    Plan plan = parts.plans().of(ledger.run(run.name()));
+    Job job = plan.split().jobs().get(0);
+    return Explainers.ask(parts.peers(), plan, job, peer -> peer.explainAll(job, sequences));
+  }
+
+  private void keep(List<Verified> asked, List<Explained> answers) {
+    long trimmedWall = Bases.oldest(ledger, run.name()).latestWall();
+    List<Command.KeepEvidence> piece = new ArrayList<>();
+    long committedBytes = usedBytes;
+    for (int i = 0; i < answers.size(); i++) {
+      Insight insight = answers.get(i).insight();
+      if (insight == null || !isDue(asked.get(i).choice())) {
+        continue;
+      }
+      byte[] bytes = encode(asked.get(i), insight, trimmedWall);
+      if (bytes.length <= MAX_BYTES) {
+        piece.add(new Command.KeepEvidence(run.name(), answers.get(i).detection(), bytes));
+        usedBytes += bytes.length;
+      }
+      if (usedBytes - committedBytes >= COMMIT_BYTES) {
+        commit(piece);
+        piece.clear();
+        committedBytes = usedBytes;
+      }
     }
-    byte[] bytes = encode(verification, explanation);
-    if (bytes.length <= MAX_BYTES) {
-      Threads.await(
-          parts.ledger().submit(new Command.KeepEvidence(run.name(), sequence, bytes)), PATIENCE);
-      usedBytes += bytes.length;
+    if (!piece.isEmpty()) {
+      commit(piece);
     }
   }
 
-  private byte[] encode(Verification verification, Explanation explanation) {
-    Reported latest = Objects.requireNonNull(explanation.detection());
+  private void commit(List<Command.KeepEvidence> piece) {
+    var command = new Command.KeepAllEvidence(run.name(), List.copyOf(piece));
+    Threads.await(parts.ledger().submit(command), PATIENCE);
+  }
+
+  private byte[] encode(Verified verified, Insight insight, long trimmedWall) {
+    Detection latest = Objects.requireNonNull(insight.detection());
     return Codec.encode(
         new Evidence(
-            latest.sequence(),
+            verified.choice().detection().sequence(),
             parts.scheduler().wallMicros(),
-            verification.outcome().name().toLowerCase(Locale.ROOT),
-            verification.reason(),
-            latest.detection().instance(),
-            DetectionCodec.encode(latest.detection()),
-            Objects.requireNonNull(explanation.excerpt()),
-            explanation.trimmedMicros()));
+            verified.result().outcome().name().toLowerCase(Locale.ROOT),
+            verified.result().reason(),
+            latest.instance(),
+            DetectionCodec.encode(latest),
+            Objects.requireNonNull(insight.excerpt()),
+            trimmedWall == HistoryFormat.NO_WALL ? null : trimmedWall));
   }
 }

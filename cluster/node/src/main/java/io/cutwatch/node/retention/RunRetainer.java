@@ -16,6 +16,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,8 +40,13 @@ final class RunRetainer {
   /** Bases should take no more of the ledger than 256 KB a second, if the retention allows. */
   private static final long MICROS_PER_BASE_BYTE = 4;
 
-  /** Evidence takes longer than the other nodes would wait under a short retention. */
+  /**
+   * Evidence takes longer than the other nodes would wait under a short retention. So a node also
+   * waits until none has come for so long, for each node before it.
+   */
   private static final long EVIDENCE_WAIT_MICROS = 5_000_000;
+
+  private static final int MOST_NODES_AWAITED = 6;
 
   /** A trim goes ahead after failures for so long, since it may be what frees a full disk. */
   private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
@@ -54,10 +60,17 @@ final class RunRetainer {
   private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
 
   private long trimmedTo;
+  private long evidenceBytes;
+
+  /** When this node last saw a trim, or more evidence. */
+  private long progressMicros = Long.MIN_VALUE;
+
   private volatile long notBeforeMicros = Long.MIN_VALUE;
   private volatile boolean making;
   private volatile boolean hostWasAway;
   private volatile boolean takingEvidence;
+  private long takingSinceMicros;
+  private volatile boolean evidenceIsSlow;
   private volatile long passedOver;
   private volatile @Nullable Failure evidenceFailure;
   private volatile Held held = Held.NOTHING;
@@ -67,8 +80,11 @@ final class RunRetainer {
     static final Held NOTHING = new Held(0, 0, List.of());
   }
 
-  /** Why evidence could not be taken for the trim after this base, and since when. */
-  private record Failure(long after, long sinceMicros, Needs.Hold hold) {}
+  /**
+   * Why evidence could not be taken for the trim after this base, once the run had so much, and
+   * since when.
+   */
+  private record Failure(long after, long evidenceBytes, long sinceMicros, Needs.Hold hold) {}
 
   RunRetainer(Retainer.Parts parts, Executor background, Lock turn, BaseAges ages) {
     this.ages = ages;
@@ -79,6 +95,7 @@ final class RunRetainer {
 
   /** {@code nowMicros}, here and below, is by the steady clock. */
   void review(Run run, Retention retention, long nowMicros) {
+    noteProgress(retention, nowMicros);
     if (retention.oldest().number() > trimmedTo) {
       parts.store().trim(run.name(), Bases.oldest(parts.ledger().view(), run.name()).offsets());
       trimmedTo = retention.oldest().number();
@@ -103,6 +120,15 @@ final class RunRetainer {
     }
   }
 
+  private void noteProgress(Retention retention, long nowMicros) {
+    if (retention.oldest().number() > trimmedTo || retention.evidenceBytes() != evidenceBytes) {
+      progressMicros = nowMicros;
+      evidenceBytes = retention.evidenceBytes();
+    }
+    long usualMicros = Math.max(EVIDENCE_WAIT_MICROS, retention.retainMillis() * 1_000 / 2);
+    evidenceIsSlow = takingEvidence && nowMicros - takingSinceMicros > usualMicros;
+  }
+
   /** From half the retention to all of it. Much of what a base costs is the same at any spacing. */
   static long spacingMicros(Retention retention) {
     long retainMicros = 1_000 * retention.retainMillis();
@@ -116,7 +142,8 @@ final class RunRetainer {
     StoredBase oldest = dated.oldest();
     boolean hasDetections =
         dated.expiredBy(nowMicros - waitMicros).detections() > oldest.detections();
-    long longer = hasDetections && waitMicros > 0 ? EVIDENCE_WAIT_MICROS : 0;
+    int before = Math.min(MOST_NODES_AWAITED, parts.plans().rank(run, Split.leadOf(run)));
+    long longer = hasDetections ? before * EVIDENCE_WAIT_MICROS : 0;
     StoredBase expired = dated.expiredBy(nowMicros - waitMicros - longer);
     if (takingEvidence || expired.number() <= Math.max(oldest.number(), passedOver)) {
       return;
@@ -125,7 +152,11 @@ final class RunRetainer {
       commitTrim(run, expired);
       return;
     }
+    if (nowMicros - longer < progressMicros) {
+      return;
+    }
     takingEvidence = true;
+    takingSinceMicros = nowMicros;
     background.execute(
         () -> {
           try {
@@ -147,7 +178,7 @@ final class RunRetainer {
   /** Returns whether to trim. */
   private boolean takeEvidence(Run run, Retention retention, StoredBase expired, long nowMicros) {
     try {
-      return new EvidenceTaker(parts, run, retention).takeBefore(expired, turn);
+      return new EvidenceTaker(parts, run, retention).takeBefore(expired, passedOver, turn);
     } catch (RuntimeException e) {
       Failure before = failureAfter(retention.oldest());
       long sinceMicros = before == null ? nowMicros : before.sinceMicros();
@@ -158,6 +189,8 @@ final class RunRetainer {
       evidenceFailure =
           new Failure(
               retention.oldest().number(),
+              Objects.requireNonNull(parts.ledger().view().run(run.name()).retention())
+                  .evidenceBytes(),
               sinceMicros,
               new Needs.Hold(reason, retention.oldest().madeMicros()));
       if (nowMicros - sinceMicros < EVIDENCE_PATIENCE_MICROS) {
@@ -226,9 +259,21 @@ final class RunRetainer {
 
   List<Needs.Hold> holds(Retention retention) {
     return Stream.concat(
-            Stream.ofNullable(failureAfter(retention.oldest())).map(Failure::hold),
-            holdsOfBases(retention).stream())
+            Stream.ofNullable(holdOfEvidence(retention)), holdsOfBases(retention).stream())
         .toList();
+  }
+
+  /** A failure is over once more evidence has come. */
+  private Needs.@Nullable Hold holdOfEvidence(Retention retention) {
+    Failure failure = failureAfter(retention.oldest());
+    if (failure != null && failure.evidenceBytes() == retention.evidenceBytes()) {
+      return failure.hold();
+    }
+    return evidenceIsSlow
+        ? new Needs.Hold(
+            "detections are being verified and explained before their history goes",
+            retention.oldest().madeMicros())
+        : null;
   }
 
   /** What keeps history that is older than the last base should have been. */

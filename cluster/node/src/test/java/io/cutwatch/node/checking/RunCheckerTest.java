@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -111,6 +112,29 @@ class RunCheckerTest {
 
     assertThat(survey).isNotDone();
     assertThat(checker.health().behind()).isFalse();
+  }
+
+  @Test
+  void lightQuestionsShareAStepButDoNotTakeItOver() {
+    write("r");
+    RunChecker checker = open("r", true);
+    time.settle();
+    ledger.commitNext();
+    time.settle();
+    var found = ledger.view().detections("r", 0, 1).get(0).detection();
+    var series =
+        new QuestionSeries(
+            Collections.nCopies(100, 1L),
+            any -> checker.ask(session -> session.explain(found, "up@a", List.of())));
+    var end = series.start();
+
+    int steps = 0;
+    for (; !end.isDone() && steps < 1_000; steps++) {
+      checker.step(time.nanoTime());
+    }
+
+    assertThat(series.answersSoFar()).hasSize(100);
+    assertThat(steps).isBetween(10, 20);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.cutwatch.node.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.retention.EvidenceBudget.Choice;
@@ -57,6 +59,31 @@ class EvidenceBudgetTest {
   }
 
   @Test
+  void aLateTrimHasNoMoreToDoForBeingLater() {
+    record("loud", 900);
+    Run run = ledger.view().run("r");
+
+    assertThat(EvidenceBudget.choose(ledger.view(), run, MINUTE_MILLIS, 100, 0, 0, 900))
+        .hasSize(400);
+    assertThat(EvidenceBudget.choose(ledger.view(), run, MINUTE_MILLIS, 8, 7, 0, 900))
+        .as("trims that were put off bring their budgets")
+        .hasSize(800);
+  }
+
+  @Test
+  void aRefusedBatchKeepsNothing() {
+    record("rare", 1);
+    List<Command.KeepEvidence> parts =
+        Stream.of(1, 2)
+            .map(sequence -> new Command.KeepEvidence("r", sequence, new byte[10]))
+            .toList();
+
+    assertThatThrownBy(() -> ledger.submit(new Command.KeepAllEvidence("r", parts)).join())
+        .hasMessageContaining("there is no such detection");
+    assertThat(ledger.view().evidenceFrom("r", 1)).isEmpty();
+  }
+
+  @Test
   void aFullRunStillKeepsTheFirstOfEachWatch() {
     record("loud", 2);
     record("rare", 2);
@@ -100,7 +127,7 @@ class EvidenceBudgetTest {
 
   private List<Choice> choices(long after, long retainMillis) {
     return EvidenceBudget.choose(
-        ledger.view(), ledger.view().run("r"), retainMillis, 1, after, recorded);
+        ledger.view(), ledger.view().run("r"), retainMillis, 1, 0, after, recorded);
   }
 
   private List<Long> chosen(long after, long retainMillis) {

@@ -4,12 +4,15 @@ import static io.cutwatch.server.http.Routes.answer;
 import static io.cutwatch.server.http.Routes.text;
 
 import io.cutwatch.ledger.Codec;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.snapshots.Offer;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** What nodes ask each other. {@code RemotePeer} is the other end. */
 public final class PeerRoutes implements Routes {
@@ -27,6 +30,7 @@ public final class PeerRoutes implements Routes {
     routes.get(
         "/peer/explain",
         request -> answer(request, local.explain(job(request), Routes.question(request))));
+    routes.get("/peer/explain-all", this::explainAll);
     routes.get("/peer/offer", request -> answer(request, local.offer(job(request))));
     routes.get("/peer/offer-after", this::offerAfter);
     routes.get("/peer/chunk", this::chunk);
@@ -45,6 +49,17 @@ public final class PeerRoutes implements Routes {
     routes.get("/peer/timings", request -> answer(request, local.timings(text(request, "run"))));
     routes.get("/peer/holds", request -> answer(request, local.holds(text(request, "run"))));
     routes.get("/peer/history", request -> Routes.answerWithHistory(request, local::read));
+  }
+
+  private void explainAll(Context request) {
+    List<Long> detections =
+        Stream.of(text(request, "detections").split(",", -1))
+            .map(number -> Routes.parseNumber("a detection", number))
+            .toList();
+    if (detections.stream().anyMatch(number -> number < 1)) {
+      throw new BadInputException("detections are numbered from 1");
+    }
+    answer(request, local.explainAll(job(request), detections));
   }
 
   private void chunk(Context request) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Inquiry {
   /** About two milliseconds. */
-  private static final long EFFORT_PER_STEP = 400_000;
+  public static final long EFFORT_PER_STEP = 400_000;
 
   /** For all of one inquiry's searches. What they have not found by then is left out. */
   static final long SEARCH_EFFORT = 24_000_000;
@@ -21,6 +21,7 @@ public abstract class Inquiry {
   private final Effort effort;
   private final Deque<BooleanSupplier> tasks = new ArrayDeque<>();
   private @Nullable Insight answer;
+  private long effortSpent;
 
   Inquiry(Effort effort) {
     this.effort = effort;
@@ -31,13 +32,19 @@ public abstract class Inquiry {
     if (answer != null || !isReady()) {
       return false;
     }
-    long limit = effort.total() + EFFORT_PER_STEP;
-    while (!tasks.isEmpty() && effort.total() < limit) {
+    long before = effort.total();
+    while (!tasks.isEmpty() && effort.total() - before < EFFORT_PER_STEP) {
       if (!tasks.element().getAsBoolean()) {
         tasks.remove();
       }
     }
+    effortSpent += effort.total() - before;
     return !tasks.isEmpty();
+  }
+
+  /** In all its steps so far. */
+  public final long effortSpent() {
+    return effortSpent;
   }
 
   /** Null until the answer is known. */

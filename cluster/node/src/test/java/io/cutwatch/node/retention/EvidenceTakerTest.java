@@ -1,0 +1,197 @@
+package io.cutwatch.node.retention;
+
+import static io.cutwatch.node.Patience.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.ledger.Retention;
+import io.cutwatch.api.Explanation;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.ledger.Evidence;
+import io.cutwatch.ledger.Ledger;
+import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.DataDirectory;
+import io.cutwatch.node.LocalPeer;
+import io.cutwatch.node.Resources;
+import io.cutwatch.node.checking.CheckerHost;
+import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.checking.Insights;
+import io.cutwatch.node.checking.JobSnapshots;
+import io.cutwatch.node.checking.Lenders;
+import io.cutwatch.node.checking.MemoryAccount;
+import io.cutwatch.node.checking.NodeContext;
+import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.ThreadScheduler;
+import io.cutwatch.node.histories.ScriptedHistories;
+import io.cutwatch.node.histories.StoredHistories;
+import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
+import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.requests.LedgerChanges;
+import io.cutwatch.node.requests.LocalDebugger;
+import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.scripted.ScriptedProbe;
+import io.cutwatch.store.StoreConfig;
+import io.cutwatch.wire.Address;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.locks.ReentrantLock;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a trim's evidence costs, in passes over history and in waits for others. */
+@Timeout(120)
+class EvidenceTakerTest {
+  private static final int DETECTIONS = 300;
+  private static final long RETAIN_MILLIS = 1_000L * DETECTIONS;
+  private static final Address SELF = new Address(Address.LOOPBACK, 1);
+
+  private final Ledger real = LocalLedger.inMemory();
+  private final ScriptedHistories histories = new ScriptedHistories();
+  private final List<String> calls = new ArrayList<>();
+  private volatile Thread taker;
+  private int answersPerCall = Integer.MAX_VALUE;
+  private Resources resources;
+  private CheckerHost host;
+  private Retainer.Parts parts;
+
+  @BeforeEach
+  void detect(@TempDir Path root) {
+    var watches = List.of(new WatchSpec("w", "up[$k]@a", null));
+    commit(new Command.StartRun("r", List.of("a"), List.of(), watches, 1, false, RETAIN_MILLIS));
+    ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
+    for (int key = 0; key < DETECTIONS; key++) {
+      script.probe().keyedFlag("up").set(key, true);
+      script.probe().keyedFlag("up").set(key, false);
+    }
+    histories.append("r", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
+    parts = Resources.build(own -> assemble(own, own.add(DataDirectory.open(root))));
+    eventually("all are detected", () -> real.view().run("r").detections() == DETECTIONS);
+  }
+
+  @AfterEach
+  void stop() {
+    resources.close();
+    real.close();
+  }
+
+  @Test
+  void detectionsShareTheirPassesAndRoundTrips() {
+    take();
+
+    assertThat(calls).filteredOn("barrier"::equals).hasSizeLessThanOrEqualTo(15);
+    assertThat(calls).filteredOn("submit"::equals).hasSizeBetween(1, 10);
+    assertThat(calls).filteredOn(call -> call.startsWith("explain")).hasSizeBetween(1, 10);
+    assertThat(calls).filteredOn("read"::equals).hasSizeBetween(1, 2);
+    assertThatEachHasItsOwnEvidence();
+  }
+
+  @Test
+  void aCheckerWithTimeForOnlyAFewCostsNoMorePasses() {
+    answersPerCall = 7;
+
+    take();
+
+    assertThat(calls).filteredOn("read"::equals).hasSizeBetween(1, 2);
+    assertThatEachHasItsOwnEvidence();
+  }
+
+  @Test
+  void nothingIsTakenOnceAnotherNodeHasTrimmed() {
+    Run before = real.view().run("r");
+    host.close(); // A checker could not read this base.
+    commit(new Command.PutBasePiece("r", 1, 0, new byte[1]));
+    commit(new Command.CommitBase("r", 1, 0, before.watch("w").id(), 2, List.of()));
+    commit(new Command.Trim("r", 1));
+
+    take(before);
+
+    assertThat(calls).containsOnly("view");
+  }
+
+  private void assertThatEachHasItsOwnEvidence() {
+    for (long sequence = 1; sequence <= DETECTIONS; sequence++) {
+      Explanation live = parts.debugger().explainDetection("r", sequence, List.of());
+      assertThat(live.keptMicros()).isNull();
+      assertThat(real.view().evidenceFrom("r", sequence).orElseThrow())
+          .returns(sequence, Evidence::sequence)
+          .returns("verified", Evidence::outcome)
+          .returns(live.detection().detection(), Evidence::latest)
+          .returns(live.excerpt(), Evidence::excerpt);
+    }
+  }
+
+  private void take() {
+    take(real.view().run("r"));
+  }
+
+  private void take(Run run) {
+    taker = Thread.currentThread();
+    var evidence = new EvidenceTaker(parts, run, run.retention());
+    var base = new Retention.StoredBase(1, 1, 2, run.watch("w").id(), DETECTIONS);
+    assertThat(evidence.takeBefore(base, 0, new ReentrantLock())).isTrue();
+    taker = null;
+  }
+
+  private void commit(Command command) {
+    real.submit(command).join();
+  }
+
+  /** Its own store is empty, so each read of history is a call to a peer. */
+  private Retainer.Parts assemble(Resources own, DataDirectory data) {
+    resources = own;
+    Ledger ledger = counted(Ledger.class, real);
+    var config = new StoreConfig("n", data.store(), new Address(Address.LOOPBACK, 0), null);
+    var store = own.add(new StoredHistories(config, new Checkers(), real, any -> List.of()));
+    var scheduler = own.add(new ThreadScheduler());
+    var saved =
+        new JobSnapshots(
+            new JobSnapshots.Config(
+                real, histories, data.checkers(), Lenders.NONE, scheduler, Runnable::run, false));
+    var checkers = new Checkers();
+    var context = new NodeContext(scheduler, real, histories, saved, MemoryAccount.ofGuest());
+    host = own.add(new CheckerHost(checkers, context, run -> Set.of(Job.whole("r")), job -> true));
+    host.start();
+    var local =
+        new LocalPeer(
+            data,
+            histories,
+            checkers,
+            saved,
+            new Insights(ledger, checkers, saved),
+            real.view(),
+            run -> List.of(),
+            () -> new NodeHealth.Quorum(true, true, true, 1, ""));
+    var peers = own.add(new Peers(SELF, counted(Peer.class, local), List::of, null));
+    var debugger =
+        new LocalDebugger(
+            new LocalDebugger.Parts(ledger, new LedgerChanges(), peers, null), UUID::randomUUID);
+    var plans = new Plans(SELF, real.view(), () -> List.of(SELF));
+    return new Retainer.Parts(ledger, store, peers, plans, scheduler, Runnable::run, debugger);
+  }
+
+  private <T> T counted(Class<T> type, T target) {
+    InvocationHandler counter =
+        (proxy, method, arguments) -> {
+          if (Thread.currentThread() == taker) {
+            calls.add(method.getName());
+          }
+          if (method.getName().equals("explainAll")) {
+            arguments[1] = ((List<?>) arguments[1]).stream().limit(answersPerCall).toList();
+          }
+          return method.invoke(target, arguments);
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, counter));
+  }
+}
