@@ -26,7 +26,7 @@ These are successive trims of `paying-trimmed-all-killed`, whose retention is 6 
 3. **All nodes did the same work.** They all stepped in after 5 s, and went through the same list side by side. Six nodes committed 400 pieces of evidence for 100 detections. One went on after another had trimmed.
 
 The first guess blamed the commits, which had under a quarter of the time. The second was a verifier whose work is detections times history, since one pass took 48 s.
-But it takes 0.2 to 3 ms of CPU for each detection in batches of 100 to 400. The rest of those passes was waiting.
+But it takes 0.1 to 5 ms of CPU for each detection in batches of 100 to 400. The rest of those passes was waiting.
 
 ## Options
 
@@ -52,6 +52,16 @@ The same two plays at once, one run of each build. Builds and tests shared the c
 
 All that ended missed the limits on delay, and broke no other promise. In `paying-trimmed-all-killed` the restarted checkers fell up to 98 s behind.
 One trim then went ahead after two minutes of failures, without most of its evidence.
+
+Played one at a time on three cores, all three pass, and 100 detections mostly take 0.4 to 3 s:
+
+| play | time | longest delay |
+| --- | --- | --- |
+| `paying-trimmed-all-killed` | 117 s | 0.7 s |
+| `varied-trimmed-node-wiped` | 101 s | 0.8 s |
+| `paying-trimmed-stand-in-wiped` | 132 s | 1.3 s |
+
+Before, on a busier machine, the first took 343 s alone, of which it waited 111 s for its last trim.
 
 `EvidenceTakerTest` bounds the barriers, calls, commits and reads for 300 detections. `RunCheckerTest` bounds the checker's steps, and `EvidenceBudgetTest` the work of a late trim.
 
