@@ -3,12 +3,12 @@ package io.cutwatch.node.retention;
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutwatch.ledger.Retention;
 import io.cutwatch.api.Explanation;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Evidence;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.DataDirectory;
