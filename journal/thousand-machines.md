@@ -87,3 +87,11 @@ At the highest rate that holds, a checking machine is destroyed.
 
 So twelve nodes nearly hold 15M, and capacity still grows slowly. A second round was lost when the machine that drove it restarted. No machine was destroyed.
 The nodes' CPU was not measured, since they listened on 0.0.0.0. So there is no plot of CPU against nodes.
+
+## Capacity against nodes
+
+**The question.** What is the highest rate that three, six and twelve nodes hold, with 8 cores and with 2, and what stops each? Which share falls behind at 15M, and why?
+One machine cannot say, for the same reason as before.
+
+**The plan.** The six clusters run side by side, each with three machines for the service. A rate **holds** if every answer is right and live, and the p99 is under the 2 s after which `status` calls a run behind.
+Then come profiles just above the limits, 30,000 processes, a run with no `--spread`, and the loss of a checking machine at the highest rate that held.
