@@ -69,10 +69,8 @@ final class FollowedStore extends DialledLink {
       fetchPages();
     } else if (message instanceof Message.Holdings holdings) {
       if (!store.catalog.isDeleted(holdings.run())) {
-        offers.note(
-            store.catalog.partition(holdings.run(), holdings.group()),
-            holdings.holdings(),
-            store.clock.millis());
+        Partition partition = store.catalog.partition(holdings.run(), holdings.group());
+        offers.note(partition, holdings.holdings(), pagesToMirror(partition), store.clock.millis());
       }
     } else if (message instanceof Message.AllTold all) {
       offers.noteAllTold(all.placement(), store.clock.millis());
@@ -116,6 +114,17 @@ final class FollowedStore extends DialledLink {
     if (position.held() > stream.next()) {
       ahead.add(stream);
     }
+  }
+
+  /** The pages that the peer has told of, and that the mirror has yet to fetch. */
+  private List<Offers.Awaited> pagesToMirror(Partition partition) {
+    if (partition.belongsHere || partition.run.mirror == null) {
+      return List.of();
+    }
+    return store.catalog.streams().stream()
+        .filter(stream -> stream.partition == partition && stream.heldBy(this) > stream.next())
+        .map(stream -> new Offers.Awaited(stream, stream.heldBy(this)))
+        .toList();
   }
 
   private static boolean isWanted(Partition partition) {

@@ -93,6 +93,11 @@ final class FollowerSession implements Link.Handler {
     return mirroredRuns.contains(partition.run.name);
   }
 
+  /** Whether the follower wants the partition's pages, and no shipper brings it those. */
+  boolean onlyMirrors(Partition partition) {
+    return mirrors(partition) && !store.catalog.placement().belongsOn(member, partition.group);
+  }
+
   private boolean isConcerned(Partition partition) {
     return mirrors(partition)
         || surplusGroups.contains(partition.group)
@@ -183,7 +188,10 @@ final class FollowerSession implements Link.Handler {
           && mayServe(stream)
           && stream.next() > position.held()
           && bytes < MAX_PAGE_BYTES_PER_ANSWER) {
-        Stretch stretch = stream.stretch(position.held(), stream.next(), MAX_PAGE_BYTES_PER_ANSWER);
+        Stretch stretch =
+            onlyMirrors(stream.partition)
+                ? stream.stretchForMirror(position.held(), MAX_PAGE_BYTES_PER_ANSWER)
+                : stream.stretch(position.held(), stream.next(), MAX_PAGE_BYTES_PER_ANSWER);
         stretches.add(stretch);
         bytes += stretch.bytes();
       }

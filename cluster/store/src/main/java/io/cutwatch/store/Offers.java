@@ -27,6 +27,9 @@ final class Offers {
     /** Offers that the mirror cannot use until this node hears of a trim that the peer has made. */
     private final Map<Long, Message.Holding> beyondMirror = new LinkedHashMap<>();
 
+    /** Offers whose grace is over, and of which the mirror has not been told. */
+    private final Queue<News> forMirror = new ArrayDeque<>();
+
     long askAgainAtMillis;
     private int losses;
 
@@ -40,7 +43,17 @@ final class Offers {
     }
   }
 
-  private record News(Partition partition, List<Message.Holding> holdings, long atMillis) {}
+  /** The pages of a stream before {@code end} are on their way. */
+  record Awaited(Stream stream, long end) {}
+
+  private record News(
+      Partition partition, List<Message.Holding> holdings, List<Awaited> pages, long atMillis) {
+    /** A checker that heard of the bytes before their pages would fetch them history by history. */
+    boolean awaitsPages(long nowMillis) {
+      return nowMillis - atMillis < Stream.MIRROR_PATIENCE_MILLIS
+          && pages.stream().anyMatch(each -> each.stream().next() < each.end());
+    }
+  }
 
   private record AllTold(long placement, long atMillis) {}
 
@@ -52,14 +65,15 @@ final class Offers {
   private @Nullable AllTold allTold;
   private long reviewedAtMillis;
 
-  void note(Partition partition, List<Message.Holding> holdings, long nowMillis) {
+  void note(
+      Partition partition, List<Message.Holding> holdings, List<Awaited> pages, long nowMillis) {
     if (holdings.stream()
         .anyMatch(holding -> Placement.groupOf(holding.history()) != partition.group)) {
       throw new MalformedException("a history is not of group " + partition.group);
     }
     OfPartition offers = byPartition.computeIfAbsent(partition, key -> new OfPartition());
     holdings.forEach(offers::note);
-    waiting.add(new News(partition, holdings, nowMillis));
+    waiting.add(new News(partition, holdings, pages, nowMillis));
   }
 
   void noteAllTold(long placement, long nowMillis) {
@@ -82,7 +96,8 @@ final class Offers {
           int losses = partition.losses.get();
           if (losses != offers.losses) {
             offers.losses = losses;
-            waiting.add(new News(partition, List.copyOf(offers.latestBySlot), nowMillis));
+            waiting.add(
+                new News(partition, List.copyOf(offers.latestBySlot), List.of(), nowMillis));
           }
           offers.lacking.values().removeIf(holding -> !isLacking(partition, holding));
           // A history that has ended is never offered again.
@@ -93,8 +108,10 @@ final class Offers {
       OfPartition offers = byPartition.get(news.partition());
       if (offers != null) {
         news.holdings().forEach(holding -> review(news.partition(), offers, holding));
+        offers.forMirror.add(news);
       }
     }
+    byPartition.forEach((partition, offers) -> passOnToMirror(partition, offers, nowMillis));
   }
 
   private static void review(Partition partition, OfPartition offers, Message.Holding holding) {
@@ -103,10 +120,17 @@ final class Offers {
     } else if (!offers.lacking.isEmpty()) {
       offers.lacking.remove(holding.history());
     }
-    if (!tellMirror(partition, holding)) {
-      offers.beyondMirror.put(holding.history(), holding);
-    } else if (!offers.beyondMirror.isEmpty()) {
-      offers.beyondMirror.remove(holding.history());
+  }
+
+  private static void passOnToMirror(Partition partition, OfPartition offers, long nowMillis) {
+    while (!offers.forMirror.isEmpty() && !offers.forMirror.element().awaitsPages(nowMillis)) {
+      for (Message.Holding holding : offers.forMirror.remove().holdings()) {
+        if (!tellMirror(partition, holding)) {
+          offers.beyondMirror.put(holding.history(), holding);
+        } else if (!offers.beyondMirror.isEmpty()) {
+          offers.beyondMirror.remove(holding.history());
+        }
+      }
     }
   }
 

@@ -295,13 +295,28 @@ public final class Store {
     repairer.connect();
     surplus.surveyIfDue();
     followers.forEach(FollowerSession::tellPositions);
-    catalog.streams().removeIf(stream -> !stream.tick());
+    ageStreams();
     catalog.recountUnfiled();
     transpose();
     files.step();
     fetched.tick();
     publishStanding();
     flush();
+  }
+
+  private void ageStreams() {
+    long mirrored = catalog.streams().stream().filter(this::servesMirrors).count();
+    long bytesEach = limits.maxLogBytes() / Math.max(1, mirrored);
+    catalog.streams().removeIf(stream -> !stream.tick(servesMirrors(stream) ? bytesEach : 0));
+  }
+
+  private boolean servesMirrors(Stream stream) {
+    for (int i = 0; stream.synced > 0 && i < followers.size(); i++) {
+      if (followers.get(i).onlyMirrors(stream.partition)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Has the pages of the last tick transposed, and then compares what it has with its peers. */

@@ -26,7 +26,15 @@ final class Stream {
     }
   }
 
+  /**
+   * A mirror that misses a page must read each of its histories from another node, which takes so
+   * long in a large run that it never catches up. So pages outlast a mirror's stall of this length.
+   */
+  static final long MIRROR_PATIENCE_MILLIS = 5_000;
+
   private static final int TICKS_KEPT = 3;
+  private static final int TICKS_KEPT_FOR_MIRRORS =
+      (int) (MIRROR_PATIENCE_MILLIS / Store.TICK_MILLIS);
   private static final int IDLE_TICKS_KEPT = 100;
 
   final StreamId id;
@@ -54,12 +62,16 @@ final class Stream {
 
   private final StoreCatalog catalog;
   private final List<Page> pages = new ArrayList<>();
-  private final long[] handedAtTick = new long[TICKS_KEPT];
+
+  /** The latest tick first. */
+  private final long[] handedAtTick = new long[TICKS_KEPT_FOR_MIRRORS + 1];
+
   private long first;
   private long handed;
   private long replayed;
   private long unconfirmedBytes;
   private long countedBytes;
+  private long handedBytes;
   private int idleTicks;
 
   Stream(StreamId id, Partition partition, StoreCatalog catalog) {
@@ -94,6 +106,7 @@ final class Stream {
         return 0;
       }
       pages.clear();
+      handedBytes = 0;
       first = stretch.first();
       handed = first;
     }
@@ -172,6 +185,7 @@ final class Stream {
     for (; handed < Math.min(confirmed, next()); handed++) {
       Page page = pages.get((int) (handed - first));
       unconfirmedBytes -= page.length();
+      handedBytes += page.length();
       catalog.pageConfirmed(partition, page, handed < inLog());
       if (handed + 1 == replayed) {
         partition.recovered.remove(id);
@@ -189,7 +203,15 @@ final class Stream {
    * The pages that it has from one number to another: at least one if it can, and few past a size.
    */
   Stretch stretch(long from, long to, long maxBytes) {
-    long start = Math.max(from, first);
+    return startingAt(Math.max(from, firstRecent()), to, maxBytes);
+  }
+
+  /** As {@link #stretch}, but with the older pages too, if they leave the mirror no hole. */
+  Stretch stretchForMirror(long from, long maxBytes) {
+    return startingAt(from >= first ? from : firstRecent(), next(), maxBytes);
+  }
+
+  private Stretch startingAt(long start, long to, long maxBytes) {
     List<Page> taken = new ArrayList<>();
     for (long at = start, bytes = 0; at < Math.min(to, next()) && bytes < maxBytes; at++) {
       Page page = pages.get((int) (at - first));
@@ -204,18 +226,28 @@ final class Stream {
     return countedBytes;
   }
 
+  /** The pages before this are kept only for mirrors. */
+  private long firstRecent() {
+    return Math.max(first, handedAtTick[TICKS_KEPT]);
+  }
+
   /**
    * Lets go of old pages. Returns false once the stream may be forgotten, since every message about
    * it says where it stands.
+   *
+   * @param bytesForMirrors how much it may keep for the mirrors of other nodes
    */
-  boolean tick() {
-    long old = handedAtTick[0];
-    System.arraycopy(handedAtTick, 1, handedAtTick, 0, TICKS_KEPT - 1);
-    handedAtTick[TICKS_KEPT - 1] = handed;
-    if (old > first) {
-      pages.subList(0, (int) (old - first)).clear();
-      first = old;
+  boolean tick(long bytesForMirrors) {
+    System.arraycopy(handedAtTick, 0, handedAtTick, 1, TICKS_KEPT_FOR_MIRRORS);
+    handedAtTick[0] = handed;
+    long expired = handedAtTick[TICKS_KEPT_FOR_MIRRORS];
+    int old = 0;
+    while (first + old < firstRecent()
+        && (first + old < expired || handedBytes > bytesForMirrors)) {
+      handedBytes -= pages.get(old++).length();
     }
+    pages.subList(0, old).clear();
+    first += old;
     return !pages.isEmpty() || awaitingLog || ++idleTicks < IDLE_TICKS_KEPT;
   }
 }
