@@ -95,3 +95,64 @@ One machine cannot say, for the same reason as before.
 
 **The plan.** The six clusters run side by side, each with three machines for the service. A rate **holds** if every answer is right and live, and the p99 is under the 2 s after which `status` calls a run behind.
 Then come profiles just above the limits, 30,000 processes, a run with no `--spread`, and the loss of a checking machine at the highest rate that held.
+
+**The result** is in [Scaling](../docs/scaling.md#what-a-cluster-holds). Its build is `00b55790` with the change below. Every run is noisy: `/proc/stat` showed up to 5 of a machine's 8 cores stolen, and others lost none.
+The six clusters may have stolen from each other. Twelve large nodes were not tried between 9M and 12M with `--spread`.
+
+### A stall of a third of a second
+
+The first round was of `6899fc66`. Its CPU figures were mostly void: `soak` began before the cluster had formed, and so measured one node.
+
+| nodes × cores | messages/s: delay p50, p99 in ms |
+| --- | --- |
+| 3 × 8 | 6M: 63, 198. 7.5M: 6,228, 8,575 |
+| 6 × 8 | 9M: 903, 11,649. 12M: 4,197, 21,149. On the final machines, 9M: 84, 211 |
+| 12 × 8 | 12M: 150, 781. 15M: five shares of six fell behind. On the final machines, 12M: one sixth of the plants were unfound at the end |
+| 3 × 2 | 2.5M: 2,882, 3,771. 3M: 32,799, 34,282 |
+| 6 × 2 and 12 × 2 | behind at 3.5M and 4M, and at 4M and 5M |
+
+**Wrong guess:** that one share has more work, such as the watch over all processes. It was another share in each run.
+
+At 15M, eleven of twelve checkers were reading the stores within half a minute. In 25 s of Flight Recorder on two such nodes, the decoding threads were parked for 52 and 61 s in all, waiting for other nodes. The nodes used only 2.7 and 2.0 cores.
+There were two ways in. A holder kept a page for 0.3 s, and a mirror told its checker of a peer's bytes after 0.25 s, even if their pages were on the way.
+Either made a hole in thousands of histories, and a read of one took 10 to 35 ms. On small nodes, one step of a checker that had been level took 25 s.
+
+| option | result |
+| --- | --- |
+| **chosen:** holders keep pages for mirrors for 5 s, within 64 MiB, and a mirror waits as long for the pages that a peer has told of | below. The two halves were not timed alone. Three nodes hold every group, so nothing changes for them |
+| fetch a hole of many histories in one request | not built. It would also serve heirs and keepers, and is the next thing to try |
+
+One of six nodes was stopped for 1 s at 6M, on two clusters, with the builds in turn:
+
+| build | that checker's time in reads of the store from then on, s | the run's p99, ms |
+| --- | --- | --- |
+| before | 18.0; 31.4; 15.9 | another share fell behind; 958; 587 |
+| after | 0.6; 0.2; 0 | 367; 2,979; 340 |
+
+**It did not measurably raise capacity.** The builds ran as new, old, new on the same machines, and the last two runs were profiled. Twelve large nodes at 15M had 44, 510 and 155 plants unfound when the measured time ended.
+Twelve small ones at 4M did worse with it: 148 and 220 were unfound, while the old build ended with a p99 of 8 s. Their late share had hardly read the stores, and was short of CPU.
+The change stays because it removes the cost of a stall.
+
+### What is left
+
+These are shares of Flight Recorder's samples, on checkers that were behind and did not wait for the stores.
+
+| | 3 × 8 at 10.5M, three nodes | 12 × 8 at 15M | 12 × 2 at 4M |
+| --- | --- | --- | --- |
+| matching | 54-57% | 29% | 34% |
+| decoding and transposing | 24-27% | 50% | 34% |
+| the store's own thread and its transposer | 6-8% | 8% | 13% |
+| the hottest method, `HistoryDecoder.nextReceives` | 4-6% | 11% | 5% |
+| cores that the node used | 4.2-4.7 | 3.6 | 1.4 |
+
+- **Three nodes** spend two fifths of their samples in `KeyIndex`, on the accounts, with no hot spot. They leave cores idle, since a step waits for its slowest shard, which takes 72 to 80% of the time of matching.
+- **On twelve, the late share is the one with two slow machines.** In the profiled run at 15M, its racers lost 1.1 and 3.4 cores to their hosts, and those of a level share 0.3 and none.
+- **On small nodes** the watches without variables take a fifth of the samples, and their flags do not follow the rate. Twelve took 14.1 cores at 2M, and 15.7 at 3.5M.
+- **A second trap opens at 400 to 600 MB behind.** The checker then starts to read the stores, presumably because its searches look behind the mirror's cache of 470 MiB. Steps take seconds, the inbox of 85 MiB overflows, and that makes holes again.
+  Temporary logging showed overflows on five and three of the twelve nodes, in the two runs at 15M.
+
+### Why a split does not help at this size
+
+At 10.5M with no `--spread`, the run was split about 15 s after its load began, so the rule for splitting did its part. Five heirs' logs were read. Each took 45 to 65 s to reach its first step, with about 11,000 reads of the store.
+That is one for each history, and their times add up to about the whole wait, so they seem to be made one after another. The heirs were then 2 GB behind, and read 1 to 6M records a second from other nodes, while 12M came.
+A run that was not split at all was not seen again.

@@ -39,6 +39,6 @@ Pages now also wait for any backlog that is shorter than the queue, and it is un
 ## What is left
 
 - Five nodes with 1,800 processes on ten overloaded cores spilled up to 276 MB. All 1,200 plants were found and nothing else, but 538 only after the service had ended.
-- Bytes in no page are still read one history at a time, though only once: after a start from a snapshot, or a stall longer than the 0.3 s for which a stream keeps its pages.
+- Bytes in no page are still read one history at a time, though only once: after a start from a snapshot, or a stall longer than the 0.3 s for which a stream keeps its pages ([now 5 s](thousand-machines.md#a-stall-of-a-third-of-a-second) for a mirror).
 - A search that looks behind the slabs and the mirror's cache waits for another node, for each block.
 - Each checker of the new build lost about 0.7 s on its own thread some 15 s after its start, and on three nodes up to half of each later second. Neither was profiled. The first resizing of its caches and the first snapshot fall at those times.
