@@ -63,7 +63,15 @@ Played one at a time on three cores, all three pass, and 100 detections mostly t
 
 Before, on a busier machine, the first took 343 s alone, of which it waited 111 s for its last trim.
 
-`EvidenceTakerTest` bounds the barriers, calls, commits and reads for 300 detections. `RunCheckerTest` bounds the checker's steps, and `EvidenceBudgetTest` the work of a late trim.
+Five more plays had the same three cores. `trimmed-watch-added` and `trimmed-stranger` passed. Three missed only the limit of 1 s on delay, and the cause was not looked for:
+
+| play | longest delay | when |
+| --- | --- | --- |
+| `trimmed-rearmed` | 3.1 s | at a re-arming, just after all nodes had restarted |
+| `trimmed-long-pause` | 1.6 s | at an election, as the play began |
+| `trimmed-node-wiped` | 1.5 s | at an election, just after a wipe |
+
+`EvidenceTakerTest` bounds the barriers, calls, commits and reads for 300 detections, which took 603 barriers before. `RunCheckerTest` bounds the checker's steps, and `EvidenceBudgetTest` the work of a late trim.
 
 ## What is left
 
