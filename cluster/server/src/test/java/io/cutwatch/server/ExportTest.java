@@ -20,12 +20,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster's run, opened from its export, answers as the cluster does. */
 @Timeout(240)
+@Tag("slow")
 class ExportTest {
   private static final String RUN = "soak";
   private static final WatchSpec LOCK = new WatchSpec("lock", "lock[$k]@$a AND lock[$k]@$b", null);

@@ -18,12 +18,14 @@ import io.cutwatch.probe.spool.Spool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Teams on one cluster, whose hosts all have the same name. */
+@Tag("slow")
 class ProjectsTest extends HostFixture {
   private static final RunStart START = new RunStart(List.of("a", "b"), List.of(), List.of(SPLIT));
 

@@ -21,10 +21,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A closed history is larger than the shipper's window, and one store alone confirms nothing. */
+@Tag("slow")
 class DeletedBacklogTest {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int CHANGES = 14_000;

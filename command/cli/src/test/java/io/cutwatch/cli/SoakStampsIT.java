@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The standard load with each kind of stamp. */
+@Tag("slow")
 class SoakStampsIT extends SoakFixture {
   @Test
-  @Tag("slow")
   void vectorStampsGiveRightAnswersAndEveryFigure() throws Exception {
     JsonNode figures = rightAnswers("--stamps vector --seconds 3 --pairs 1");
     for (String field :

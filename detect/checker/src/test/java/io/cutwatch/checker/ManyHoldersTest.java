@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Watches whose choices of processes are far too many to try one by one. */
+@Tag("slow")
 class ManyHoldersTest {
   private static String variables(int count) {
     return IntStream.range(0, count)

@@ -9,11 +9,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A process that has heard nothing takes a permit, after more keys than a search keeps in heap. */
+@Tag("slow")
 class SilentHolderTest {
   private static final int TURNS = 100_000;
   private static final long MEMORY_BYTES = 64 << 20;

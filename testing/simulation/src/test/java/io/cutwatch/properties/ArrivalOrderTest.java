@@ -12,10 +12,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checkers that get the same histories in different orders name the same doubts and matches. */
+@Tag("slow")
 class ArrivalOrderTest {
   enum Kind {
     SMALL(120, seed -> Scenarios.generate(seed, Shape.SMALL)),

@@ -31,11 +31,13 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** How little a history that is cut off may hold up, and what giving it up must release. */
+@Tag("slow")
 class MissingHistoryTest {
   private static final Set<Fault> LATENESS = Set.of(Fault.CUT_OFF, Fault.HOST_LOST);
 

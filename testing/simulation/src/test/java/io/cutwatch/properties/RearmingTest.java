@@ -15,10 +15,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A watch is re-armed while the history of its time is still on its way, and is being trimmed. */
+@Tag("slow")
 class RearmingTest {
   private static final int ROUNDS = 6;
 

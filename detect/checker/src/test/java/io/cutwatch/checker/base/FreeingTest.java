@@ -16,10 +16,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One checker runs through many bases, while two processes lock keys that never come again. */
+@Tag("slow")
 class FreeingTest implements Findings {
   private static final int KEYS_PER_BASE = 1_000;
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.checker.longruns.Relay.Shape;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Bounds on the counted work of a checker that is behind. */
+@Tag("slow")
 class BacklogEffortTest {
   private static Checking behind(Relay relay, long memoryBytes, String condition) {
     var shipping = new Shipping(relay.actors, 0, Shipping.Mode.LENGTHS, 1, 0);

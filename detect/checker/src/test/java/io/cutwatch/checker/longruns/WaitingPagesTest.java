@@ -15,11 +15,13 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A checker that is further behind than its memory for pages reaches. */
+@Tag("slow")
 class WaitingPagesTest {
   private static final long AMPLE_BYTES = 1L << 40;
   private static final int PROCESSES = 400;
