@@ -187,6 +187,10 @@ final class Shipment {
     return paged;
   }
 
+  long unpaged() {
+    return length - paged;
+  }
+
   /** Frees the bytes that are confirmed. */
   void release() throws IOException {
     if (confirmed > released) {

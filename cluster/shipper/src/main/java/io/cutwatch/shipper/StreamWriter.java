@@ -50,6 +50,7 @@ final class StreamWriter {
   private long keptBytes;
   private long shareBytes;
   private int turn;
+  private long pagedInTurn;
   private boolean overdue;
 
   StreamWriter(StreamId id, Spools.Run spools, PagePool pool, Warnings warnings) {
@@ -92,25 +93,23 @@ final class StreamWriter {
 
   /** Writes pages with the bytes up to the measured lengths, within its share of the window. */
   void write(PageBuilder page, long wallMicros, long share) {
+    int pageBytes = pool.windowBytes / PAGES_PER_WINDOW;
+    var portions = new Portions(pageBytes / PIECES_PER_PAGE);
     scan().readAhead();
     for (int i = 0; i < shipments.size(); i++) {
       sightings[i] = shipments.get(i).look(measured[i], wallMicros);
+      portions.count(shipments.get(i).unpaged());
     }
     scan().sighted(sightings);
     releaseConfirmed();
     dropConfirmed();
     shareBytes = share;
-    int pageBytes = pool.windowBytes / PAGES_PER_WINDOW;
     int unvisited = deliveries.isEmpty() ? 0 : shipments.size();
     for (int count = 0; unvisited > 0 && count < MAX_PAGES_PER_TICK && keptBytes < share; count++) {
       // A backlog takes the histories in turn, so that none waits for all of another.
-      for (turn = turn < shipments.size() ? turn : 0;
-          turn < shipments.size() && page.size() < pageBytes;
-          turn++) {
-        unvisited =
-            addPiece(page, shipments.get(turn), pageBytes / PIECES_PER_PAGE)
-                ? shipments.size()
-                : unvisited - 1;
+      turn = turn < shipments.size() ? turn : 0;
+      while (turn < shipments.size() && page.size() < pageBytes) {
+        unvisited = goOnWithTurn(page, pageBytes, portions) ? shipments.size() : unvisited - 1;
       }
       if (page.size() > 0) {
         Page written = page.build(pool::take);
@@ -118,6 +117,18 @@ final class StreamWriter {
         keptBytes += written.bytes().length;
       }
     }
+  }
+
+  /** A long turn fills the page, and goes on in the next. Returns whether the history has more. */
+  private boolean goOnWithTurn(PageBuilder page, int pageBytes, Portions portions) {
+    Shipment shipment = shipments.get(turn);
+    long left = Math.max(1, portions.of(shipment.unpaged() + pagedInTurn) - pagedInTurn);
+    int bytes = (int) Math.min(left, Math.max(portions.meanBytes, pageBytes - page.size()));
+    boolean more = addPiece(page, shipment, bytes);
+    boolean goesOn = more && bytes < left;
+    pagedInTurn = goesOn ? pagedInTurn + bytes : 0;
+    turn += goesOn ? 0 : 1;
+    return more;
   }
 
   /** Returns whether the history has more. */

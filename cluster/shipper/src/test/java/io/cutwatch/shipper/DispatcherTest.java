@@ -8,6 +8,7 @@ import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
+import io.cutwatch.wire.PageCursor;
 import io.cutwatch.wire.Stretch;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,13 @@ class DispatcherTest implements Clock {
             .mapToObj(
                 i -> new RecordedHistory(4 * i, "p" + i, new byte[10_000], micros -> nowMillis))
             .toList();
+    startShipper(histories);
+    ticks(8);
+    links.values().forEach(link -> link.frames.clear());
+  }
+
+  private void startShipper(List<RecordedHistory> histories) {
+    links.clear();
     List<ClusterView.Member> members =
         STORES.stream().map(name -> new ClusterView.Member(name, new Address(name, 1))).toList();
     Link.Dialer dialer =
@@ -87,8 +95,35 @@ class DispatcherTest implements Clock {
       from(name, new Message.View(new ClusterView("cluster", 1, members, List.of(run))));
       from(name, new Message.Hints(name.equals("c") ? List.of() : List.of(RUN), 10));
     }
+  }
+
+  @Test
+  void aBusyHistoryGetsThroughItsBacklogAsSoonAsTheQuietOnes() {
+    int quietBytes = 100_000;
+    int busyBytes = 50 * quietBytes;
+    startShipper(
+        LongStream.range(0, 100)
+            .mapToObj(
+                i -> new RecordedHistory(4 * i, "p" + i, new byte[i == 1 ? busyBytes : quietBytes]))
+            .toList());
+
     ticks(8);
-    links.values().forEach(link -> link.frames.clear());
+
+    Map<Long, Long> sent = new TreeMap<>();
+    to("a").frames.stream()
+        .flatMap(frame -> frame.stretches().stream())
+        .flatMap(stretch -> stretch.pages().stream())
+        .forEach(
+            page -> {
+              for (var piece = new PageCursor(page); piece.next(); ) {
+                assertThat(piece.offset()).isEqualTo(sent.getOrDefault(piece.history(), 0L));
+                sent.put(piece.history(), piece.offset() + piece.length());
+              }
+            });
+    double quietFraction = (double) sent.getOrDefault(0L, 0L) / quietBytes;
+    assertThat(quietFraction).isBetween(0.25, 0.75);
+    assertThat((double) sent.getOrDefault(4L, 0L) / busyBytes)
+        .isBetween(quietFraction - 0.1, quietFraction + 0.1);
   }
 
   @Test
