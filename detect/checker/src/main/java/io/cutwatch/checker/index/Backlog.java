@@ -12,6 +12,9 @@ import java.util.function.ToLongFunction;
  * run, the checker is <em>swamped</em>: every history then waits for its turn, even one that it
  * could keep up with. Records that are read far ahead of their causes would hide the hearers and
  * landmarks that searches need.
+ *
+ * <p>Hosts that catch up leave the due bytes ending at very different times. So a swamped checker
+ * also fetches what follows them in queued pages, for as long as other histories have much due.
  */
 final class Backlog {
   /** A history that is no further behind than this is read to its end at once. */
@@ -46,6 +49,7 @@ final class Backlog {
 
   private final BitSet lagged = new BitSet();
   private boolean swamped;
+  private boolean readsPastDue;
   private long readAheadBytes;
 
   /** How much Lamport time one pass reads. */
@@ -83,6 +87,11 @@ final class Backlog {
 
   boolean isSwamped() {
     return swamped;
+  }
+
+  /** Whether the {@link #farBehind} are read beyond their due bytes, to keep them in step. */
+  boolean readsPastDue() {
+    return readsPastDue;
   }
 
   /** Whether a pass has left some of the history unread, since the checker was swamped. */
@@ -214,9 +223,14 @@ final class Backlog {
   void endPass(long readBytes, long newReadAheadBytes) {
     readAheadBytes += newReadAheadBytes;
     slightlyBehind.clear();
+    readsPastDue = swamped && dueBytes() > run.passBytes();
+    if (readsPastDue) {
+      run.frontier().behind().forEachInt(farBehind::set);
+      newlyBehind.andNot(farBehind);
+    }
     for (int next = farBehind.nextSetBit(0); next >= 0; next = farBehind.nextSetBit(next + 1)) {
       counts.moveTo(next);
-      if (counts.dueBytes() == 0) {
+      if ((readsPastDue ? counts.unreadBytes() : counts.dueBytes()) == 0) {
         farBehind.clear(next);
         freeReadAhead(next);
       }

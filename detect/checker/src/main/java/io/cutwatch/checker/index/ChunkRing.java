@@ -107,6 +107,11 @@ final class ChunkRing {
     demand = Long.MAX_VALUE;
   }
 
+  /** Has it keep about so many passes like the latest, if {@link #endPass} allows. */
+  void growToPasses(int count) {
+    demand = Math.max(demand, count * roomForPass);
+  }
+
   /** Lets the oldest chunks go, to make room for the next pass. Call it while no task runs. */
   void endPass(long leastBytes, long mostBytes) {
     long written = end - endOfLastPass;

@@ -28,6 +28,7 @@ final class DecodeTask implements Runnable {
    *
    * @param slightlyBehind histories to read to their ends from the store
    * @param backlog histories to read from the store, up to {@code untilTime}
+   * @param pastDue whether those go on into bytes that queued pages have too
    * @param backlogBytes how much of the backlog one decode task may read
    * @param readAheadRoom how many bytes of new {@link ReadAhead}s one decode task may make
    */
@@ -36,12 +37,13 @@ final class DecodeTask implements Runnable {
       BitSet slightlyBehind,
       BitSet backlog,
       long untilTime,
+      boolean pastDue,
       long backlogBytes,
       int readAheadBytes,
       long readAheadRoom,
       int decodeTasks) {
     static final Work NONE =
-        new Work(new PiecesByTimeline(), new BitSet(), new BitSet(), 1, 0, 0, 0, 1);
+        new Work(new PiecesByTimeline(), new BitSet(), new BitSet(), 1, false, 0, 0, 0, 1);
   }
 
   private final RunIndex run;
@@ -219,7 +221,7 @@ final class DecodeTask implements Runnable {
   private void readFetched(int timeline, @Nullable ReadAhead ahead, List<Timeline> spent) {
     enter(timeline);
     while (state.known() < work.untilTime()
-        && counts.dueBytes() > 0
+        && (work.pastDue() ? counts.unreadBytes() : counts.dueBytes()) > 0
         && backlogBytesRead < work.backlogBytes()) {
       if (ahead == null || ahead.isSpent(counts)) {
         spent.add(timeline());

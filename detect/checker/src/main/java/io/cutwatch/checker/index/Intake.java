@@ -215,6 +215,7 @@ final class Intake {
             backlog.slightlyBehind,
             backlog.farBehind,
             backlog.untilTime(),
+            backlog.readsPastDue(),
             4 * passBytes / count,
             backlog.readAheadSize(memoryBytes),
             backlog.freeReadAheads(memoryBytes) / count,

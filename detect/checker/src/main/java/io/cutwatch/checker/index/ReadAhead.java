@@ -45,7 +45,9 @@ final class ReadAhead {
   }
 
   private int nextLength(Timeline timeline) {
-    return (int) Math.min(bytes.length, timeline.readProgress().dueBytes());
+    ReadProgress progress = timeline.readProgress();
+    long wanted = progress.dueBytes() > 0 ? progress.dueBytes() : progress.unreadBytes();
+    return (int) Math.min(bytes.length, wanted);
   }
 
   int length() {

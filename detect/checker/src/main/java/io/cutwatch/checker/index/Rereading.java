@@ -12,6 +12,9 @@ final class Rereading {
   /** It starts so far before the first question, for the sake of searches and landmarks. */
   private static final int SPANS_BEFORE_START = 4;
 
+  /** The index's slabs need about so many passes to hold those spans. */
+  private static final int PASSES_TO_MEET = 2 * SPANS_BEFORE_START;
+
   private static final int PASSES_PER_REVIEW = 16;
 
   /**
@@ -101,7 +104,12 @@ final class Rereading {
       indexedRecords = run.recordsRead();
     }
     if (advance) {
-      span = Backlog.nextSpan(span, bytes, run.passBytes());
+      if (run.opened().stream().anyMatch(each -> each.known() >= until)) {
+        span = Backlog.nextSpan(span, bytes, run.passBytes());
+      } else {
+        // It has passed the index. A span that grew on short passes would never fit those slabs.
+        run.slabs().ring.growToPasses(PASSES_TO_MEET);
+      }
       review();
     }
   }
