@@ -1,6 +1,6 @@
 # Going through an outage in step
 
-**Problem.** After all nodes had been dead for 60 s, [one long run](two-hours.md#three-tries-for-040) stayed two minutes late for eleven minutes. Another, on sockets, was level after about 75 s, twice.
+**Problem.** After all nodes had been dead for 60 s, [one long run](two-hours.md) stayed two minutes late for eleven minutes. Another, on sockets, was level after about 75 s, twice.
 The roofline is one pass over 90M messages, which takes 7 s at the 15M records a second that a checker does on a backlog.
 
 The `pace` log showed the index reading 15 to 18M records a second while the watches did next to nothing. They then went through the outage behind it, in several groups, and decoded 600 MB again for an outage of 250.

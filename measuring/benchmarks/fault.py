@@ -238,7 +238,9 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     fault = FAULTS[arguments.fault]
     seconds = fault.seconds if arguments.seconds is None else arguments.seconds
-    options += [*fault.options, f"--warm-up={arguments.warm_up}"]
+    given = {option.split("=")[0] for option in options}
+    options += [option for option in fault.options if option.split("=")[0] not in given]
+    options.append(f"--warm-up={arguments.warm_up}")
     subprocess.run([arguments.launcher, "--version"], check=True)
     with tempfile.TemporaryDirectory(prefix="cutwatch-fault-") as work:
         rig = Rig(Path(work), arguments.launcher, arguments.port)
