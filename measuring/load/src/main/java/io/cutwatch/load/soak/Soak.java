@@ -68,6 +68,8 @@ public final class Soak {
       }
     }
 
+    // Read here, since the nodes are still erasing the run in phases as the main one starts.
+    long diskBefore = Trial.diskBytes(rig.debugger().status());
     List<Long> phases = List.of();
     if (plan.alternatingSeconds() > 0) {
       log.accept("a run in short phases without and with the library");
@@ -81,7 +83,7 @@ public final class Soak {
             ? new NodeFaults(
                 rig.saboteur().orElseThrow(), rig.nodes().size(), plan.workload().seed(), log)
             : null;
-    Trial.Outcome main = trial(plan.workload()).run(new MainRun(faults));
+    Trial.Outcome main = trial(plan.workload()).run(new MainRun(faults), diskBefore);
     if (series != null) {
       series.addPlants(main.window().from().service().micros(), main.delays());
     }

@@ -122,7 +122,10 @@ public final class Trial {
   }
 
   public Outcome run(Observer observer) throws IOException, InterruptedException {
-    long diskBefore = diskBytes(rig.debugger().status());
+    return run(observer, diskBytes(rig.debugger().status()));
+  }
+
+  Outcome run(Observer observer, long diskBefore) throws IOException, InterruptedException {
     try {
       runs.forEach(run -> run.start(setup, observer::detected));
       Window window = measure(startServices(true), observer);
