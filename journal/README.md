@@ -105,5 +105,6 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [figures-by-the-way](figures-by-the-way.md) | single measurements of adapters, probes and distant nodes | |
 | | [jet](jet.md) | the race against Hazelcast Jet | |
 | | [two-hours](two-hours.md) | the long run, on disks too small for its history | |
+| | [two-hours-earlier](two-hours-earlier.md) | the tables of earlier releases' long runs | |
 | | [thousand-machines](thousand-machines.md) | a thousand hosts, the wait for causes, and the capacity of three, six and twelve nodes | |
 | | [release-figures](release-figures.md) | the builds behind the published figures, and earlier figures | |

@@ -3,13 +3,33 @@
 [Performance](../docs/performance.md) names no commits. Its present build is `f818ac2a`, its previous release is `1fed7a1c`, and its first version is `96b6c8e`.
 The three ran in turn on one idle virtual machine of 32 cores, three times, with seeds 9041 to 9043.
 
-- On the standard load, the ranges of cores and delays overlap those of `1fed7a1c`. Only disk and the shipper's memory are clearly better.
+- On the standard load, the ranges of cores and delays overlap those of `1fed7a1c`. Only the shipper's memory is clearly better.
 - At 10,030 processes, `1fed7a1c` was stopped after 105 s, before its verdicts. Its figures are from `--series`.
 - In the third round, the machine's CPUs waited 13 s in all for the host's while `f818ac2a` ran, against 4 to 7 s otherwise. Whether that explains the slow third run at 10,030 processes is not known.
 
 Faults and other loads ran once each, on a second machine, so they have no spread. The sixteen runs were worse than at `517c80e7`: 4.44 cores and a p99 of 147 ms, against 3.6 to 4.1 and 49 to 83.
 They shared the machine with two other loads, and the cause was not sought. `racers-lost` had 40 s where the earlier runs had 60.
 The probe, the forms of watches, Jet, wide matches, floods, piles, retention and commands were not timed again.
+
+The standard load was timed again at `88ff5608`, the last change to the product, in turn with `1fed7a1c` and on the default seed. The manual has those runs.
+Both had `--alternate` this time, and then `1fed7a1c` also seemed to take 1.7 bytes a message. So the gain in disk below was a fault of the meter, now mended: it read the disks while the nodes were still erasing the alternating run.
+These were the figures of `f818ac2a`:
+
+| what | target | measured | the previous release | the first version |
+| --- | --- | --- | --- | --- |
+| messages a second | 1.5M | 1.5M | 1.5M | 0.25M |
+| cores of the nodes and the shipper | 0.6 | **1.42; 1.36; 1.33** | 1.40; 1.42; 1.38 | 7.96; 7.41; 7.04 |
+| the application's rise, cores, each ± 0.08 | 0.3 | **0.61; 0.57; 0.67** | | |
+| thousands of messages a second for each core, the rise included | 1,500 | **737; 777; 749** | | |
+| delay p50, ms | 10 | **16.2; 15.3; 14.5** | 14.7; 16.0; 14.7 | 43; 49; 38 |
+| delay p99, ms | 25 | **29; 27; 26** | 25; 36; 31 | 846; 479; 415 |
+| longest delay, ms | | 70; 67; 55 | 70; 100; 81 | 937; 519; 508 |
+| stamp, bytes | 16 | 16 | 16 | 613-617 |
+| traffic, as a share of the application's | 0.2 | 0.13 | 0.13 | 4.5 |
+| disk for each copy, bytes a message | 6 | 1.75 | 2.9 | 81 |
+| a node, resident MiB | 1,536 | 1,041-1,043 | 1,036-1,056 | 1,313-1,366 |
+| a shipper, resident MiB | 128 | 92-94 | 97-102 | 118-119 |
+| final verdicts, s | 10 | 0.18-0.20 | 0.19-0.21 | 0.23-0.27 |
 
 The rest of this page has the figures that were taken before, with their commits.
 

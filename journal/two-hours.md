@@ -154,3 +154,16 @@ None is a finished run of two hours.
 The second was late from its start, by up to 142 s and before any fault. Both racers took about 2.5 cores, and went on for three minutes after the service had died.
 So the checkers were behind, and not only the service. A guess is that messages queued for long in the service make the search costly. It was not profiled, and a regression since `f606456a` is not ruled out:
 that build had been level about 47 s after all its nodes were killed. `2049710d` changed how a checker that is behind reads, so try that first.
+
+## The finished runs for 0.4.0
+
+[The manual](../docs/two-hours.md) has the two runs that ended, both of `0896c6ff`. The service had 16 cores this time, and used 12.5.
+
+Four changes to the product came while they ran, and have had no long run: [a leave's wait for a spare](bugs/leave-ends-before-the-spare-votes.md), [evidence in batches](evidence-in-batches.md),
+[pages kept for a stalled mirror](thousand-machines.md), and [catching up in step](outages-in-step.md).
+
+One node was profiled for 45 s during the first catch-up of all nodes. Making a base had 39% of its samples, and matching 30%. Letting a base wait until the checker is level has not been tried.
+The 11 minutes of the third try did not recur, nor did the stall of 19 s. The cause of that stall is still not known.
+
+The checker's files were 1.4 GiB just after the stopped process came back, and 2.4 at the end. Why they did not shrink was not sought.
+The small fleet's files were not measured by part. Its ledger keeps every detection and its evidence, which may be the rise.
