@@ -300,3 +300,67 @@ a limit on time, or met the clash of ports. The other plays were lost when the k
 
 The early trim has a likely cause, found by reading. A base's age counted from the start of the try that made it, before the checkers were asked what they could spare.
 A slow answer gives a cut that is younger than that by the wait.
+
+## A check on crowded cores
+
+Builds of 0.4.0 before `6899fc66` had 25 plays, all with `direct` stamps and `--seed 20270109`. Five passed, 16 missed a limit on time or rate, and four did not end.
+None of the 21 that ended broke a promise on answers, stored history or memory. The other four were not judged. No play was repeated, and no other scenario was played.
+
+They had ten cores of a virtual machine, beside a soak on its other cores. Two or three small plays ran at a time, and each full-rate play alone. The plays marked \* shared their cores with the whole test suite, and some others with a build or another test.
+So most had less than [they need](../docs/audit.md#what-it-needs), and the limits on time were not established.
+
+| passed | longest delay |
+| --- | --- |
+| `upgrade-finished`, from each of two builds of 0.3.0 | 0.5 s |
+| `spread-node-paused` | 0.7 s |
+| `paying-full-node-killed` | 0.7 s |
+| `full-two-of-six-down` | 1.1 s |
+
+| late | longest delay | also failed |
+| --- | --- | --- |
+| `revoked` \* | 1.3 s | probe calls took 2.0 ms at p99.9 |
+| `repair-leaves` \* | 1.8 s | calls, 1.3 ms |
+| `trimmed-repair-wiped` | 1.8 s | |
+| `paying-process-killed` | 1.9 s | calls, 2.8 ms |
+| `zone-lost` \* | 3.3 s | |
+| `stand-in-wiped` \* | 2.3 s | calls, 1.8 ms |
+| `upgrade-live`, from the same two builds | 10 s and 6.1 s, as every process restarted | |
+| `paying-spread-members-change` | 8.3 s | calls, 1.3 ms |
+| `paying-both-racers-killed` | 8.8 s | calls, 1.3 ms |
+| `spread-zone-lost` | 10 s | |
+| `paying-node-wiped` | 12 s | calls, 1.1 ms |
+| `trimmed-rearmed` \* | 20 s | calls, just over 1 ms |
+| `full-host-late` | 29 s | |
+| `full-spread-node-killed` | 33 s | 1.37M messages a second, verdicts after 21 s, and the faults outlasted the load |
+| `full-stand-in-wiped` | 320 s | 1.17M messages a second, calls of just over 1 ms, and the faults outlasted the load |
+
+| did not end | what did not come within 300 s |
+| --- | --- |
+| `varied-trimmed-node-wiped` \*, `paying-trimmed-stand-in-wiped`, `paying-trimmed-all-killed` | A trim. Every node was still taking [evidence](../docs/retention.md#evidence). |
+| `full-members-change` | A leader of the ledger, after the third change of members wiped a node. That was one of only two voters, since the newest member had no vote yet. |
+
+An earlier build of this release, on eight crowded cores, passed both upgrades and gave no wrong answer. It was late in `full-heir-wiped`, `full-overload-joined`, `full-zone-lost` (5.8 s),
+`full-members-change` (3.1 s and 5.4 s), `full-host-late` (24 s) and `full-repair-all-killed` (151 s).
+Earlier plays of `varied-trimmed-node-wiped` and `trimmed-rearmed` had [unexplained gaps](../docs/known-issues.md#needless-gaps-and-weaker-proofs), which did not recur.
+
+## The same check with enough cores
+
+The question was which of those misses were the product's. [The results](../docs/audit.md#results) are of `88ff5608` and `2e454d88`, with seed 20270509. The upgrades were from `1fed7a1c` and `c4821ba0`.
+Cores, seed and code all changed, so a pass does not say which of them helped.
+
+- The four plays that had not ended passed, after the fixes to [leaves](bugs/leave-ends-before-the-spare-votes.md) and [evidence](evidence-in-batches.md). `full-stand-in-wiped` went from 320 s to 0.7 s.
+- `full-host-late` still took 25 s to be level, where `fault.py` [takes 8 to 10 s](outages-in-step.md) on ten cores. The busiest node used 2.1 cores throughout, and the eight were about 85% busy. The difference was not explained.
+- In `full-repair-all-killed` the six nodes were started again within 4 s, but no plant was reported for over 15 s. They then caught up at 1.3 to 2.4 times the live rate, on 6.4 cores.
+- The two late plants of `full-spread-node-killed` were not traced. A new leader stood 0.2 s after the kill.
+
+### A second reading of changed tests
+
+| test | against what it replaced |
+| --- | --- |
+| `MissingHistoryTest` (`56a99e2e`) | Stricter: it demands exactly the tails that it used to ignore |
+| `ManyNamesakesTest` (`56a99e2e`) | As strict. It drops only a reversal of keys that the watch cannot express |
+| `ResumptionTest` (`ced60ce1`), `LeaveFixture` (`cf29d357`), `SilentServerTest` (`00b55790`) | As strict |
+| `LauncherIT` (`f8540fad`) | As strict on locales, spaces and links. It runs a copy of the build, and `ArchiveIT` runs the archive |
+| `NodeProcess` (`cf29d357`) | The same assertions, but looser on time: a node's start had to fit in the 30 s, and now has two minutes of its own |
+| `PartitionOwnershipTest` (`234cbfe8`) | The same assertions on a narrower case: no close during a rebalance, and no limit on the wait for a stamp |
+| `Holding.confirm` (`b5f06fec`) | Looser. Once any clock of a cut is a bound, each of its open `TWICE` holds may claim any `until`, even one with no unread tail. `WholeHistoryTest` still forbids bounds where no history is missing |
