@@ -11,7 +11,7 @@ Faults and other loads ran once each, on a second machine, so they have no sprea
 They shared the machine with two other loads, and the cause was not sought. `racers-lost` had 40 s where the earlier runs had 60.
 The probe, the forms of watches, Jet, wide matches, floods, piles, retention and commands were not timed again.
 
-The standard load was timed again at `88ff5608`, the last change to the product, in turn with `1fed7a1c` and on the default seed. The manual has those runs.
+The standard load was timed again at `88ff5608`, after the last change to the product's speed, in turn with `1fed7a1c` and on the default seed. The manual has those runs.
 Both had `--alternate` this time, and then `1fed7a1c` also seemed to take 1.7 bytes a message. So the gain in disk below was a fault of the meter, now mended: it read the disks while the nodes were still erasing the alternating run.
 These were the figures of `f818ac2a`:
 

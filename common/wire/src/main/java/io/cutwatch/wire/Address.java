@@ -16,11 +16,16 @@ import java.util.List;
 public record Address(String host, int port) {
   public static final String LOOPBACK = "127.0.0.1";
 
-  private static final int MAX_NODE_PORT = 65_533;
+  private static final int MAX_PORT = 65_535;
+  private static final int MAX_NODE_PORT = MAX_PORT - 2;
 
   /** Reads a node's {@code HOST:PORT}, with an IPv6 host in brackets. */
   public static Address parse(String text) {
-    String problem = "an address is HOST:PORT with a port from 1 to " + MAX_NODE_PORT;
+    return parse(text, MAX_NODE_PORT);
+  }
+
+  private static Address parse(String text, int maxPort) {
+    String problem = "an address is HOST:PORT with a port from 1 to " + maxPort;
     // Containers have names with underscores, which a URI's host may not have.
     String plain = text.replace('_', 'x');
     URI uri;
@@ -30,11 +35,16 @@ public record Address(String host, int port) {
       throw new BadInputException(problem + ", not \"" + text + '"');
     }
     if (uri.getPort() < 1
-        || uri.getPort() > MAX_NODE_PORT
+        || uri.getPort() > maxPort
         || !plain.equals(uri.getHost() + ":" + uri.getPort())) {
       throw new BadInputException(problem + ", not \"" + text + '"');
     }
     return new Address(text.substring(0, uri.getHost().length()), uri.getPort());
+  }
+
+  /** Reads a {@link #ledger} address, whose port may be above any node's. */
+  public static Address parseLedger(String text) {
+    return parse(text, MAX_PORT);
   }
 
   /** Reads {@code HOST:PORT[,...]}. */

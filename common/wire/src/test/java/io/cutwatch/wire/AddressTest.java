@@ -10,6 +10,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AddressTest {
   @Test
+  void theLedgerOfANodeOnTheHighestPortCanBeReadBack() {
+    Address ledger = Address.parse("a:65533").ledger();
+    assertThat(Address.parseLedger(ledger.toString())).isEqualTo(new Address("a", 65_535));
+  }
+
+  @Test
   void readsAList() {
     assertThat(Address.parseList("node-a:7000, [::1]:80"))
         .containsExactly(new Address("node-a", 7000), new Address("[::1]", 80));

@@ -164,7 +164,7 @@ public final class RaftCalls implements RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {
-    peers.forEach(peer -> addresses.put(peer.getId(), Address.parse(peer.getAddress())));
+    peers.forEach(peer -> addresses.put(peer.getId(), Address.parseLedger(peer.getAddress())));
   }
 
   @Override
