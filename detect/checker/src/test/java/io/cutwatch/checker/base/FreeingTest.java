@@ -7,6 +7,7 @@ import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
@@ -16,7 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +30,7 @@ class FreeingTest implements Findings {
 
   private final ScriptedProbe a = ScriptedProbe.open("run", "a", 1, StampKind.DIRECT, 0);
   private final ScriptedProbe b = ScriptedProbe.open("run", "b", 2, StampKind.DIRECT, 0);
+  private final Map<String, ScriptedProbe> processes = new TreeMap<>(Map.of("a", a, "b", b));
   private final Map<Long, byte[]> histories = new HashMap<>();
   private final MemoryPageFile file = new MemoryPageFile();
   private final Checker checker =
@@ -48,6 +52,50 @@ class FreeingTest implements Findings {
       })
   void itsScratchStaysLevelAndItsNumbersGoOn(String condition) {
     play(condition, "order-", "again");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lock[$k]@$x AND lock[$k]@$y",
+        "AT LEAST 2 lock[$k]@*",
+        "AT LEAST 2 HOLDS lock[$k]@*",
+        "n[$k]@$x = n[$k]@$y"
+      })
+  void soTheyDoAfterAnEndThatNobodyHearsOf(String condition) {
+    exitAfterHolding("setup");
+    play(condition, "order-", "again");
+  }
+
+  @Test
+  void suchAHoldStillMatchesOnceLaterOnesOfItsKeyWereFreed() {
+    exitAfterHolding("again");
+    play("AT LEAST 3 HOLDS lock[$k]@*", "order-", "again");
+  }
+
+  @Test
+  void suchAHoldKeepsItsKeyCrowded() {
+    exitAfterHolding("again");
+    checker.addWatch(new WatchSpec("w", "AT LEAST 1 HOLDS lock[$k]@* AND open@b", null));
+    b.probe().flag("open");
+    takeTurns("again");
+    for (int round = 0; round < 4; round++) {
+      takeTurns("other");
+      check();
+      makeBase();
+    }
+    check();
+    b.probe().flag("open").set(true);
+    finish();
+    assertThat(found).flatMap(Detection::cut).map(CutEntry::process).containsExactly("b", "job");
+  }
+
+  private void exitAfterHolding(String key) {
+    var job = ScriptedProbe.open("run", "job", 3, StampKind.DIRECT, 0);
+    processes.put("job", job);
+    lock(job, key, true);
+    lock(job, key, false);
+    job.probe().close();
   }
 
   @ParameterizedTest
@@ -75,7 +123,7 @@ class FreeingTest implements Findings {
 
   private void play(String condition, String prefix, String again) {
     checker.factsChanged(
-        new RunFacts(1, List.of("a", "b"), false, List.of(), List.of(), List.of()));
+        new RunFacts(1, List.copyOf(processes.keySet()), false, List.of(), List.of(), List.of()));
     checker.addWatch(new WatchSpec("w", condition, null));
     b.probe().flag("open");
     long early = 0;
@@ -125,7 +173,7 @@ class FreeingTest implements Findings {
   }
 
   private void check() {
-    histories.putAll(Map.of(1L, a.bytes(), 2L, b.bytes()));
+    processes.values().forEach(process -> histories.put(process.id(), process.bytes()));
     histories.forEach((id, bytes) -> checker.historyGrew(id, bytes.length, 0));
     for (int idle = 0; idle < 100; ) {
       nowNanos += 10_000_000;
@@ -134,20 +182,23 @@ class FreeingTest implements Findings {
   }
 
   private void finish() {
-    List<RunFacts.Listed> listed =
-        List.of(
-            new RunFacts.Listed(1, "a", a.length(), 0), new RunFacts.Listed(2, "b", b.length(), 0));
-    checker.factsChanged(new RunFacts(2, List.of("a", "b"), true, List.of(), listed, List.of()));
+    List<RunFacts.Listed> listed = new ArrayList<>();
+    processes.forEach(
+        (name, process) ->
+            listed.add(new RunFacts.Listed(process.id(), name, process.length(), 0)));
+    checker.factsChanged(
+        new RunFacts(2, List.copyOf(processes.keySet()), true, List.of(), listed, List.of()));
     check();
   }
 
   private void makeBase() {
-    NeedsSurvey survey = checker.survey(Long.MAX_VALUE);
+    NeedsSurvey survey = checker.survey(0);
     Needs needs = survey.step();
     while (needs == null) {
       needs = survey.step();
     }
-    Map<Long, Long> lengths = Map.of(1L, a.length(), 2L, b.length());
+    Map<Long, Long> lengths = new HashMap<>();
+    processes.values().forEach(process -> lengths.put(process.id(), process.length()));
     var maker = new BaseMaker(newest.base(), this::read, lengths, RunFacts.NONE, List.of(needs));
     oldest = newest;
     newest = newest.next(maker, Map.of("w", 0L));

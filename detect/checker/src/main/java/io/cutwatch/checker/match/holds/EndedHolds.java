@@ -12,7 +12,8 @@ import io.cutwatch.checker.scratch.Scratch.Arena;
 
 /**
  * The holds of all keys that have ended, in that order, numbered from 1. The oldest are freed
- * first.
+ * first. Nobody may ever hear of a hold's end, so one that is still needed when a later one is not
+ * moves to the {@link Stragglers}.
  */
 final class EndedHolds {
   static final long NONE = 0;
@@ -28,18 +29,28 @@ final class EndedHolds {
   /** The number of the hold before it in its chain. */
   static final int IN_CHAIN = 3;
 
-  private static final int WORDS = 4;
+  static final int WORDS = 4;
 
   private final WatchContext watch;
   private final Scratch scratch;
   private final Lists lists;
+  private final Stragglers stragglers;
   private long list;
+
+  /** So many have left the list. */
   private long freed;
+
+  // Since the floor moved: how far it has looked among the stragglers and in the list, and the
+  // latest hold there that is below the floor.
+  private long placesSeen;
+  private long seen;
+  private long lastBelowFloor;
 
   EndedHolds(WatchContext watch) {
     this.watch = watch;
     scratch = watch.shard().scratch();
     lists = new Lists(scratch, Arena.TURNS, WORDS);
+    stragglers = new Stragglers(scratch);
   }
 
   long add(long start, long end, long ofSameKey, long inChain) {
@@ -53,23 +64,65 @@ final class EndedHolds {
 
   /** False for {@link #NONE}, and for one that has been freed. */
   boolean has(long number) {
-    return number > freed;
+    return number > freed || (number != NONE && stragglers.find(number) != NULL);
   }
 
   long address(long number) {
-    return lists.entry(list, number - 1);
+    return number > freed ? lists.entry(list, number - 1) : stragglers.find(number);
+  }
+
+  /** Sets the hold's {@link #OF_SAME_KEY}, and returns what it was. */
+  long relink(long number, long other) {
+    long link = address(number) + OF_SAME_KEY;
+    long former = scratch.get(link);
+    scratch.set(link, other);
+    return former;
+  }
+
+  void floorMoved() {
+    placesSeen = 0;
+    seen = freed;
   }
 
   /** Returns whether more may have ended by the floor. */
   boolean freeSome(long most) {
     long from = freed;
-    while (list != NULL
-        && freed < Math.min(lists.size(list), from + most)
-        && isBelowFloor(address(freed + 1))) {
-      freed++;
+    long left = most;
+    for (; left > 0; left--) {
+      if (placesSeen < stragglers.places()) {
+        long number = stragglers.numberAt(placesSeen++);
+        if (number != NONE && !isNeeded(number)) {
+          stragglers.remove(number);
+        }
+      } else if (freed < lastBelowFloor) {
+        if (isNeeded(freed + 1)) {
+          stragglers.add(freed + 1, address(freed + 1));
+        }
+        freed++;
+      } else if (list != NULL && seen < lists.size(list)) {
+        seen++;
+        lastBelowFloor = seen > freed && isBelowFloor(address(seen)) ? seen : lastBelowFloor;
+      } else {
+        break;
+      }
     }
     lists.free(list, from, freed);
-    return freed == from + most;
+    return left == 0;
+  }
+
+  /**
+   * One that is below the floor is still the way to an earlier one of its key that is not. It takes
+   * that job over from those in between.
+   */
+  private boolean isNeeded(long number) {
+    long hold = address(number);
+    long earlier = scratch.get(hold + OF_SAME_KEY);
+    while (has(earlier) && isBelowFloor(address(earlier))) {
+      scratch.set(hold + OF_SAME_KEY, scratch.get(address(earlier) + OF_SAME_KEY));
+      stragglers.remove(earlier);
+      earlier = scratch.get(hold + OF_SAME_KEY);
+    }
+    return has(earlier) || !isBelowFloor(hold);
   }
 
   private boolean isBelowFloor(long hold) {
@@ -82,11 +135,12 @@ final class EndedHolds {
   }
 
   void save(Saver out) {
-    out.put(list).put(freed);
+    stragglers.save(out.put(list).put(freed));
   }
 
   void load(Loader in) {
     list = in.nextLong();
     freed = in.nextLong();
+    stragglers.load(in);
   }
 }

@@ -55,10 +55,11 @@ final class OverlappingHolds extends HoldTable {
   private int largestCrowd;
 
   // The crowd whose log is on its way into lanes. The links lead back, so they are first turned
-  // round.
+  // round, and then back as each hold enters.
   private long entering;
   private long unturned;
   private long turned;
+  private long entered;
 
   private boolean freeing;
   private long rowsCollected = Long.MAX_VALUE;
@@ -134,6 +135,7 @@ final class OverlappingHolds extends HoldTable {
     if (row.get(CROWD) == NULL) {
       entering = crowded.add(keyOf(change), change);
       unturned = row.get(LAST_ENDED);
+      entered = EndedHolds.NONE;
       row.set(CROWD, entering);
     }
     if (row.tails() - count >= MANY_SPARE_TAILS) {
@@ -209,9 +211,7 @@ final class OverlappingHolds extends HoldTable {
     while (entering != NULL && !effort.exhausted()) {
       if (ended.has(unturned)) {
         effort.spend(1);
-        long link = ended.address(unturned) + EndedHolds.OF_SAME_KEY;
-        long older = scratch.get(link);
-        scratch.set(link, turned);
+        long older = ended.relink(unturned, turned);
         turned = unturned;
         unturned = older;
       } else if (ended.has(turned)) {
@@ -222,7 +222,9 @@ final class OverlappingHolds extends HoldTable {
             run.numbered(PackedPoint.timeline(start)),
             lanes.begin(entering, start),
             scratch.get(hold + EndedHolds.END));
-        turned = scratch.get(hold + EndedHolds.OF_SAME_KEY);
+        long newer = ended.relink(turned, entered);
+        entered = turned;
+        turned = newer;
       } else {
         enterOpenHolds();
       }
@@ -263,6 +265,7 @@ final class OverlappingHolds extends HoldTable {
   @Override
   void floorMoved() {
     index.collector().floorMoved();
+    ended.floorMoved();
     freeing = true;
     rowsCollected = 0;
   }
@@ -326,7 +329,8 @@ final class OverlappingHolds extends HoldTable {
     row.save(out);
     ended.save(out);
     lanes.save(out);
-    out.put(cleared, cleared.length).put(entering).put(unturned).put(turned).put(clearings);
+    out.put(cleared, cleared.length).put(entering).put(unturned).put(turned).put(entered);
+    out.put(clearings);
   }
 
   @Override
@@ -340,6 +344,7 @@ final class OverlappingHolds extends HoldTable {
     entering = in.nextLong();
     unturned = in.nextLong();
     turned = in.nextLong();
+    entered = in.nextLong();
     clearings = in.nextLong();
   }
 }
