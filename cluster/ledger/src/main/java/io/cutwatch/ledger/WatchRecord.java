@@ -6,9 +6,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Arming;
-import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
-import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
@@ -139,7 +137,11 @@ final class WatchRecord {
     return DetectionCodec.decode(found.instance(), found.bytes());
   }
 
-  /** A checker that has yet to hear of a re-arming also finds matches that came after it. */
+  /**
+   * A checker that has yet to hear of a re-arming also finds matches that came after it. It takes
+   * them for committed, so its conclusion does not count. One that has heard gives a gap for any
+   * detection that this would drop.
+   */
   List<Encoded> whileArmed(List<Encoded> detections) {
     return untilMicros == null
         ? detections
@@ -147,9 +149,7 @@ final class WatchRecord {
   }
 
   private boolean isArmedFor(Detection found) {
-    return found.cut().stream()
-        .map(CutEntry::startMicros)
-        .noneMatch(start -> start != null && toArming().endedBefore(start, Clocks.EXACT));
+    return toArming().admits(found);
   }
 
   long countKnown(List<Encoded> found) {
@@ -174,7 +174,8 @@ final class WatchRecord {
 
   /** A checker may conclude with a gap that is merely late, and conclude again without it. */
   void conclude(Conclusion part, Spread spread) {
-    if (conclusion != null && conclusion.isFinal()) {
+    boolean unawareOfEnd = untilMicros != null && !part.watch().equals(toArming().key());
+    if (unawareOfEnd || (conclusion != null && conclusion.isFinal())) {
       return;
     }
     Map<Integer, Conclusion> parts =

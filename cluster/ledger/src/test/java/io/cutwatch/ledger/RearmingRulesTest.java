@@ -134,6 +134,18 @@ class RearmingRulesTest {
   }
 
   @Test
+  void neverHeldDoesNotRestOnACheckerWhoseDetectionWasDropped() {
+    commit(new Command.FinishRun("r", null, List.of(), 40));
+    commit(new Command.RearmWatch("r", "w", 50, 50L));
+    conclude(2);
+    commit(recording(1, Findings.of("w", 1, 1, true)));
+    concludeAs("w", 1);
+    assertThat(watch().verdict()).isEqualTo(Verdict.INCOMPLETE);
+    conclude(1);
+    assertThat(watch().verdict()).isEqualTo(Verdict.NEVER_HELD);
+  }
+
+  @Test
   void anEarlierArmingKeepsAllItsGaps() {
     commit(new Command.FinishRun("r", null, List.of(), 40));
     Gap older = Gap.trimmed("a", "trimmed", 49L);
@@ -178,8 +190,12 @@ class RearmingRulesTest {
   }
 
   private void conclude(long arming, Gap... gaps) {
+    concludeAs(watch().armings().get((int) arming - 1).key(), arming, gaps);
+  }
+
+  private void concludeAs(String key, long arming, Gap... gaps) {
     long facts = ledger.view().factsVersion("r");
-    commit(new Command.Conclude("r", arming, new Conclusion("w", facts, List.of(gaps), List.of())));
+    commit(new Command.Conclude("r", arming, new Conclusion(key, facts, List.of(gaps), List.of())));
   }
 
   private RunWatch watch() {

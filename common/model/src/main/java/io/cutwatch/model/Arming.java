@@ -26,6 +26,13 @@ public record Arming(long id, WatchSpec spec, @Nullable Long untilMicros) {
         : spec.name() + EN_QUAD + "(earlier arming " + id + ")";
   }
 
+  /** False if the detection shows an interval that started after the arming's end. */
+  public boolean admits(Detection found) {
+    return found.cut().stream()
+        .map(CutEntry::startMicros)
+        .noneMatch(start -> start != null && endedBefore(start, Clocks.EXACT));
+  }
+
   /** Whether it had surely ended by this time on some host's clock. */
   public boolean endedBefore(long wallMicros, Clocks clocks) {
     return untilMicros != null && clocks.latest(untilMicros, 0, Clocks.Distance.APART) < wallMicros;
