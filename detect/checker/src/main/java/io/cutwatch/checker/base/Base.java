@@ -11,8 +11,10 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,7 +47,9 @@ public final class Base {
   private final long latestWall;
   private final long untraceablyHiddenThrough;
   private @Nullable Map<Condition, List<Contents.WatchEntry>> byCondition;
-  private @Nullable Set<FlagKind> omittedAnywhere;
+  private @Nullable Set<FlagKind> abridgedAnywhere;
+  private final Map<Long, Abridgement> abridgements = new HashMap<>();
+  private final Map<Condition, Optional<Blindness>> blindnesses = new HashMap<>();
 
   private Base(BaseBytes bytes, long number, Contents contents) {
     // Shards and decode tasks read at once.
@@ -227,40 +231,66 @@ public final class Base {
       return entry.coverage();
     }
     WatchSpec spec = arming.spec();
-    Long blind = isEmpty() ? null : blindMicros(ConditionParser.parse(spec.condition()));
+    Long blind =
+        isEmpty()
+            ? null
+            : blindness(ConditionParser.parse(spec.condition()))
+                .map(Blindness::untilMicros)
+                .orElse(null);
     boolean misses = blind != null || (!isEmpty() && trimmedUnwatched().concerns(spec));
     List<Gap> missed = misses ? List.of(trimmedUnwatched()) : List.of();
     return new WatchCoverage(spec.name(), spec.condition(), missed, blind, false, Map.of());
   }
 
-  /**
-   * See {@link WatchCoverage#blindMicros}. What was kept for one watch serves all that are alike.
-   */
-  private @Nullable Long blindMicros(Condition condition) {
-    long blind = latestWall;
+  /** Empty only if the base proves that its preludes have all that the condition needs. */
+  synchronized Optional<Blindness> blindness(Condition condition) {
+    return isEmpty()
+        ? Optional.empty()
+        : blindnesses.computeIfAbsent(condition, this::findBlindness);
+  }
+
+  /** What was kept for one watch serves all that are alike. */
+  private Optional<Blindness> findBlindness(Condition condition) {
+    long until = latestWall;
+    Map<Long, Blindness.Sight> sights = null;
     for (Contents.WatchEntry alike : entriesOf(condition)) {
       Long theirs = alike.coverage().blindMicros();
       if (theirs == null) {
-        return null;
+        return Optional.empty();
       }
-      blind = Math.min(blind, theirs);
+      if (sights == null || theirs < until) {
+        until = theirs;
+        sights = alike.firstSights();
+      }
     }
-    return mayOmitChangesOf(condition) ? blind : null;
+    if (sights != null) {
+      return Optional.of(new Blindness(until, sights));
+    }
+    return hasEveryRecordOf(condition)
+        ? Optional.empty()
+        : Optional.of(Blindness.at(this, condition, until));
   }
 
-  private synchronized boolean mayOmitChangesOf(Condition condition) {
-    if (omittedAnywhere == null) {
-      omittedAnywhere =
+  synchronized Abridgement abridgement(long history) {
+    Contents.HistoryEntry entry = histories.get(history);
+    return entry == null
+        ? Abridgement.NONE
+        : abridgements.computeIfAbsent(history, first -> Abridgement.of(entry, prelude(history)));
+  }
+
+  private boolean hasEveryRecordOf(Condition condition) {
+    if (abridgedAnywhere == null) {
+      abridgedAnywhere =
           cutoffs.stream()
-              .flatMap(at -> omittedFlags(at.history()).stream())
+              .flatMap(at -> abridgement(at.history()).flags().stream())
               .collect(Collectors.toSet());
     }
     // Format 1 did not count what it left out, and all that descend from it have untraced times.
-    return !untraced().isEmpty()
-        || !hasWholeCounts()
-        || FlagsOnly.recorded(condition).terms().stream()
+    return untraced().isEmpty()
+        && hasWholeCounts()
+        && FlagsOnly.recorded(condition).terms().stream()
             .map(FlagKind::of)
-            .anyMatch(omittedAnywhere::contains);
+            .noneMatch(abridgedAnywhere::contains);
   }
 
   /** The flags of which the history's prelude lacks some changes. */

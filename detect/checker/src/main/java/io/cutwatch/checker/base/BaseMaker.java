@@ -131,7 +131,8 @@ public final class BaseMaker {
           for (long more : preludeMaker.uncounted(condition)) {
             uncounted.add(before[uncounted.size()] + more);
           }
-          watches.put(watch, new Contents.WatchEntry(id, coverage, uncounted));
+          var sights = parent.blindness(condition).map(Blindness::firstSights).orElse(Map.of());
+          watches.put(watch, new Contents.WatchEntry(id, coverage, uncounted, sights));
         });
     long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
     Map<Long, Long> untraced = new TreeMap<>(cut.untraced());

@@ -5,10 +5,12 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
@@ -43,9 +45,10 @@ record Contents(
 
   /**
    * From 5, preludes have records of history format 3, and what came before a restart, and counts
-   * have ages.
+   * have ages. From 6, it says which flags its preludes abridge, where late watches first saw each
+   * history, and what the keys under TWICE are.
    */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   /**
    * One history's part of a base.
@@ -53,6 +56,7 @@ record Contents(
    * @param tables the numbers of its tables of {@link Counts}, by the text of their {@link
    *     PartShape}
    * @param omitted see {@link Base#omittedChanges}
+   * @param abridged see {@link Abridgement#kinds}. Null before format 6
    * @param firstHolds see {@link Base#firstHolds}
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -62,6 +66,7 @@ record Contents(
       int preludeBytes,
       Map<String, Long> tables,
       long[] omitted,
+      @Nullable BitSet abridged,
       @Nullable FirstHolds firstHolds) {
     HistoryEntry {
       // Most histories have the same shapes.
@@ -73,8 +78,17 @@ record Contents(
     }
   }
 
-  /** For each term, how many of the changes that make it hold are in no prelude, nor omitted. */
-  record WatchEntry(long id, WatchCoverage coverage, List<Long> uncountedByTerm) {}
+  /**
+   * One arming's part of a base.
+   *
+   * @param uncountedByTerm how many of the changes that make it hold are in no prelude, nor omitted
+   * @param firstSights see {@link Blindness#firstSights}. Null before format 6
+   */
+  record WatchEntry(
+      long id,
+      WatchCoverage coverage,
+      List<Long> uncountedByTerm,
+      @Nullable Map<Long, Blindness.Sight> firstSights) {}
 
   static long latestWall(Map<Long, HistoryEntry> histories) {
     return histories.values().stream()
@@ -186,6 +200,12 @@ record Contents(
     entry.tables().forEach((shape, table) -> out.text(shape).number(table));
     out.number(entry.omitted().length);
     Arrays.stream(entry.omitted()).forEach(out::number);
+    BitSet abridged = entry.abridged();
+    out.flag(abridged != null);
+    if (abridged != null) {
+      out.number(abridged.cardinality());
+      abridged.stream().forEach(out::number);
+    }
     FirstHolds first = entry.firstHolds();
     out.flag(first != null);
     if (first != null) {
@@ -212,11 +232,20 @@ record Contents(
     }
     long[] omitted = new long[version < 3 ? 0 : in.count()];
     Arrays.setAll(omitted, index -> in.number());
+    BitSet abridged = version >= 6 && in.flag() ? kinds(in) : null;
     FirstHolds first =
         version >= 4 && in.flag()
             ? FirstHolds.read(in, flag -> flags.computeIfAbsent(flag, same -> same))
             : null;
-    return new HistoryEntry(cutoff, preludeAt, preludeBytes, tables, omitted, first);
+    return new HistoryEntry(cutoff, preludeAt, preludeBytes, tables, omitted, abridged, first);
+  }
+
+  private static BitSet kinds(Unpacking in) {
+    var kinds = new BitSet();
+    for (int left = in.count(); left > 0; left--) {
+      kinds.set(in.count());
+    }
+    return kinds;
   }
 
   private static void put(Packing out, WatchEntry entry) {
@@ -235,6 +264,9 @@ record Contents(
     coverage.vouched().forEach((id, time) -> out.number(id).number((time + 1) & Long.MAX_VALUE));
     out.number(entry.uncountedByTerm().size());
     entry.uncountedByTerm().forEach(out::number);
+    Map<Long, Blindness.Sight> sights = Objects.requireNonNull(entry.firstSights());
+    out.number(sights.size());
+    sights.forEach((id, sight) -> out.number(id).number(sight.position()).signed(sight.wall()));
   }
 
   private static Gap located(Gap gap, Unpacking in) {
@@ -263,6 +295,14 @@ record Contents(
     for (int left = in.count(); left > 0; left--) {
       uncounted.add(in.number());
     }
-    return new WatchEntry(id, coverage, uncounted);
+    return new WatchEntry(id, coverage, uncounted, version < 6 ? null : sights(in));
+  }
+
+  private static Map<Long, Blindness.Sight> sights(Unpacking in) {
+    Map<Long, Blindness.Sight> sights = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      sights.put(in.number(), new Blindness.Sight(in.number(), in.signed()));
+    }
+    return sights;
   }
 }

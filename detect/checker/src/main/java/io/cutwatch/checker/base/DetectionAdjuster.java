@@ -6,20 +6,23 @@ import io.cutwatch.checker.derived.LocalTest;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.watch.Condition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Allows, in one watch's detections, for the history that has been trimmed up to a base. */
 public final class DetectionAdjuster {
   private final Base base;
-  private final WatchCoverage coverage;
+  private final @Nullable Blindness blindness;
 
-  public DetectionAdjuster(Base base, WatchCoverage coverage) {
+  /** {@code origin} is the watch's own base, which may be a later one. */
+  public DetectionAdjuster(Base base, Base origin, Condition condition) {
     this.base = base;
-    this.coverage = coverage;
+    blindness = origin.blindness(condition).orElse(null);
   }
 
   /**
@@ -41,10 +44,13 @@ public final class DetectionAdjuster {
     long from = entry.from();
     Long startMicros = entry.startMicros();
     String note = entry.note();
-    if (from < cutoff.position() && mayHaveStartedLater(entry, part)) {
-      from = cutoff.position();
-      startMicros = cutoff.wall() == HistoryFormat.NO_WALL ? null : cutoff.wall();
+    Map<String, Long> values = entry.values();
+    Blindness.Sight sight = sightAfterStart(entry, part);
+    if (sight != null) {
+      from = sight.position();
+      startMicros = sight.wall() == HistoryFormat.NO_WALL ? null : sight.wall();
       note = null;
+      values = mayHaveOtherValues(entry, sight) ? Map.of() : values;
     }
     Map<String, Long> clock = new LinkedHashMap<>(entry.clock());
     boolean bound = entry.clockIsBound();
@@ -70,7 +76,7 @@ public final class DetectionAdjuster {
         entry.endMicros(),
         note,
         entry.unstamped(),
-        entry.values(),
+        values,
         entry.hold());
   }
 
@@ -97,24 +103,34 @@ public final class DetectionAdjuster {
   }
 
   private boolean mayBeNumberedTooLow(CutEntry entry, Set<GroundTerm> part) {
-    return coverage.blindMicros() != null
+    return blindness != null
         && cutoffOf(entry).position() > 0
         && (part.isEmpty()
             || !PreludeIntervals.isExact(
                 base, HistoryIds.parse(entry.history()), PartShape.of(part)));
   }
 
-  /**
-   * Preludes that were made before the watch was added need not have a keyed flag's last fall, or
-   * the last change of a comparison.
-   */
-  private boolean mayHaveStartedLater(CutEntry entry, Set<GroundTerm> part) {
-    Long blind = coverage.blindMicros();
+  /** From where the part is known to have held, if it may have begun later than it seems. */
+  private Blindness.@Nullable Sight sightAfterStart(CutEntry entry, Set<GroundTerm> part) {
+    if (blindness == null
+        || part.stream()
+            .noneMatch(t -> (t.negated() && t.keyed()) || LocalTest.isNamed(t.flag()))) {
+      return null;
+    }
+    Blindness.Sight sight = blindness.firstSights().get(HistoryIds.parse(entry.history()));
     Long start = entry.startMicros();
-    return blind != null
-        && (start == null || start <= blind)
-        && part.stream()
-            .anyMatch(term -> (term.negated() && term.keyed()) || LocalTest.isNamed(term.flag()));
+    boolean unseen =
+        sight != null
+            && entry.from() < sight.position()
+            && (start == null || start <= blindness.untilMicros());
+    return unseen ? sight : null;
+  }
+
+  /** Whether its values may be those of an earlier interval, whose end was left out. */
+  private boolean mayHaveOtherValues(CutEntry entry, Blindness.Sight sight) {
+    Abridgement prelude = base.abridgement(HistoryIds.parse(entry.history()));
+    return entry.values().keySet().stream()
+        .anyMatch(gauge -> prelude.lacksValues(gauge, entry.from(), sight.position()));
   }
 
   private Cutoff cutoffOf(CutEntry entry) {

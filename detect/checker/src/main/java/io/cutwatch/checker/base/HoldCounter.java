@@ -54,7 +54,9 @@ final class HoldCounter {
     ownTable = tableOf(term);
     isNew = !parent.tables(history).containsKey(ownTable);
     for (String text :
-        term.isTwice() ? List.of(ownTable) : List.of(ownTable, HoldCounts.laterTable(term))) {
+        List.of(
+            ownTable,
+            term.isTwice() ? HoldCounts.longKeysTable(term) : HoldCounts.laterTable(term))) {
       Long table = parent.tables(history).get(text);
       if (table != null) {
         tables.put(text, table);
@@ -121,8 +123,12 @@ final class HoldCounter {
       // hold.
       if ((isNew || !inPrelude) && !inGap && (!lacksKeys || record.hasValue())) {
         counts.addOne(history, table(ownTable), TrimmedHolds.binding(counted, record));
+        TrimmedHolds.forEachWordOfALongKey(
+            counted,
+            record.time(),
+            (place, word) -> add(HoldCounts.longKeysTable(term), place, word));
       }
-    } else if (inPrelude) {
+    } else if (inPrelude && !isNew) {
       counts.stillHeld(List.of(counted.text()));
     } else {
       own.begun++;

@@ -10,7 +10,7 @@ public final class HoldCounts {
   private HoldCounts() {}
 
   /**
-   * By key, how many began. Like the next two it is stored, and no {@link PartShape} has such a
+   * By key, how many began. Like the next three it is stored, and no {@link PartShape} has such a
    * text.
    */
   static String begunTable(Term term) {
@@ -27,9 +27,19 @@ public final class HoldCounts {
     return "twice " + spell(term);
   }
 
+  /** The words of the keys that are too long for that one. */
+  static String longKeysTable(Term term) {
+    return "keys " + spell(term);
+  }
+
   private static String spell(Term term) {
     Operand key = term.keyVariables().isEmpty() ? term.key() : new Variable("k");
     return Names.spell(term.flag()) + (key == null ? "" : "[" + key + "]") + "@" + term.process();
+  }
+
+  /** If not, the history's prelude has all that is known of its holds in the cut. */
+  public static boolean hasCounted(Base base, long history, Term term) {
+    return base.tables(history).containsKey(begunTable(term));
   }
 
   public static long begunInCut(Base base, long history, Term term, String key) {

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Counts the intervals of parts that a base has not counted, from a prelude. The count is never too
@@ -27,6 +28,13 @@ final class PreludeIntervals {
     return shape.slots().stream().anyMatch(slot -> DerivedFlag.isDerived(slot.flag().name()));
   }
 
+  private static boolean hasAbridgedGauges(PartShape shape, Abridgement prelude) {
+    return shape.slots().stream()
+        .flatMap(slot -> Stream.ofNullable(DerivedFlag.named(slot.flag().name())))
+        .flatMap(derived -> derived.sources().stream())
+        .anyMatch(gauge -> prelude.flags().stream().map(FlagKind::name).anyMatch(gauge::equals));
+  }
+
   static void count(
       Base base, long history, Collection<PartShape> shapes, IntervalCounter.Totals totals) {
     if (shapes.isEmpty()) {
@@ -39,7 +47,7 @@ final class PreludeIntervals {
             .filter(shape -> !isExact(base, history, shape))
             .filter(
                 shape ->
-                    hasGauges(shape)
+                    hasAbridgedGauges(shape, base.abridgement(history))
                         || shape.slots().stream()
                             .anyMatch(s -> s.negated() && omitted.contains(s.flag())))
             .collect(Collectors.toSet());

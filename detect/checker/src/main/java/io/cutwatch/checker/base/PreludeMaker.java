@@ -12,6 +12,7 @@ import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +139,13 @@ final class PreludeMaker {
             last.wall(),
             Math.max(prelude.lastEvent(), parent.cutoff(history).lastEvent()));
     return new Contents.HistoryEntry(
-        cutoff, offset, condensed.length, tables.numbers, omitted.changes, first.finish());
+        cutoff,
+        offset,
+        condensed.length,
+        tables.numbers,
+        omitted.changes,
+        omitted.abridged(parent.abridgement(history).kinds()),
+        first.finish());
   }
 
   private List<HoldCounter> holdCounters(String process, Tables tables) {
@@ -219,6 +227,9 @@ final class PreludeMaker {
         new ByKind<>(flag -> terms.getOrDefault(flag, List.of()));
     long[] changes;
 
+    /** By {@link Replay#kind}. Those of further holds count too, and omissions do not. */
+    long[] records = {};
+
     Omitted(String process, long[] before) {
       changes = before.clone();
       uncounted.forEach(
@@ -234,8 +245,20 @@ final class PreludeMaker {
           });
     }
 
+    BitSet abridged(BitSet before) {
+      var kinds = (BitSet) before.clone();
+      IntStream.range(0, records.length).filter(kind -> records[kind] != 0).forEach(kinds::set);
+      return kinds;
+    }
+
     void take(Replay replay, int sign) {
-      if (!replay.isChange() || replay.isOfAFurtherHold()) {
+      if (!replay.isChange()) {
+        return;
+      }
+      int kind = replay.kind();
+      records = kind < records.length ? records : Arrays.copyOf(records, 2 * kind + 1);
+      records[kind] += replay.isOmission() ? 0 : sign;
+      if (replay.isOfAFurtherHold()) {
         return;
       }
       FlagKind flag = replay.flag();

@@ -163,12 +163,21 @@ final class Replay {
     return record.hasValue() && !HistoryFormat.isGaugeFlag(flag().name());
   }
 
+  /** Whether the record stands, in a prelude, for values of a gauge that were left out. */
+  boolean isOmission() {
+    return raises() && !record.hasValue() && HistoryFormat.isGaugeFlag(flag().name());
+  }
+
   boolean raises() {
     return type == RAISE || type == RAISE_KEY;
   }
 
   FlagKind flag() {
-    return kinds.get(kind());
+    return flagOf(kind());
+  }
+
+  FlagKind flagOf(int kind) {
+    return kinds.get(kind);
   }
 
   /** A small number for the {@link #flag}, within this history. */

@@ -68,7 +68,11 @@ final class Unpacking {
   }
 
   String text() {
-    byte[] text = new byte[count()];
+    return text(count());
+  }
+
+  String text(int length) {
+    byte[] text = new byte[length];
     bytes.get(text);
     return new String(text, UTF_8);
   }

@@ -13,7 +13,7 @@ class ContentsTest {
     Contents migrated = read(formatOne(7));
     var entry =
         new Contents.HistoryEntry(
-            new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of(), new long[0], null);
+            new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of(), new long[0], null, null);
     assertThat(migrated)
         .usingRecursiveComparison()
         .isEqualTo(
@@ -31,7 +31,8 @@ class ContentsTest {
     assertThat(read(formatThree(0)).histories())
         .usingRecursiveComparison()
         .isEqualTo(
-            Map.of(5L, new Contents.HistoryEntry(cutoff, 0, 0, Map.of(), new long[] {7}, null)));
+            Map.of(
+                5L, new Contents.HistoryEntry(cutoff, 0, 0, Map.of(), new long[] {7}, null, null)));
   }
 
   @Test

@@ -1,14 +1,18 @@
 package io.cutwatch.checker.base;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
 import io.cutwatch.checker.match.NeedsSurvey;
+import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.ArrayList;
@@ -21,9 +25,15 @@ abstract class ScriptedBases implements Findings {
   private final List<ScriptedProbe> probes = new ArrayList<>();
   private final Map<Long, byte[]> histories = new HashMap<>();
   private final Map<Long, Long> lengths = new HashMap<>();
+  private final List<String> names = new ArrayList<>();
+  private boolean finished;
   final List<Detection> detections = new ArrayList<>();
+  final List<Conclusion> conclusions = new ArrayList<>();
   Checker checker = checkerAt(Base.START);
   long nowNanos;
+  private final Map<String, Arming> armings = new HashMap<>();
+  private MemoryBase stored = MemoryBase.START;
+  private long lastArming;
 
   static void blink(ScriptedProbe process, String flag, int times) {
     for (int change = 0; change < 2 * times; change++) {
@@ -37,17 +47,20 @@ abstract class ScriptedBases implements Findings {
   }
 
   ScriptedProbe open(String process) {
+    names.add(process);
     probes.add(ScriptedProbe.open("run", process, probes.size() + 1, StampKind.DIRECT, 0));
     return probes.get(probes.size() - 1);
   }
 
   ScriptedProbe openLive(String process) {
+    names.add(process);
     long id = probes.size() + 1;
     probes.add(ScriptedProbe.openLive("run", process, "host", id, StampKind.DIRECT, 0));
     return probes.get(probes.size() - 1);
   }
 
   ScriptedProbe fork(String process, ScriptedProbe parent) {
+    names.add(process);
     byte[] stamp = parent.probe().stamp();
     probes.add(
         ScriptedProbe.openForked("run", process, probes.size() + 1, StampKind.DIRECT, stamp));
@@ -59,14 +72,50 @@ abstract class ScriptedBases implements Findings {
   }
 
   Base makeBase(long goneAfterMicros) {
+    return MemoryBase.START.next(makerFrom(Base.START, goneAfterMicros), Map.of("w", 0L)).base();
+  }
+
+  /** As a new arming, which each {@link #trim} carries on. */
+  void add(WatchSpec watch) {
+    var arming = new Arming(++lastArming, watch, null);
+    armings.put(arming.key(), arming);
+    checker.addWatch(new Assignment(arming, 0, 1));
+  }
+
+  /** Makes the next base, and starts a checker there. */
+  Base trim() {
+    Map<String, Long> ids = new HashMap<>();
+    armings.forEach((key, arming) -> ids.put(key, arming.id()));
+    startAt(stored.next(makerFrom(stored.base(), Long.MAX_VALUE), ids));
+    return stored.base();
+  }
+
+  void startAt(MemoryBase base) {
+    stored = base;
+    checker = checkerAt(base.base());
+    armings.values().forEach(arming -> checker.addWatch(new Assignment(arming, 0, 1)));
+  }
+
+  BaseMaker makerFrom(Base parent, long goneAfterMicros) {
     catchUp();
     NeedsSurvey survey = checker.survey(goneAfterMicros);
     Needs needs = survey.step();
     while (needs == null) {
       needs = survey.step();
     }
-    var maker = new BaseMaker(Base.START, this::read, lengths, RunFacts.NONE, List.of(needs));
-    return MemoryBase.START.next(maker, Map.of("w", 0L)).base();
+    return new BaseMaker(parent, this::read, lengths, RunFacts.NONE, List.of(needs));
+  }
+
+  /** Ends the processes and the run, and checks the rest. */
+  void finish() {
+    List<RunFacts.Listed> listed = new ArrayList<>();
+    for (ScriptedProbe probe : probes) {
+      probe.probe().close();
+      listed.add(new RunFacts.Listed(probe.id(), names.get(listed.size()), probe.length(), 0));
+    }
+    finished = true;
+    checker.factsChanged(new RunFacts(1, names, true, List.of(), listed, List.of()));
+    catchUp();
   }
 
   void catchUp() {
@@ -102,6 +151,7 @@ abstract class ScriptedBases implements Findings {
 
   @Override
   public void concluded(Conclusion conclusion) {
-    throw new AssertionError("the run is not finished");
+    assertThat(finished).as("the run is finished").isTrue();
+    conclusions.add(conclusion);
   }
 }

@@ -136,7 +136,8 @@ final class LaneTracks {
     @Override
     public long number() {
       Origin origin = table.watch.origin();
-      long floor = origin.floor(timeline());
+      boolean counted = HoldCounts.hasCounted(origin.base(), timeline().history(), table.term);
+      long floor = counted ? origin.floor(timeline()) : 0;
       long began = began();
       if (began <= floor) {
         return HoldCounts.numberOfOpen(origin.base(), timeline().history(), table.term, key, began);

@@ -243,7 +243,7 @@ public final class Origin {
     if (base.isEmpty() && !(fromFloor && fromStart)) {
       return found;
     }
-    var adjuster = new DetectionAdjuster(run.base(), coverage);
+    var adjuster = new DetectionAdjuster(run.base(), base, condition);
     Map<String, Set<GroundTerm>> parts = new HashMap<>();
     Map<String, Long> unborn = new HashMap<>();
     for (List<Literal> part : instance.parts()) {
