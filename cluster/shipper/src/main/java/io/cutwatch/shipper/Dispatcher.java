@@ -71,6 +71,13 @@ public final class Dispatcher {
   private boolean routed;
   private boolean viewHandled;
   private boolean stopping;
+
+  /**
+   * A majority has confirmed the view since the host registered. Any leave is then in that view, or
+   * waits for this host. Until then the stores may be ones that have left, and do not know it.
+   */
+  private boolean mayShip;
+
   private long tickMillis = SHORTEST_TICK_MILLIS;
   private long lagMicros;
   private long lastLazyTurn;
@@ -133,6 +140,9 @@ public final class Dispatcher {
     if (upkeep) {
       upkeep(now);
     }
+    if (!mayShip && views.current() != null && registration.isKnown()) {
+      views.confirm();
+    }
     views.sendRequests(router.links());
     boolean idle = views.current() != null && requests.isEmpty() && !views.isConfirming();
     for (RunShipping run : intake.runs()) {
@@ -152,7 +162,7 @@ public final class Dispatcher {
       routed = true;
       router.route(placement, streams.all());
     }
-    if (!clockWatch.holdsBackPages()) {
+    if (mayShip && !clockWatch.holdsBackPages()) {
       streams.write(clock);
     }
     long lazyTurn = wallMillis / Message.Hints.LAZY_MILLIS;
@@ -250,6 +260,7 @@ public final class Dispatcher {
 
     @Override
     public void viewConfirmed(ClusterView view) {
+      mayShip |= registration.isKnown();
       registration.mend(view);
       findRuns(Depth.CONFIRMED);
       retirement.advance(true);
@@ -273,6 +284,7 @@ public final class Dispatcher {
 
   /** Drops all that rested on what the cluster had said. */
   private void startOver() {
+    mayShip = false;
     intake.close();
     requests.clear();
     lengthReports.startOver();
@@ -297,9 +309,9 @@ public final class Dispatcher {
     routed = false;
   }
 
-  /** Whether the cluster has answered and, unless it ships only one run, knows this host. */
+  /** Whether a majority has answered and, unless it ships only one run, knows this host. */
   public boolean isReady() {
-    return views.current() != null && registration.isKnown();
+    return mayShip;
   }
 
   /** Asks it to take the host off the cluster's list, once everything is shipped and listed. */

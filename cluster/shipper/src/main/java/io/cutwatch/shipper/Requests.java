@@ -17,24 +17,27 @@ import org.jspecify.annotations.Nullable;
 final class Requests {
   /** Two queues share the links. One has the even ids, and the other the odd ones. */
   enum Lane {
-    CHANGES(0),
-    QUESTIONS(1);
+    CHANGES(0, 1_000),
+    /** A new shipper waits for the answer, so it turns to another store as soon as for a page. */
+    QUESTIONS(1, 300);
 
     private final int firstId;
+    private final long patienceMillis;
 
-    Lane(int firstId) {
+    Lane(int firstId, long patienceMillis) {
       this.firstId = firstId;
+      this.patienceMillis = patienceMillis;
     }
   }
 
   private record Entry(HostRequest request, Consumer<StoreLink> onCommit) {}
 
-  private static final long PATIENCE_MILLIS = 1_000;
   private static final int MAX_DOUBLINGS = 2;
   private static final long RETRY_MILLIS = 100;
 
   private final Clock clock;
   private final Warnings warnings;
+  private final long patienceMillis;
   private final Queue<Entry> queue = new ArrayDeque<>();
   private long id;
   private long answered;
@@ -45,6 +48,7 @@ final class Requests {
 
   Requests(Clock clock, Lane lane) {
     id = lane.firstId;
+    patienceMillis = lane.patienceMillis;
     this.clock = clock;
     this.warnings = new Warnings(clock);
   }
@@ -87,7 +91,7 @@ final class Requests {
       asked = usable.get(Math.floorMod(turn, usable.size()));
       asked.send(new Message.Request(id, queue.element().request()));
       // If the ledger is merely busy with a thousand hosts, repeating often would keep it so.
-      sendAtMillis = clock.millis() + (PATIENCE_MILLIS << Math.min(MAX_DOUBLINGS, tries++ / 2));
+      sendAtMillis = clock.millis() + (patienceMillis << Math.min(MAX_DOUBLINGS, tries++ / 2));
     }
   }
 

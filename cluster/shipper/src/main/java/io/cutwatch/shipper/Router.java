@@ -28,7 +28,7 @@ final class Router {
 
   private static final long SEED_TURN_MILLIS = 2_000;
   private static final long LOOK_MILLIS = 100;
-  private static final long DIAL_PATIENCE_MILLIS = 500;
+  private static final long DIAL_PATIENCE_MILLIS = 300;
 
   /** A store is stalled once it has missed two acknowledgements, or is so late with one. */
   private static final long MAX_LATENESS_MILLIS = 400;

@@ -30,6 +30,7 @@ class DispatcherTest implements Clock {
     final Handler handler;
     final List<Message.Pages> frames = new ArrayList<>();
     final List<HostRequest> requests = new ArrayList<>();
+    long lastRequestId;
 
     TestLink(Handler handler) {
       this.handler = handler;
@@ -41,6 +42,7 @@ class DispatcherTest implements Clock {
         frames.add(pages);
       } else if (message instanceof Message.Request request) {
         requests.add(request.request());
+        lastRequestId = request.id();
       }
     }
 
@@ -72,11 +74,23 @@ class DispatcherTest implements Clock {
                 i -> new RecordedHistory(4 * i, "p" + i, new byte[10_000], micros -> nowMillis))
             .toList();
     startShipper(histories);
-    ticks(8);
+    ticks(7);
     links.values().forEach(link -> link.frames.clear());
   }
 
   private void startShipper(List<RecordedHistory> histories) {
+    startWithNoMajority(histories);
+    ticks(1);
+    confirmView();
+  }
+
+  private void confirmView() {
+    links.values().stream()
+        .filter(link -> link.requests.contains(new HostRequest.ConfirmView()))
+        .forEach(link -> link.handler.received(new Message.Reply(link.lastRequestId, "")));
+  }
+
+  private void startWithNoMajority(List<RecordedHistory> histories) {
     links.clear();
     List<ClusterView.Member> members =
         STORES.stream().map(name -> new ClusterView.Member(name, new Address(name, 1))).toList();
@@ -186,6 +200,18 @@ class DispatcherTest implements Clock {
     ticks(3);
 
     assertThat(to("a").frames).hasSize(3).allMatch(frame -> frame.sentMicros() % 10_000 == 3_000);
+  }
+
+  /** They may have left the cluster while they were cut off. */
+  @Test
+  void storesGetNoPagesFromANewShipperUntilAMajorityHasConfirmedTheirView() {
+    startWithNoMajority(List.of(new RecordedHistory(4, "p", new byte[100])));
+    ticks(200);
+    assertThat(links.values()).allMatch(link -> link.frames.isEmpty());
+
+    confirmView();
+    ticks(16);
+    assertThat(links.values()).noneMatch(link -> link.frames.isEmpty());
   }
 
   @Test
