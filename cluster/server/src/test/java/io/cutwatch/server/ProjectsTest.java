@@ -15,6 +15,7 @@ import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.shipper.Shipper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,23 @@ class ProjectsTest extends HostFixture {
           .extracting(RunInfo::awaitedHosts)
           .isEqualTo(List.of("search/h"));
     }
+  }
+
+  @Test
+  void aHistoryThatIsDeletedUnderAnotherProjectsShipperIsAGap() throws Exception {
+    ship("h", "spool").close();
+    start(RUN);
+    live(RUN, "spool", "b", true);
+    new Spool(root.resolve("spool")).run(RUN).delete();
+    try (Shipper unused = ship("h", "search", "spool")) {
+      eventually("it has dealt with the marks", this::hasNoMarks);
+    }
+
+    liveHarmlessly(RUN, "other");
+    ship("other", "other");
+    ship("h", "spool");
+    finish(RUN);
+    assertLostOnlyThrough(finalWatch(RUN), "were deleted");
   }
 
   @Test

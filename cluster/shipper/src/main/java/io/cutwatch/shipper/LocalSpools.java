@@ -41,6 +41,7 @@ final class LocalSpools implements Spools {
   private final SpoolRoot root;
   private final Spool spool;
   private final UnshippedMarks marks;
+  private final ExcusedMarks excused;
   private final String listedFile;
   private final DirectoryWatch watch;
   private Provenance provenance;
@@ -53,6 +54,7 @@ final class LocalSpools implements Spools {
     this.root = root;
     spool = new Spool(root.path);
     marks = new UnshippedMarks(root.path);
+    excused = new ExcusedMarks(root.path);
     watch = new DirectoryWatch(root.path);
     try {
       provenance = Host.provenance(root.path);
@@ -106,6 +108,19 @@ final class LocalSpools implements Spools {
     for (Path stray : marks.strays(runs)) {
       Directories.deleteTree(stray);
     }
+  }
+
+  @Override
+  public void excuseStrayMarks(List<String> runs, String cluster, String project)
+      throws IOException {
+    for (Path stray : marks.strays(runs)) {
+      excused.excuse(stray, cluster, project);
+    }
+  }
+
+  @Override
+  public void reclaimMarks(RunId run, String project) throws IOException {
+    excused.reclaim(run, project);
   }
 
   @Override

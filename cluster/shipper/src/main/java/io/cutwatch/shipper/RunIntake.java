@@ -135,8 +135,11 @@ final class RunIntake {
   /** Whether a running run has had spools here, though their directory may be gone. */
   private boolean hasBeenHere(ClusterView.Run run, ClusterView view) {
     try {
-      return run.state() == RunState.RUNNING
-          && (spools.remembers(idOf(run, view)) || spools.hasUnshipped(run.name()));
+      if (run.state() != RunState.RUNNING) {
+        return false;
+      }
+      spools.reclaimMarks(idOf(run, view), dispatcher.project);
+      return spools.remembers(idOf(run, view)) || spools.hasUnshipped(run.name());
     } catch (IOException e) {
       failed(e);
       return false;
@@ -163,6 +166,8 @@ final class RunIntake {
           rememberDeleted(idOf(run, view));
         }
       }
+      List<String> known = view.runs().stream().map(ClusterView.Run::name).toList();
+      spools.excuseStrayMarks(known, view.cluster(), dispatcher.project);
       spools.dropStrayMarks(present);
     } catch (IOException e) {
       dispatcher.noteTrouble(e);
@@ -198,6 +203,7 @@ final class RunIntake {
   }
 
   private void takeUp(Spools.RunId id) throws IOException {
+    spools.reclaimMarks(id, dispatcher.project);
     Spools.Run run = spools.run(id.name());
     if (run.owner(id) == Owner.A_NAMESAKE) {
       if (!run.histories(true).isEmpty()) {
@@ -239,7 +245,7 @@ final class RunIntake {
         name,
         run,
         (dispatcher.project.isEmpty() ? "the cluster" : Projects.describe(dispatcher.project))
-            + " has no such run. Start it, or delete "
+            + " has no such run. Start it, or give this shipper the run's --project and --cluster. Its spools wait in "
             + run);
   }
 

@@ -53,6 +53,13 @@ public interface Spools {
 
   default void dropStrayMarks(List<String> runs) throws IOException {}
 
+  /** As {@link ExcusedMarks#excuse}. */
+  default void excuseStrayMarks(List<String> runs, String cluster, String project)
+      throws IOException {}
+
+  /** As {@link ExcusedMarks#reclaim}. */
+  default void reclaimMarks(RunId run, String project) throws IOException {}
+
   /** The clock that the probes read, as it is set now. Null if they read none, as in a trace. */
   default @Nullable Provenance clock() {
     return null;

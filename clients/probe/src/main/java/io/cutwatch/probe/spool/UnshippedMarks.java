@@ -100,7 +100,7 @@ public final class UnshippedMarks {
     return homeless.stream().filter(marks -> !wanted.contains(marks)).toList();
   }
 
-  Path directoryOf(String run) {
+  public Path directoryOf(String run) {
     return root.resolve(DIRECTORY).resolve(Spool.hashed(run));
   }
 
