@@ -214,7 +214,7 @@ final class FileKeeper {
     Set<String> kept = Set.copyOf(keptAside);
     // Once such a log can be read, it could give pages of a lost run to its namesake.
     List<String> logs = kept.isEmpty() ? List.of() : List.copyOf(log.unreadable());
-    String prefix = "set-aside-" + clock.wallMicros() / 1_000 + "-";
+    String prefix = asidePrefix();
     run(
         () -> {
           for (String name : runs) {
@@ -239,6 +239,10 @@ final class FileKeeper {
         () -> {});
   }
 
+  private String asidePrefix() {
+    return "set-aside-" + clock.wallMicros() / 1_000 + "-";
+  }
+
   private void moveAside(String name, String prefix) throws IOException {
     if (disk.list("").contains(name)) {
       disk.rename(name, prefix + name);
@@ -259,7 +263,11 @@ final class FileKeeper {
             partition.files.fileRecent();
           }
           for (LogFile file : spent) {
-            recycle(file);
+            if (log.isDamaged(file)) {
+              moveAside(file.name(), asidePrefix());
+            } else {
+              recycle(file);
+            }
           }
         },
         () -> {

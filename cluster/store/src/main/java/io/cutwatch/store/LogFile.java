@@ -1,8 +1,11 @@
 package io.cutwatch.store;
 
+import io.cutwatch.store.disk.DamageException;
 import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.Records;
+import io.cutwatch.wire.Decoder;
 import io.cutwatch.wire.Encoder;
+import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Stretch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -67,18 +70,32 @@ record LogFile(long number, long bytes) {
     return new LogFile(number, position + record.size());
   }
 
-  void replay(Disk disk, Consumer<Stretch> stretches) throws IOException {
+  /** Returns whether it is damaged: a bad record has sound ones after it, unlike a torn end. */
+  boolean replay(Disk disk, Consumer<Stretch> stretches) throws IOException {
     // After a crash of the process alone, what is visible may not be on the disk yet.
     disk.sync(name());
-    Records.readAll(
-        disk,
-        name(),
-        Records.VERSION,
-        (int) number,
+    Consumer<Decoder> bodies =
         record -> {
           while (record.hasMore()) {
             stretches.accept(Stretch.read(record));
           }
-        });
+        };
+    long end = Records.readAll(disk, name(), Records.VERSION, (int) number, bodies);
+    byte[] rest = new byte[Math.toIntExact(bytes - end)];
+    if (rest.length > 0) {
+      DamageException.readOrThrow(disk, name(), end, rest, rest.length);
+    }
+    return Records.salvage(rest, (int) number, LogFile::isWellFormed, bodies);
+  }
+
+  private static boolean isWellFormed(Decoder record) {
+    try {
+      while (record.hasMore()) {
+        Stretch.skip(record);
+      }
+      return true;
+    } catch (MalformedException e) {
+      return false;
+    }
   }
 }

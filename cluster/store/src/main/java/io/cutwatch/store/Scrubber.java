@@ -34,6 +34,10 @@ final class Scrubber {
         partition.segments.all().forEach(segment -> remaining.add(new Turn(partition, segment)));
       }
     }
+    // Their files are gone, or by now those of a namesake.
+    while (!remaining.isEmpty() && remaining.element().partition().run.deleted) {
+      remaining.remove();
+    }
     Turn turn = pace.isDue() ? remaining.poll() : null;
     if (turn != null) {
       pace.spend(turn.segment().bytes());

@@ -40,6 +40,7 @@ final class WriteAheadLog {
   private final List<LogFile> sealed = new ArrayList<>();
   private final List<LogFile> spent = new ArrayList<>();
   private final List<String> unreadable = new ArrayList<>();
+  private final List<LogFile> damaged = new ArrayList<>();
   private final List<Stream> waiting = new ArrayList<>();
   private LogFile open = new LogFile(0, 0);
 
@@ -69,9 +70,15 @@ final class WriteAheadLog {
 
   /** Replays the files from before a restart. */
   void recover() throws IOException {
+    var replay = new LogReplay(catalog);
     for (LogFile file : LogFile.on(disk)) {
       try {
-        file.replay(disk, stretch -> catalog.stream(stretch.stream()).replay(stretch));
+        if (file.replay(disk, replay)) {
+          LOG.warn(
+              "{} is damaged. The store takes its sound records, sets it aside, and will fetch what it lacks",
+              file.name());
+          damaged.add(file);
+        }
         sealed.add(file);
       } catch (DamageException e) {
         // The error may pass, so the file is never spent, and the next start tries it again.
@@ -276,6 +283,11 @@ final class WriteAheadLog {
   /** The files that could not be read to their end at the start. */
   List<String> unreadable() {
     return unreadable;
+  }
+
+  /** Any thread may ask, since only the recovery finds damage. */
+  boolean isDamaged(LogFile file) {
+    return damaged.contains(file);
   }
 
   @Nullable String problem() {

@@ -59,6 +59,17 @@ class ReadErrorTest {
     assertRecovers();
   }
 
+  /** Their files are gone, which would pass for damage. */
+  @Test
+  void theSegmentsOfADeletedRunAreNotScrubbed() {
+    var scrubber = new Scrubber(node.store.catalog, node);
+    assertThat(scrubber.next()).isNotNull();
+
+    node.store.catalog.delete(RUN);
+    node.nowMillis += 1_000;
+    assertThat(scrubber.next()).isNull();
+  }
+
   @Test
   void aCheckerHearsOfBytesThatComeBackFromThisDisk() {
     node.store.mirror(RUN, true);

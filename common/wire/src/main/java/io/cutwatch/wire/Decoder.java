@@ -28,8 +28,13 @@ public final class Decoder {
 
   /** Reads the start of an array, of which it keeps nothing in what it returns. */
   Decoder(byte[] buffer, int size) {
+    this(buffer, 0, size);
+  }
+
+  public Decoder(byte[] buffer, int from, int to) {
     this.buffer = buffer;
-    this.size = size;
+    position = from;
+    size = to;
   }
 
   public long number() {

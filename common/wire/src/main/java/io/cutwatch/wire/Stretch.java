@@ -44,6 +44,14 @@ public record Stretch(StreamId stream, long confirmed, long first, List<Page> pa
     return new Stretch(StreamId.read(in), in.length(), in.length(), in.list(() -> page(in)));
   }
 
+  /** Passes over one, and copies no page. */
+  public static void skip(Decoder in) {
+    StreamId.read(in);
+    in.length();
+    in.length();
+    in.list(in::skip);
+  }
+
   static Page page(Decoder in) {
     byte[] bytes = in.bytes();
     return new Page(bytes, bytes.length);

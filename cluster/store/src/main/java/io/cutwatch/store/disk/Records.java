@@ -6,6 +6,7 @@ import io.cutwatch.wire.Encoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,8 @@ public final class Records {
     return (checksum(body, 0, length) ^ salt) == header.getInt() ? new Decoder(body) : null;
   }
 
-  /** Reads a file's records up to the first that is torn or damaged. */
-  public static void readAll(
+  /** Reads a file's records up to the first that is torn or damaged, and returns where that is. */
+  public static long readAll(
       Disk disk, String file, int version, int salt, Consumer<Decoder> bodies) throws IOException {
     long size = disk.size(file);
     long position = 0;
@@ -63,6 +64,33 @@ public final class Records {
       position += HEADER_BYTES + body.size();
       bodies.accept(versioned(body, file, version));
     }
+    return position;
+  }
+
+  /**
+   * Reads the sound records among some bytes, wherever they start, and returns whether there were
+   * any.
+   *
+   * @param wellFormed looks at a body first, since a checksum at every offset would take too long
+   */
+  public static boolean salvage(
+      byte[] bytes, int salt, Predicate<Decoder> wellFormed, Consumer<Decoder> bodies) {
+    ByteBuffer headers = ByteBuffer.wrap(bytes);
+    boolean found = false;
+    for (int body = HEADER_BYTES; body < bytes.length; ) {
+      int length = bytes[body] == VERSION ? headers.getInt(body - HEADER_BYTES) : 0;
+      if (length > 0
+          && length <= bytes.length - body
+          && wellFormed.test(new Decoder(bytes, body + 1, body + length))
+          && (checksum(bytes, body, length) ^ salt) == headers.getInt(body - Integer.BYTES)) {
+        bodies.accept(new Decoder(bytes, body + 1, body + length));
+        found = true;
+        body += length + HEADER_BYTES;
+      } else {
+        body++;
+      }
+    }
+    return found;
   }
 
   /** Passes over a body's version, and refuses any other than this. */
