@@ -1,5 +1,6 @@
 package io.cutwatch.store;
 
+import io.cutwatch.os.Headroom;
 import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.store.bytes.GrowthListener;
 import io.cutwatch.store.bytes.Read;
@@ -67,6 +68,7 @@ public final class Store {
   final Shippers shippers;
   final List<FollowerSession> followers = new ArrayList<>();
   private final StoreLimits limits;
+  private final Disk disk;
   private final GrowthListener growth;
   private final WriteAheadLog log;
   private final Worker transposer;
@@ -82,6 +84,7 @@ public final class Store {
   private long gatherings;
   private long rounds;
   private long mirrorsMade;
+  private long writableAtMillis;
 
   /** Recovers what the disk holds. */
   public Store(
@@ -98,7 +101,8 @@ public final class Store {
     clock = world.clock();
     thread = world.thread();
     timekeeper = new Timekeeper(member, clock);
-    Disk disk = world.disk();
+    disk = world.disk();
+    writableAtMillis = clock.millis();
     catalog = new StoreCatalog(member, disk, limits);
     log = new WriteAheadLog(disk, world.workers().apply(LOG_WORKER), clock, catalog, this::synced);
     files =
@@ -230,8 +234,22 @@ public final class Store {
               view.epoch(),
               catalog.ownGroups(),
               isStaying() || accountsForAll(),
-              repairer.silentMillis(view.members())));
+              repairer.silentMillis(view.members()),
+              unwritableMillis()));
     }
+  }
+
+  private long unwritableMillis() {
+    long now = clock.millis();
+    // A failure of the segments stands until their next job, which an absent store may never get.
+    if (log.problem() == null && (files.problem() == null || !isNearlyFull())) {
+      writableAtMillis = now;
+    }
+    return now - writableAtMillis;
+  }
+
+  private boolean isNearlyFull() {
+    return disk.freeBytes() < Headroom.BYTES + limits.fetchBytes();
   }
 
   /** Whether its account shows every byte that it has helped to confirm, or yet may. */
@@ -375,6 +393,10 @@ public final class Store {
     // The peers first, since they need this word, and the pages' readers may need theirs.
     for (int i = 0; i < followers.size(); i++) {
       followers.get(i).synced(streams);
+    }
+    if (!shippers.isReading()) {
+      // Its peers are likely full of the same pages, and would wait for the next tick.
+      followers.forEach(FollowerSession::tellPositions);
     }
     for (int i = 0; i < streams.size(); i++) {
       streams.get(i).recount();

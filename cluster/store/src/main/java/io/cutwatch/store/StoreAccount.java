@@ -23,9 +23,14 @@ public final class StoreAccount {
    * @param groups those that belong on it in this epoch
    * @param mayRecord its {@link #lengths} cover all that a leave of this epoch must get from it
    * @param silentMillis for how long it has had no link to each member that it has none to
+   * @param unwritableMillis for how long its disk has been full, or has failed to take its log
    */
   public record Standing(
-      long epoch, Set<Integer> groups, boolean mayRecord, Map<String, Long> silentMillis) {}
+      long epoch,
+      Set<Integer> groups,
+      boolean mayRecord,
+      Map<String, Long> silentMillis,
+      long unwritableMillis) {}
 
   private final StoreCatalog catalog;
   private final FileKeeper files;

@@ -11,7 +11,7 @@ import java.nio.file.Path;
  */
 public final class Headroom {
   /** Twice a file of the ledger's log, which each start writes anew. */
-  private static final long BYTES = 32 << 20;
+  public static final long BYTES = 32 << 20;
 
   private static final int SMALL_DISK_DIVISOR = 8;
 

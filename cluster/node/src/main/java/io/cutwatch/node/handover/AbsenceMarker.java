@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Has the ledger mark a node absent that stays silent, so that its copies are made again elsewhere,
- * and answers for this node. A node is challenged first: one broken link must not move copies.
+ * Has the ledger mark a node absent that stays silent or full, so that its copies are made again
+ * elsewhere, and answers for this node. A node is challenged first: one broken link must not move
+ * copies.
  */
 public final class AbsenceMarker extends LedgerAgent {
   private record Seen(Presence presence, long sinceNanos) {}
@@ -39,8 +40,9 @@ public final class AbsenceMarker extends LedgerAgent {
   @Override
   List<Command> look(StoreAccount.Standing standing, long nowNanos) {
     List<Command> commands = new ArrayList<>();
-    if (view.presence(node) != Presence.PRESENT) {
-      commands.add(new Command.SetPresence(node, Presence.PRESENT));
+    Presence own = nextPresence(standing);
+    if (own != view.presence(node)) {
+      commands.add(new Command.SetPresence(node, own));
     }
     Map<String, Seen> next = new HashMap<>();
     standing
@@ -53,6 +55,19 @@ public final class AbsenceMarker extends LedgerAgent {
             });
     silent = next;
     return commands;
+  }
+
+  /** A store that cannot write keeps its links, so nobody else would challenge it. */
+  private Presence nextPresence(StoreAccount.Standing standing) {
+    Presence now = view.presence(node);
+    if (standing.unwritableMillis() > 0 && now == Presence.ABSENT) {
+      return now;
+    }
+    if (standing.unwritableMillis() < timeUntilCalled.plus(timeToAnswer).toMillis()
+        || !view.isReplaceable(node)) {
+      return Presence.PRESENT;
+    }
+    return now == Presence.PRESENT ? Presence.CHALLENGED : Presence.ABSENT;
   }
 
   private Seen follow(String member, long nowNanos, List<Command> commands) {
