@@ -84,12 +84,14 @@ public final class LocalPeer implements Peer {
     StoreStatus store = histories.status();
     var missing = new MissingCopies(ledger, store);
     List<StoreStatus.Lack> shorter = missing.shorterThanRecorded(histories);
+    List<StoreStatus.Lack> uncounted = missing.unknownToStore(shorter);
     return new Inventory(
         store.hosts(),
         store.blindSpots(),
-        missing.knownToStore() + shorter.size(),
-        missing.unfillable(shorter),
+        missing.knownToStore() + uncounted.size(),
+        missing.unfillable(uncounted),
         store.share().stored(),
+        missing.wholeGroups(shorter),
         data.checkerBytes(),
         disk.secondsUntilFull(),
         Build.COMMIT);

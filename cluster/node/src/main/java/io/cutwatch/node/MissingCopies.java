@@ -1,6 +1,7 @@
 package io.cutwatch.node;
 
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.store.StoreStatus;
@@ -10,9 +11,11 @@ import io.cutwatch.wire.Placement;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -56,26 +59,45 @@ final class MissingCopies {
         .toList();
   }
 
-  /** Those that only the ledger's lengths show to be missing. It looks at every history. */
+  /** Of the groups that belong here or are stored here. It looks at every history. */
   List<StoreStatus.Lack> shorterThanRecorded(Histories histories) {
+    Set<Integer> groups = new HashSet<>(store.share().groups());
+    groups.addAll(store.share().stored());
     Map<String, Map<Long, Long>> lacking = new HashMap<>();
-    ledger
-        .runs()
-        .forEach(
-            run -> lacking.put(run.name(), new HashMap<>(ledger.confirmedLengths(run.name()))));
-    counted()
-        .forEach(lack -> lacking.getOrDefault(lack.run(), new HashMap<>()).remove(lack.history()));
-    Set<Integer> groups = store.share().groups();
-    lacking
-        .values()
-        .forEach(
-            run -> run.keySet().removeIf(history -> !groups.contains(Placement.groupOf(history))));
+    for (Run run : ledger.runs()) {
+      Map<Long, Long> lengths = new HashMap<>(ledger.confirmedLengths(run.name()));
+      lengths.keySet().removeIf(history -> !groups.contains(Placement.groupOf(history)));
+      lacking.put(run.name(), lengths);
+    }
     strikeOutStored(lacking, histories);
-    if (!lacking.isEmpty()) {
+    if (!unknownToStore(lacksOf(lacking)).isEmpty()) {
       Threads.sleep(LAZY_COPY);
       strikeOutStored(lacking, histories);
     }
-    return lacking.entrySet().stream()
+    return lacksOf(lacking);
+  }
+
+  /** Those that belong here, and that only the ledger's lengths show to be missing. */
+  List<StoreStatus.Lack> unknownToStore(List<StoreStatus.Lack> shorterThanRecorded) {
+    Set<StoreStatus.Lack> known =
+        counted()
+            .map(lack -> new StoreStatus.Lack(lack.run(), lack.history(), false))
+            .collect(Collectors.toSet());
+    return shorterThanRecorded.stream()
+        .filter(lack -> store.share().groups().contains(Placement.groupOf(lack.history())))
+        .filter(lack -> !known.contains(lack))
+        .toList();
+  }
+
+  Set<Integer> wholeGroups(List<StoreStatus.Lack> shorterThanRecorded) {
+    Set<Integer> whole = new HashSet<>(store.share().stored());
+    whole.addAll(store.share().groups());
+    shorterThanRecorded.forEach(lack -> whole.remove(Placement.groupOf(lack.history())));
+    return whole;
+  }
+
+  private static List<StoreStatus.Lack> lacksOf(Map<String, Map<Long, Long>> lengthsByRun) {
+    return lengthsByRun.entrySet().stream()
         .flatMap(
             run ->
                 run.getValue().keySet().stream()

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.StoredHistory;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
@@ -50,6 +51,30 @@ class AbandoningTest extends HostFixture {
     assertThat(send("DELETE", "/api/hosts?host=h", "")).isEqualTo(204);
 
     assertThat(cluster.ledger(0).view().hosts()).hasSize(1);
+  }
+
+  @Test
+  void aHistoryThatWasCheckedAndThenLostCanBeAbandoned() throws Exception {
+    Shipper shipper = ship("h", "spool");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    finish(RUN);
+    assertThat(finalWatch(RUN).gaps()).isEmpty();
+    eventually(
+        "the lengths are recorded",
+        () -> cluster.ledger(0).view().confirmedLengths(RUN).size() == 2);
+    shipper.close();
+    List<StoredHistory> histories = cluster.client.histories(RUN);
+    cluster.stop(0);
+    cluster.emptyStore(0);
+    cluster.start(0, NodeConfig.Start.RESTART);
+
+    histories.forEach(
+        lost -> cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HISTORY, lost.history())));
+
+    assertThat(lostHistories()).hasSize(2);
+    eventually("all is well", () -> cluster.client.status().nodes().get(0).problems().isEmpty());
+    assertThat(finalWatch(RUN).gaps()).hasSize(2);
   }
 
   @Test

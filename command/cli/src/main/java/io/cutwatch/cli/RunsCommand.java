@@ -1,6 +1,7 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Prelude;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.StoredHistory;
@@ -51,7 +52,7 @@ final class RunsCommand implements Callable<Integer> {
       long trimmed = debugger.preludes(run.name()).stream().mapToLong(Prelude::trimmedBytes).sum();
       long all = debugger.histories(run.name()).stream().mapToLong(StoredHistory::length).sum();
       return run.withHistoryBytes(Math.max(0, all - trimmed));
-    } catch (BadInputException justDeleted) {
+    } catch (BadInputException | DebuggerException deletedOrUnknown) {
       return run;
     }
   }

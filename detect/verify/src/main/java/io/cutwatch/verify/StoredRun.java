@@ -10,6 +10,7 @@ import io.cutwatch.model.HistoryIds;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,17 @@ public record StoredRun(
 
   /** The run as the debugger has it now. Take it after the detections that are to be checked. */
   public static StoredRun of(Debugger debugger, String run) {
+    return of(
+        debugger,
+        run,
+        () ->
+            debugger.histories(run).stream()
+                .collect(
+                    Collectors.toMap(
+                        each -> HistoryIds.parse(each.history()), StoredHistory::length)));
+  }
+
+  public static StoredRun of(Debugger debugger, String run, Supplier<Map<Long, Long>> lengths) {
     RunInfo info =
         debugger.runs().stream()
             .filter(candidate -> candidate.name().equals(run))
@@ -50,10 +62,7 @@ public record StoredRun(
     return new StoredRun(
         info.roster(),
         info.finished(),
-        debugger.histories(run).stream()
-            .collect(
-                Collectors.toMap(
-                    stored -> HistoryIds.parse(stored.history()), StoredHistory::length)),
+        lengths.get(),
         (history, offset, length) -> debugger.readHistory(run, history, offset, length),
         debugger.preludes(run).stream()
             .collect(

@@ -5,6 +5,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.HistoryCensus;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.UnavailableException;
@@ -13,8 +14,6 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.zip.Deflater;
@@ -42,7 +41,8 @@ public final class ExportWriter {
       throw new BadInputException("run " + Names.excerpt(run) + " must be finished first");
     }
     byte[] catalog = ledger.catalogOf(run);
-    List<Peer.Held> histories = allHistories();
+    HistoryCensus histories = HistoryCensus.take(ledger, peers, run);
+    histories.requireWhole();
     target.write(ExportFormat.firstLine());
     var packed = new QuickGzip(target);
     var out = new DataOutputStream(new BufferedOutputStream(packed, ExportFormat.BUFFER_BYTES));
@@ -53,28 +53,12 @@ public final class ExportWriter {
         || !Objects.equals(ledger.run(run).retention(), before.retention())) {
       throw new UnavailableException("the run is still being checked");
     }
-    for (Peer.Held history : histories) {
+    for (Peer.Held history : histories.stored()) {
       writeHistory(out, history, trimmed.cutoff(history.history()).offset());
     }
     out.write(ExportFormat.END);
     out.flush();
     packed.finish();
-  }
-
-  /** Refuses if the nodes that answer lack some of what was confirmed. */
-  private List<Peer.Held> allHistories() {
-    Map<Long, Long> missing = new HashMap<>(ledger.confirmedLengths(run));
-    Base trimmed = Bases.oldest(ledger, run);
-    missing.entrySet().removeIf(each -> each.getValue() <= trimmed.cutoff(each.getKey()).offset());
-    List<Peer.Held> histories = peers.checkedHistories(run);
-    for (Peer.Held held : histories) {
-      missing.computeIfPresent(
-          held.history(), (id, length) -> held.length() < length ? length : null);
-    }
-    if (!missing.isEmpty()) {
-      throw new UnavailableException("some of the run's history is on no node that answers");
-    }
-    return histories;
   }
 
   private void writeRows(DataOutputStream out) throws IOException {

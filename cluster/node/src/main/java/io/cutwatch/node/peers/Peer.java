@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one node can say from its own state, without asking any other. It throws if it cannot. */
@@ -32,6 +33,10 @@ public interface Peer {
     public Held(long history, String process, long length, long aliveMicros) {
       this(history, process, length, aliveMicros, List.of(), 0);
     }
+
+    public static Map<Long, Long> lengthsOf(List<Held> histories) {
+      return histories.stream().collect(Collectors.toMap(Held::history, Held::length));
+    }
   }
 
   /**
@@ -42,6 +47,7 @@ public interface Peer {
    * @param missingCopies as in its health, and those that only the ledger's lengths show
    * @param unfillable some of them, with a hole that no other store has offered to fill
    * @param storedGroups those of which its store has bytes
+   * @param wholeGroups those of which it has all that the ledger has recorded
    * @param checkerDiskBytes its checkers' scratch files and snapshots
    * @param diskFullSeconds when its disk will be full at the present rate; null if not for long
    * @param commit that of the code which it runs
@@ -52,6 +58,7 @@ public interface Peer {
       int missingCopies,
       List<StoreStatus.Lack> unfillable,
       Set<Integer> storedGroups,
+      Set<Integer> wholeGroups,
       long checkerDiskBytes,
       @Nullable Long diskFullSeconds,
       String commit) {}

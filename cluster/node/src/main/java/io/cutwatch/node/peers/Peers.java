@@ -6,9 +6,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchProgress;
-import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Daemons;
-import io.cutwatch.store.Store;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.wire.Address;
@@ -19,7 +17,6 @@ import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,57 +111,9 @@ public final class Peers implements AutoCloseable {
     return answers;
   }
 
-  /** Each history of a run, as far as these nodes have it together. */
+  /** Each history of a run, as far as those of these nodes that answer have it together. */
   public List<Peer.Held> histories(String run, Collection<Address> nodes) {
-    return stored(joined(run, nodes));
-  }
-
-  /**
-   * As {@link #histories}, with all that the detections so far rest on. A node that checks learns
-   * first that a page is confirmed, so this waits a moment for the stores.
-   */
-  public List<Peer.Held> checkedHistories(String run) {
-    List<Peer.Held> held = joined(run, addresses());
-    Map<Long, Long> checked =
-        held.stream().collect(Collectors.toMap(Peer.Held::history, Peer.Held::checkedLength));
-    long startNanos = System.nanoTime();
-    while (held.stream().anyMatch(each -> each.length() < checked.getOrDefault(each.history(), 0L))
-        && System.nanoTime() - startNanos < PATIENCE.toNanos()) {
-      Threads.sleep(Duration.ofMillis(Store.TICK_MILLIS));
-      held = joined(run, addresses());
-    }
-    return stored(held);
-  }
-
-  private static List<Peer.Held> stored(List<Peer.Held> joined) {
-    return joined.stream()
-        .filter(held -> held.length() > 0)
-        .sorted(Comparator.comparing(Peer.Held::process).thenComparingLong(Peer.Held::history))
-        .toList();
-  }
-
-  private List<Peer.Held> joined(String run, Collection<Address> nodes) {
-    return ask(nodes, peer -> peer.histories(run)).values().stream()
-        .flatMap(List::stream)
-        .collect(Collectors.groupingBy(Peer.Held::history))
-        .values()
-        .stream()
-        .map(Peers::join)
-        .toList();
-  }
-
-  private static Peer.Held join(List<Peer.Held> copies) {
-    Peer.Held longest =
-        Collections.max(
-            copies,
-            Comparator.comparingLong(Peer.Held::length).thenComparingLong(Peer.Held::aliveMicros));
-    List<Extent> rest = copies.stream().flatMap(each -> each.behindHoles().stream()).toList();
-    long length = Extent.firstMissing(rest, longest.length());
-    // Stand-ins keep no sightings, and an old one would show a lag that there is not.
-    long aliveMicros = length == longest.length() ? longest.aliveMicros() : 0;
-    long checked = copies.stream().mapToLong(Peer.Held::checkedLength).max().orElseThrow();
-    return new Peer.Held(
-        longest.history(), longest.process(), length, aliveMicros, List.of(), checked);
+    return HistoryCensus.joined(ask(nodes, peer -> peer.histories(run)).values());
   }
 
   /** Each watch of a run, over all of its shares and checkers. */

@@ -10,6 +10,7 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.HistoryCensus;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
@@ -35,18 +36,28 @@ final class HistoryHealth {
   private final LedgerView ledger;
   private final Peers peers;
   private final String run;
-  private final List<Peer.Held> stored;
+  private final HistoryCensus census;
   private long bytesLeft = MAX_READ_BYTES;
 
   HistoryHealth(LedgerView ledger, Peers peers, String run) {
     this.ledger = ledger;
     this.peers = peers;
     this.run = run;
-    stored = peers.histories(run, peers.addresses());
+    census = HistoryCensus.take(ledger, peers, run);
   }
 
   List<Peer.Held> stored() {
-    return stored;
+    return census.stored();
+  }
+
+  /** Whether confirmed bytes of it are on no node. It throws if a silent one may have them. */
+  boolean isCutShort(long history) {
+    boolean lacking = census.cutShort().contains(history);
+    if (lacking && !census.silent().isEmpty()) {
+      throw new UnavailableException(
+          "only the silent nodes " + census.silent() + " can tell whether that history is whole");
+    }
+    return lacking;
   }
 
   /** Those that have confirmed bytes, whether or not a store still has them. */
@@ -62,7 +73,7 @@ final class HistoryHealth {
       throw Threads.interrupted(e);
     }
     Map<Long, Peer.Held> before =
-        stored.stream().collect(Collectors.toMap(Peer.Held::history, held -> held));
+        stored().stream().collect(Collectors.toMap(Peer.Held::history, held -> held));
     Set<Long> arriving = new HashSet<>();
     for (Peer.Held now : peers.histories(run, peers.addresses())) {
       Peer.Held then = before.getOrDefault(now.history(), now);

@@ -38,6 +38,8 @@ import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.exports.ExportWriter;
 import io.cutwatch.node.incidents.IncidentCache;
+import io.cutwatch.node.peers.HistoryCensus;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.Threads;
@@ -375,7 +377,7 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<StoredHistory> histories(String run) {
-    return peers.checkedHistories(caughtUp().run(run).name()).stream()
+    return allHistories(caughtUp().run(run)).stream()
         .map(
             held ->
                 new StoredHistory(HistoryIds.format(held.history()), held.process(), held.length()))
@@ -393,7 +395,17 @@ public class LocalDebugger implements Debugger {
   }
 
   private KnownProcesses knownProcesses(String run) {
-    return new KnownProcesses(caughtUp().run(run).facts(), peers.histories(run, peers.addresses()));
+    Run state = caughtUp().run(run);
+    // Once every host has given its list, the ledger has all names.
+    return new KnownProcesses(
+        state.facts(),
+        state.facts().hasEveryList() && state.facts().losses().isEmpty()
+            ? peers.histories(run, peers.addresses())
+            : allHistories(state));
+  }
+
+  private List<Peer.Held> allHistories(Run run) {
+    return HistoryCensus.take(ledger.view(), peers, run.name()).all();
   }
 
   @Override

@@ -101,7 +101,12 @@ final class Losses {
         }
       }
     }
-    return losses.stream().filter(loss -> !healthy.contains(loss.history())).toList();
+    return losses.stream()
+        .filter(
+            loss ->
+                health.isCutShort(Objects.requireNonNull(loss.history()))
+                    || !healthy.contains(loss.history()))
+        .toList();
   }
 
   /**
@@ -131,7 +136,13 @@ final class Losses {
   /** Abandoning is final, so it must not turn a history that arrived whole into a gap. */
   private List<RunFacts.Loss> unlessWhole(List<RunFacts.Loss> losses, String process) {
     List<RunFacts.Loss> missing =
-        losses.stream().filter(loss -> !checkedToTheEnd || hasGap(loss)).toList();
+        losses.stream()
+            .filter(
+                loss ->
+                    !checkedToTheEnd
+                        || hasGap(loss)
+                        || health.isCutShort(Objects.requireNonNull(loss.history())))
+            .toList();
     if (missing.isEmpty()) {
       throw new BadInputException(
           "the history of "

@@ -75,6 +75,12 @@ final class PlacementSurvey {
           "zone %s has too many of the copies of %d of %d groups"
               .formatted(zone, groups, Placement.GROUPS));
     }
+    long uncopied = Long.bitCount(recordedGroups & ~wholeGroupsOutside(nodes));
+    if (groups == 0 && uncopied > 0) {
+      risks.add(
+          "without zone %s, no node that answers would have all the history of %d of %d groups"
+              .formatted(zone, uncopied, Placement.GROUPS));
+    }
     int voters = health.values().stream().mapToInt(node -> node.quorum().voters()).max().orElse(0);
     long left =
         health.entrySet().stream()
@@ -89,6 +95,15 @@ final class PlacementSurvey {
           "without zone %s, a run would have only checkers that are still copying a snapshot"
               .formatted(zone));
     }
+  }
+
+  /** A bit for each. */
+  private long wholeGroupsOutside(List<String> lost) {
+    return inventories.entrySet().stream()
+        .filter(node -> !lost.contains(node.getKey().toString()))
+        .flatMap(node -> node.getValue().wholeGroups().stream())
+        .mapToLong(group -> 1L << group)
+        .reduce(0, (a, b) -> a | b);
   }
 
   private boolean leavesOnlyBorrowers(List<String> lost) {

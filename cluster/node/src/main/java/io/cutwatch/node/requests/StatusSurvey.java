@@ -175,6 +175,7 @@ final class StatusSurvey {
             && inventories.values().stream()
                 .allMatch(each -> each.blindSpots().equals(StoreStatus.BlindSpots.NONE));
     return inventory.unfillable().stream()
+        .filter(hole -> showsProject.test(Projects.noneIfNull(ledger.projectOfRun(hole.run()))))
         .filter(
             hole -> allHeard && holes.getOrDefault(hole, 0L) >= Math.min(nodes, Placement.COPIES))
         .findFirst()

@@ -15,6 +15,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.HistoryCensus;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
@@ -139,8 +140,7 @@ final class Compaction {
 
   private List<Needs.Hold> make(Map<String, Long> watchIds, List<Needs> needs) {
     Map<Long, Long> lengths =
-        peers.histories(run.name(), peers.addresses()).stream()
-            .collect(Collectors.toMap(Peer.Held::history, Peer.Held::length));
+        Peer.Held.lengthsOf(HistoryCensus.take(ledger.view(), peers, run.name()).all());
     // The surveys and the turn may have taken seconds, and the cut may hold what came meanwhile.
     cutMicros = wallMicros.getAsLong();
     HistorySource stored = this::read;

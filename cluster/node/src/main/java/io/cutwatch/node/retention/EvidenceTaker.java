@@ -7,6 +7,7 @@ import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Evidence;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.Presence;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
@@ -16,19 +17,27 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.Explainers;
 import io.cutwatch.node.checking.Plan;
 import io.cutwatch.node.histories.Bases;
+import io.cutwatch.node.peers.HistoryCensus;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peer.Explained;
 import io.cutwatch.node.retention.EvidenceBudget.Choice;
 import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.verify.StoredRun;
 import io.cutwatch.verify.Verification;
+import io.cutwatch.verify.Verification.Outcome;
 import io.cutwatch.verify.Verifier;
+import io.cutwatch.wire.Address;
 import io.cutwatch.wire.DetectionCodec;
+import io.cutwatch.wire.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -112,7 +121,26 @@ final class EvidenceTaker {
     if (!batch.isEmpty()) {
       take(batch, turn);
     }
+    chosen.forEach(this::refuseIfRefuted);
     return true;
+  }
+
+  /** That is a bug of the checker or the verifier, and only the history can tell which. */
+  private void refuseIfRefuted(Choice choice) {
+    Evidence kept = evidenceOf(choice).orElse(null);
+    if (kept != null && kept.outcome().equals(wordFor(Outcome.REFUTED))) {
+      throw new UnavailableException(
+          "detection " + kept.sequence() + " is refuted: " + kept.reason());
+    }
+  }
+
+  private Optional<Evidence> evidenceOf(Choice choice) {
+    long sequence = choice.detection().sequence();
+    return ledger.evidenceFrom(run.name(), sequence).filter(kept -> kept.sequence() == sequence);
+  }
+
+  private static String wordFor(Outcome outcome) {
+    return outcome.name().toLowerCase(Locale.ROOT);
   }
 
   private boolean freesEnough(List<StoredBase> dropped, StoredBase trimmedTo) {
@@ -142,19 +170,21 @@ final class EvidenceTaker {
     Retention now = Objects.requireNonNull(ledger.run(run.name()).retention());
     return sequence > now.oldest().detections()
         && EvidenceBudget.allows(choice, usedBytes)
-        && ledger
-            .evidenceFrom(run.name(), sequence)
-            .filter(kept -> kept.sequence() == sequence)
-            .isEmpty();
+        && evidenceOf(choice).isEmpty();
   }
 
   private void take(List<Choice> batch, Lock turn) {
+    HistoryCensus census;
     List<Verification> results;
     turn.lock();
     try {
-      results = verifier().verify(batch.stream().map(EvidenceTaker::claimOf).toList());
+      census = HistoryCensus.take(ledger, parts.peers(), run.name());
+      results = verifier(census.all()).verify(batch.stream().map(EvidenceTaker::claimOf).toList());
     } finally {
       turn.unlock();
+    }
+    if (results.stream().anyMatch(result -> result.outcome() != Outcome.VERIFIED)) {
+      refuseIfHistoryMayHide(census);
     }
     List<Verified> left =
         IntStream.range(0, batch.size())
@@ -171,9 +201,20 @@ final class EvidenceTaker {
     }
   }
 
-  private Verifier verifier() {
+  /** Two nodes that have just fallen silent may have confirmed bytes of which no other knows. */
+  private void refuseIfHistoryMayHide(HistoryCensus census) {
+    census.requireWhole();
+    List<Address> silent = new ArrayList<>(census.silent());
+    silent.removeIf(node -> ledger.presence(node.toString()) == Presence.ABSENT);
+    if (silent.size() >= Placement.PROMPT_COPIES) {
+      throw new UnavailableException("the silent nodes " + silent + " may have more history");
+    }
+  }
+
+  private Verifier verifier(List<Peer.Held> stored) {
+    Map<Long, Long> lengths = Peer.Held.lengthsOf(stored);
     return new Verifier(
-        StoredRun.of(parts.debugger(), run.name())
+        StoredRun.of(parts.debugger(), run.name(), () -> lengths)
             .readingFrom(
                 (history, offset, length) -> {
                   byte[] bytes = new byte[length];
@@ -235,7 +276,7 @@ final class EvidenceTaker {
         new Evidence(
             verified.choice().detection().sequence(),
             parts.scheduler().wallMicros(),
-            verified.result().outcome().name().toLowerCase(Locale.ROOT),
+            wordFor(verified.result().outcome()),
             verified.result().reason(),
             latest.instance(),
             DetectionCodec.encode(latest),

@@ -8,8 +8,10 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.node.checking.Split;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.waiting.Threads;
+import io.cutwatch.os.Headroom;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.HostId;
 import java.lang.System.Logger.Level;
@@ -48,8 +50,10 @@ final class RunRetainer {
 
   private static final int MOST_NODES_AWAITED = 6;
 
-  /** A trim goes ahead after failures for so long, since it may be what frees a full disk. */
+  /** After failures for so long, a trim goes ahead if it may be what frees a full disk. */
   private static final long EVIDENCE_PATIENCE_MICROS = 120_000_000;
+
+  private static final long FULL_SOON_SECONDS = 300;
 
   private final Retainer.Parts parts;
   private final Executor background;
@@ -193,12 +197,24 @@ final class RunRetainer {
                   .evidenceBytes(),
               sinceMicros,
               new Needs.Hold(reason, retention.oldest().madeMicros()));
-      if (nowMicros - sinceMicros < EVIDENCE_PATIENCE_MICROS) {
+      if (nowMicros - sinceMicros < EVIDENCE_PATIENCE_MICROS || !isADiskFilling()) {
         throw e;
       }
       LOG.log(Level.WARNING, "Run {0} is trimmed, though {1}", run.name(), reason);
       return true;
     }
+  }
+
+  private boolean isADiskFilling() {
+    return parts.peers().ask(parts.peers().addresses(), RunRetainer::isFilling).containsValue(true);
+  }
+
+  private static boolean isFilling(Peer node) {
+    Long seconds = node.inventory().diskFullSeconds();
+    NodeHealth health = node.health();
+    return (seconds != null && seconds < FULL_SOON_SECONDS)
+        || health.store().problem() != null
+        || health.diskFreeBytes() < 2 * Headroom.BYTES;
   }
 
   private @Nullable Failure failureAfter(StoredBase oldest) {

@@ -2,14 +2,18 @@ package io.cutwatch.node.retention;
 
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Explanation;
+import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Evidence;
 import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Member;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.LocalPeer;
@@ -31,24 +35,33 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.requests.LedgerChanges;
 import io.cutwatch.node.requests.LocalDebugger;
+import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.store.StoreConfig;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.DetectionCodec;
+import io.cutwatch.wire.HistoryLength;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a trim's evidence costs, in passes over history and in waits for others. */
 @Timeout(120)
@@ -62,6 +75,8 @@ class EvidenceTakerTest {
   private final List<String> calls = new ArrayList<>();
   private volatile Thread taker;
   private int answersPerCall = Integer.MAX_VALUE;
+  private volatile List<Address> members = List.of();
+  private volatile boolean storesNothing;
   private Resources resources;
   private CheckerHost host;
   private Retainer.Parts parts;
@@ -120,6 +135,72 @@ class EvidenceTakerTest {
     assertThat(calls).containsOnly("view");
   }
 
+  /** The ledger's lengths lag, so two silent nodes may have bytes that it does not know. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "2, false"})
+  void historyThatIsOutOfReachIsWaitedFor(int silentNodes, boolean recorded) throws IOException {
+    if (recorded) {
+      recordLength();
+    }
+    members = deadNodes(silentNodes);
+    storesNothing = true;
+    assertThatThrownBy(this::take).isInstanceOf(UnavailableException.class);
+
+    storesNothing = false;
+    take();
+    assertThatEachHasItsOwnEvidence();
+  }
+
+  @Test
+  void aSilentNodeMakesTheListsOfARunUnknownAndNotShorter() throws IOException {
+    recordLength();
+    members = deadNodes(1);
+    assertThat(parts.debugger().histories("r")).hasSize(1);
+
+    storesNothing = true;
+    assertThatThrownBy(() -> parts.debugger().histories("r"))
+        .isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(() -> parts.debugger().seenRoster("r"))
+        .isInstanceOf(UnavailableException.class);
+  }
+
+  @Test
+  void aRefutedDetectionStopsTheTrim() {
+    Explanation live = parts.debugger().explainDetection("r", 1, List.of());
+    Detection first = live.detection().detection();
+    var refuted =
+        new Evidence(
+            1,
+            2,
+            "refuted",
+            "why",
+            first.instance(),
+            DetectionCodec.encode(first),
+            live.excerpt(),
+            null);
+    commit(new Command.KeepEvidence("r", 1, Codec.encode(refuted)));
+
+    assertThatThrownBy(this::take).hasMessage("detection 1 is refuted: why");
+  }
+
+  private static List<Address> deadNodes(int count) throws IOException {
+    try (var first = new ServerSocket(0);
+        var second = new ServerSocket(0)) {
+      return Stream.of(first, second)
+          .limit(count)
+          .map(socket -> new Address(Address.LOOPBACK, socket.getLocalPort()))
+          .toList();
+    }
+  }
+
+  private void recordLength() {
+    commit(new Command.PutMember(new Member("n")));
+    long length = parts.debugger().histories("r").get(0).length();
+    Command.RecordLengths.inParts(
+            "n", Map.of("r", List.of(new HistoryLength(1, length, length))), null)
+        .forEach(this::commit);
+  }
+
   private void assertThatEachHasItsOwnEvidence() {
     for (long sequence = 1; sequence <= DETECTIONS; sequence++) {
       Explanation live = parts.debugger().explainDetection("r", sequence, List.of());
@@ -173,7 +254,7 @@ class EvidenceTakerTest {
             real.view(),
             run -> List.of(),
             () -> new NodeHealth.Quorum(true, true, true, 1, ""));
-    var peers = own.add(new Peers(SELF, counted(Peer.class, local), List::of, null));
+    var peers = own.add(new Peers(SELF, counted(Peer.class, local), () -> members, null));
     var debugger =
         new LocalDebugger(
             new LocalDebugger.Parts(ledger, new LedgerChanges(), peers, null), UUID::randomUUID);
@@ -186,6 +267,9 @@ class EvidenceTakerTest {
         (proxy, method, arguments) -> {
           if (Thread.currentThread() == taker) {
             calls.add(method.getName());
+          }
+          if (storesNothing && method.getName().equals("histories")) {
+            return List.of();
           }
           if (method.getName().equals("explainAll")) {
             arguments[1] = ((List<?>) arguments[1]).stream().limit(answersPerCall).toList();
