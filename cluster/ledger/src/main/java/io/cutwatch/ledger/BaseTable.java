@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class BaseTable {
-  private static final byte BY_DRAFT = 'B';
-  private static final byte BY_DETECTION = 'E';
+  static final byte BY_DRAFT = 'B';
+  static final byte BY_DETECTION = 'E';
 
   private final Table table;
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * A series is a watch with its re-armings.
  */
 final class DetectionTable {
-  private static final byte BY_SEQUENCE = 'S';
+  static final byte BY_SEQUENCE = 'S';
   private static final byte BY_WATCH = 'W';
   private static final byte BY_INSTANCE = 'I';
   private static final int BLOCK_BYTES = 16 << 10;
@@ -130,6 +130,13 @@ final class DetectionTable {
       byte[] ordinalKey = key(run, BY_WATCH, part.watch.series(), bytes(lastOrdinal + to));
       entries.add(Map.entry(ordinalKey, pointer.toBytes()));
     }
+  }
+
+  /** How many detections a block of a run's sequence has. */
+  static long countIn(byte[] block) {
+    var in = new Decoder(block);
+    in.number();
+    return in.number();
   }
 
   private static int endOfBlock(List<Encoded> detections, int from) {

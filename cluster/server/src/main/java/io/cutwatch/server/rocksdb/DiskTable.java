@@ -1,5 +1,7 @@
 package io.cutwatch.server.rocksdb;
 
+import java.util.Optional;
+import io.cutwatch.ledger.RowCounts;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
@@ -167,17 +169,22 @@ public final class DiskTable implements Table {
     write(List.of());
     use(
         db -> {
-          try (var end = new Slice(to);
-              var range = new ReadOptions();
-              RocksIterator cursor = db.newIterator(range.setIterateUpperBound(end))) {
-            cursor.seek(from);
-            while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
-              cursor.next();
-            }
-            cursor.status();
-          }
+          scan(db, from, to, visitor);
           return db;
         });
+  }
+
+  private static void scan(RocksDB db, byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor)
+      throws RocksDBException {
+    try (var end = new Slice(to);
+        var range = new ReadOptions();
+        RocksIterator cursor = db.newIterator(range.setIterateUpperBound(end))) {
+      cursor.seek(from);
+      while (cursor.isValid() && visitor.test(cursor.key(), cursor.value())) {
+        cursor.next();
+      }
+      cursor.status();
+    }
   }
 
   @Override
@@ -288,15 +295,24 @@ public final class DiskTable implements Table {
     }
   }
 
+  /** Such a file never changes. */
+  public static boolean holdsRows(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
   /**
-   * Reads all of a saved copy, and changes nothing.
+   * Reads all of a saved copy, which must have these rows, and changes nothing.
    *
    * @throws DamagedFileException if its bytes are wrong, and not merely out of reach
    */
-  public static void verify(Path saved) throws IOException {
+  public static void verify(Path saved, RowCounts expected) throws IOException {
     try (var plain = new Options();
         RocksDB copy = RocksDB.openReadOnly(plain, saved.toString())) {
       copy.verifyChecksum();
+      Optional<String> lacking = expected.lackingIn((from, to, row) -> scan(copy, from, to, row));
+      if (lacking.isPresent()) {
+        throw new DamagedFileException(saved + " is damaged: it lacks " + lacking.get());
+      }
     } catch (RocksDBException e) {
       String cause = String.valueOf(e.getMessage());
       boolean corrupt = e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption;
@@ -308,15 +324,8 @@ public final class DiskTable implements Table {
     }
   }
 
-  /** Replaces the content with a saved copy, unless that is damaged, or with nothing. */
+  /** Replaces the content with a saved copy that has been {@linkplain #verify verified}, or with nothing. */
   public void restore(@Nullable Path saved) {
-    try {
-      if (saved != null) {
-        verify(saved);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
     synchronized (gathering) {
       gathered.clear();
       gatheredBytes = 0;
@@ -332,8 +341,8 @@ public final class DiskTable implements Table {
       Files.createDirectories(files);
       for (Path file : saved == null ? List.<Path>of() : Directories.list(saved)) {
         Path copy = files.resolve(file.getFileName());
-        if (file.toString().endsWith(".sst")) {
-          Files.createLink(copy, file); // These never change.
+        if (holdsRows(file)) {
+          Files.createLink(copy, file);
         } else {
           Files.copy(file, copy);
         }

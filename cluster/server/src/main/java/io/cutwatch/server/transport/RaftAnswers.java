@@ -1,5 +1,12 @@
 package io.cutwatch.server.transport;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import java.util.Optional;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import java.util.function.Supplier;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -18,12 +25,14 @@ import org.apache.ratis.server.RaftServer;
 /** Hands other voters' messages to a Ratis server, with the checks that it lacks. */
 public final class RaftAnswers implements Acceptor.Handler {
   private final RaftServer server;
+  private final Supplier<RaftLog> log;
   private final long lowestTerm;
   private final Durability durability;
   private final Object appending = new Object();
 
   /** Leaders of a term below {@code lowestTerm} are deposed, even if this disk has forgotten it. */
-  public RaftAnswers(RaftServer server, long lowestTerm, Durability durability) {
+  public RaftAnswers(RaftServer server, Supplier<RaftLog> log, long lowestTerm, Durability durability) {
+    this.log = log;
     this.durability = durability;
     this.server = server;
     this.lowestTerm = lowestTerm;
@@ -33,11 +42,6 @@ public final class RaftAnswers implements Acceptor.Handler {
   public byte[] answer(Frame frame) throws IOException {
     return switch (frame.kind()) {
       case APPEND -> append(AppendEntriesRequestProto.parseFrom(frame.body())).toByteArray();
-      case SNAPSHOT -> {
-        var request = InstallSnapshotRequestProto.parseFrom(frame.body());
-        checkLeader(request.getServerRequest(), request.getLeaderTerm());
-        yield install(request).toByteArray();
-      }
       case VOTE -> {
         var request = RequestVoteRequestProto.parseFrom(frame.body());
         checkRecipient(request.getServerRequest());
@@ -61,12 +65,13 @@ public final class RaftAnswers implements Acceptor.Handler {
   public AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
     checkLeader(request.getServerRequest(), request.getLeaderTerm());
     if (request.getEntriesCount() == 0) {
-      return appendInTerm(request);
+      return appendInTerm(commitOnlyInOwnTerm(request));
     }
     synchronized (appending) {
-      AppendEntriesReplyProto reply = appendInTerm(request);
+      TermIndex last = TermIndex.valueOf(request.getEntries(request.getEntriesCount() - 1));
+      AppendEntriesReplyProto reply =
+          log.get().contains(last) ? acknowledgeAgain(request, last) : appendInTerm(request);
       if (reply.getResult() == AppendResult.SUCCESS) {
-        LogEntryProto last = request.getEntries(request.getEntriesCount() - 1);
         durability.requireAppended(last.getTerm(), last.getIndex());
       }
       return reply;
@@ -74,13 +79,88 @@ public final class RaftAnswers implements Acceptor.Handler {
   }
 
   /**
+   * A deposed leader's batch may be about to replace the entry that a heartbeat names, unless that
+   * entry is of the heartbeat's own term.
+   */
+  private static AppendEntriesRequestProto commitOnlyInOwnTerm(AppendEntriesRequestProto heartbeat) {
+    return heartbeat.getPreviousLog().getTerm() == heartbeat.getLeaderTerm()
+        ? heartbeat
+        : heartbeat.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
+  }
+
+  /**
+   * Ratis forgets every list of voters from a batch's first entry on, even if the log keeps them.
+   * So a batch that the log holds already is passed on as a heartbeat.
+   */
+  private AppendEntriesReplyProto acknowledgeAgain(AppendEntriesRequestProto batch, TermIndex last)
+      throws IOException {
+    AppendEntriesReplyProto reply =
+        appendInTerm(batch.toBuilder().clearEntries().setPreviousLog(last.toProto()).build());
+    if (reply.getResult() != AppendResult.SUCCESS) {
+      return reply;
+    }
+    if (log.get().getFlushIndex() < last.getIndex()) {
+      throw new IOException("entry " + last.getIndex() + " is not written yet");
+    }
+    return reply.toBuilder().setMatchIndex(last.getIndex()).setNextIndex(last.getIndex() + 1).build();
+  }
+
+  /**
+   * Has Ratis store the files in a chunk of a snapshot, and no more. It would take the sender's
+   * voters from any chunk, even one that it refuses, and forget all later ones.
+   */
+  public InstallSnapshotReplyProto gather(InstallSnapshotRequestProto request) throws IOException {
+    var files = request.toBuilder().clearLastRaftConfigurationLogEntryProto();
+    files.getSnapshotChunkBuilder().setDone(false);
+    return pass(files);
+  }
+
+  /**
+   * Replaces the whole log and its voters by a snapshot that has been {@linkplain #gather
+   * gathered}, unless the log has all of that. Ratis would keep any file that reaches beyond the
+   * snapshot, with its uncommitted entries, and could not append to it.
+   *
+   * @param voters the entry that named the voters as of the snapshot
+   */
+  public InstallSnapshotReplyProto install(
+      InstallSnapshotRequestProto last, Optional<LogEntryProto> voters) throws IOException {
+    var request = last.toBuilder().clearLastRaftConfigurationLogEntryProto();
+    SnapshotChunkProto.Builder chunk = last.getSnapshotChunk().toBuilder().clearFileChunks();
+    TermIndex end = TermIndex.valueOf(chunk.getTermIndex());
+    synchronized (appending) {
+      RaftLog own = log.get();
+      if (own.getLastCommittedIndex() >= end.getIndex() || own.contains(end)) {
+        return InstallSnapshotReplyProto.newBuilder()
+            .setResult(InstallSnapshotResult.ALREADY_INSTALLED)
+            .build();
+      }
+      // The voters come first, or an election could go by old voters and the new log.
+      var naming = request.clone().setSnapshotChunk(next(chunk).setDone(false));
+      voters.ifPresent(naming::setLastRaftConfigurationLogEntryProto);
+      InstallSnapshotReplyProto reply = pass(naming);
+      if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+        return reply;
+      }
+      if (own.getTermIndex(end.getIndex()) != null) {
+        IOUtils.getFromFuture(own.truncate(end.getIndex()), () -> "dropping an uncommitted tail");
+      }
+      return pass(request.setSnapshotChunk(next(chunk).setDone(true)));
+    }
+  }
+
+  private static SnapshotChunkProto.Builder next(SnapshotChunkProto.Builder chunk) {
+    return chunk.setRequestIndex(chunk.getRequestIndex() + 1);
+  }
+
+  /**
    * Not during a batch: Ratis drops the writes that are still queued (RATIS-2902), so the batch
    * would never end, and would hold up every later batch and vote.
    */
-  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+  private InstallSnapshotReplyProto pass(InstallSnapshotRequestProto.Builder request)
       throws IOException {
+    checkLeader(request.getServerRequest(), request.getLeaderTerm());
     synchronized (appending) {
-      InstallSnapshotReplyProto reply = server.installSnapshot(request);
+      InstallSnapshotReplyProto reply = server.installSnapshot(request.build());
       durability.requireTerm(request.getLeaderTerm(), false);
       return reply;
     }

@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft;
 
+import io.cutwatch.ledger.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -219,7 +220,7 @@ class VoterTest extends VoterFixture {
   void itClosesThoughAReceivedSnapshotFailsToLoadMeanwhile() throws Exception {
     Appends leader = startFollower();
     Path saved = savedState();
-    CheckedFile.write(saved.resolve(Replica.CATALOG), new byte[] {-1, -1});
+    CheckedFile.write(saved.resolve(Replica.CATALOG), Codec.encode(Map.of("noSuchField", 1)));
     closeWhileTheReplicaIsHeld(allButTheLast(leader.snapshot(saved, 5)));
   }
 

@@ -1,5 +1,6 @@
 package io.cutwatch.server.transport;
 
+import org.apache.ratis.server.raftlog.RaftLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Daemons;
@@ -27,7 +28,7 @@ class RaftAnswersTest {
   private final RaftRpcRequestProto header =
       RaftRpcRequestProto.newBuilder().setReplyId(SELF.toByteString()).build();
   private final List<String> events = new CopyOnWriteArrayList<>();
-  private final RaftAnswers answers = new RaftAnswers(server(), 0, new SoundDisk());
+  private final RaftAnswers answers = new RaftAnswers(server(), this::emptyLog, 0, new SoundDisk());
   private FutureTask<byte[]> duringBatch;
 
   /** Or the vote could go by a log that lacks what is then acknowledged. */
@@ -54,6 +55,12 @@ class RaftAnswersTest {
             .addEntries(LogEntryProto.getDefaultInstance());
     answers.answer(new Frame(Frame.Kind.APPEND, batch.build().toByteArray()));
     duringBatch.get();
+  }
+
+  private RaftLog emptyLog() {
+    return (RaftLog)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {RaftLog.class}, (log, contains, entry) -> false);
   }
 
   private RaftServer server() {

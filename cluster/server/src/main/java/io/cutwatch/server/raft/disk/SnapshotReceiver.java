@@ -1,5 +1,7 @@
 package io.cutwatch.server.raft.disk;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import java.util.Optional;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
@@ -45,7 +47,7 @@ public final class SnapshotReceiver {
         throw new IOException("this transfer of a snapshot was given up");
       }
       try {
-        InstallSnapshotReplyProto reply = pass(request, chunk.toBuilder().setDone(false));
+        InstallSnapshotReplyProto reply = ratis.gather(request);
         if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
           current = chunk.getDone() ? null : transfer;
           reply = chunk.getDone() ? install(request) : reply;
@@ -60,22 +62,15 @@ public final class SnapshotReceiver {
   /** Ratis has all of the files. At the word that they are all, it purges the log. */
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto last) throws IOException {
     SnapshotChunkProto chunk = last.getSnapshotChunk();
-    snapshots.accept(
+    Optional<LogEntryProto> voters = snapshots.accept(
         snapshots.incoming().resolve("snapshot-" + chunk.getRequestId()),
         new Position(chunk.getTermIndex().getTerm(), chunk.getTermIndex().getIndex()));
     snapshots.moveAside();
     try {
-      return pass(
-          last, chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1));
+      return ratis.install(last, voters);
     } finally {
       snapshots.finishReplacement();
     }
-  }
-
-  private InstallSnapshotReplyProto pass(
-      InstallSnapshotRequestProto request, SnapshotChunkProto.Builder chunk) throws IOException {
-    byte[] body = request.toBuilder().setSnapshotChunk(chunk).build().toByteArray();
-    return InstallSnapshotReplyProto.parseFrom(ratis.answer(new Frame(Frame.Kind.SNAPSHOT, body)));
   }
 
   /** Gives up a transfer whose entries have come by the log instead. */

@@ -61,7 +61,11 @@ public final class StoredLog {
     if (end() < snapshot.index()) {
       spareAll();
     }
+    spareWhatTheSnapshotReplaced();
     configurationAtSnapshot = snapshots.configuration(snapshot);
+    if (configurationAtSnapshot.isPresent()) {
+      configurations.headMap(snapshot.index(), true).clear();
+    }
     if (configurationAtSnapshot.isEmpty() && snapshot.index() >= 0) {
       configurationAtSnapshot = configurationBesideSnapshot();
     }
@@ -104,6 +108,25 @@ public final class StoredLog {
   private void spareAll() {
     segments.forEach(segment -> spare.add(segment.file()));
     segments.clear();
+  }
+
+  /**
+   * Releases up to 0.4.0 kept an uncommitted tail under a received snapshot. Its last file ends at
+   * the snapshot if a leader has written since.
+   */
+  private void spareWhatTheSnapshotReplaced() {
+    long index = snapshot.index();
+    if (print(index) == null || terms.floorEntry(index).getValue() == snapshot.term()) {
+      return;
+    }
+    List<Segment> under = segments.stream().filter(segment -> segment.start() <= index).toList();
+    if (under.get(under.size() - 1).end() > index || terms.lastEntry().getValue() < snapshot.term()) {
+      spareAll();
+      configurations.tailMap(index, false).clear();
+    } else {
+      under.forEach(segment -> spare.add(segment.file()));
+      segments.subList(0, under.size()).clear();
+    }
   }
 
   private long end() {

@@ -99,16 +99,17 @@ public final class RaftSnapshots implements StateMachineStorage {
     return position;
   }
 
-  /** Checks and syncs a leader's snapshot, before it replaces this voter's own and its log. */
-  public void accept(Path gathered, Position position) throws IOException {
+  /** Checks and syncs a leader's snapshot, before it replaces this voter's own and its log. Returns the entry that names its voters. */
+  public Optional<LogEntryProto> accept(Path gathered, Position position) throws IOException {
     Path snapshot = gathered.resolve(directory(position).getFileName());
     verify(snapshot);
     sync(snapshot);
     received = describe(snapshot, position);
+    return configuration(snapshot);
   }
 
-  /** Cannot fail, since Ratis cannot stop unless it moves on to a snapshot that it has received. */
-  public void publishReceived() {
+  /** Cannot fail, since Ratis cannot stop unless it moves on to a snapshot that it has received. Waits for the receiver, since readers must not find the replaced log under the new snapshot. */
+  public synchronized void publishReceived() {
     latest = received;
   }
 
@@ -191,6 +192,7 @@ public final class RaftSnapshots implements StateMachineStorage {
     if (configuration != null) {
       CheckedFile.write(draft.resolve(CONFIGURATION), configuration.toByteArray());
     }
+    Inventory.write(draft);
     sync(draft);
     Files.move(draft, directory(position), StandardCopyOption.ATOMIC_MOVE);
     Directories.sync(root);

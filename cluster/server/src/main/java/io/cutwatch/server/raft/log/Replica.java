@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft.log;
 
+import io.cutwatch.ledger.RowCounts;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerState;
 import io.cutwatch.os.CheckedFile;
@@ -134,9 +135,13 @@ public final class Replica implements AutoCloseable {
 
   /** Reads all of a saved state. Throws if it is damaged. */
   static void verify(Path directory) throws IOException {
-    CheckedFile.read(directory.resolve(CATALOG));
-    Eras.read(directory);
-    DiskTable.verify(directory);
+    try {
+      Inventory.verify(directory);
+      Eras.read(directory);
+      DiskTable.verify(directory, RowCounts.of(CheckedFile.read(directory.resolve(CATALOG))));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   /**
@@ -144,8 +149,8 @@ public final class Replica implements AutoCloseable {
    * from this one: the {@code Observer} then finds the {@code Divergence}.
    */
   public synchronized void restore(long index, Path directory) throws IOException {
+    verify(directory);
     if (index <= applied) {
-      verify(directory);
       return;
     }
     Eras saved = Eras.read(directory);

@@ -137,7 +137,7 @@ public final class RatisStateMachine extends BaseStateMachine {
     attempt(() -> apply(term, index, new byte[0]));
   }
 
-  /** With no term, this is a leader's present configuration, which may not be committed. */
+  /** With no term, it is from a snapshot of an early release, and may not be committed. */
   @Override
   public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
     if (term > 0) {

@@ -136,7 +136,7 @@ public final class Voter implements AutoCloseable {
             .setStateMachine(machine)
             .build();
     division = server.getDivision(group);
-    answers = new RaftAnswers(server, ticket.lowestTerm(), gate);
+    answers = new RaftAnswers(server, division::getRaftLog, ticket.lowestTerm(), gate);
     receiver = new SnapshotReceiver(snapshots, answers, machine::applied);
   }
 
