@@ -12,4 +12,4 @@ Any later change to what a command accepts must likewise leave old entries as th
 **What is left.** A cluster that 0.3.0 already replayed the wrong way, and that has taken no snapshot since, would change back. No entry says which way it went.
 Deleting any run on 0.3.0 takes a snapshot, so the changelog gives that step.
 
-**Test.** `Version4Test`.
+**Test.** `EarlierGrammarsTest`.

@@ -65,7 +65,7 @@ final class Catalog {
     return single;
   }
 
-  void start(Command.StartRun command) {
+  void start(Command.StartRun command, WatchCheck check) {
     String name = command.run();
     Refusals.checkName("run", name);
     if (runs.containsKey(name)) {
@@ -82,16 +82,16 @@ final class Catalog {
       run.clocks = new RunClocks(tolerance);
       run.retiredHosts = new TreeSet<>();
     }
-    run.describe(command.roster(), command.hosts());
-    run.addWatches(command.watches());
+    run.describe(command.roster(), command.hosts(), check);
+    run.addWatches(command.watches(), check);
     registry.allOf(run.project).forEach(host -> run.hostRegistered(host, List.of()));
     lastRunId++;
     runs.put(name, run);
   }
 
-  void finish(Command.FinishRun command) {
+  void finish(Command.FinishRun command, WatchCheck check) {
     RunRecord run = run(command.run());
-    run.describe(command.roster(), command.hosts());
+    run.describe(command.roster(), command.hosts(), check);
     Set<String> named =
         command.hosts().stream()
             .map(host -> Projects.hostName(run.project, host))

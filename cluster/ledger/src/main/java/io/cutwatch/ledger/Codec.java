@@ -21,7 +21,7 @@ public final class Codec {
   private static final String UNKNOWN_VERSION =
       "not a version of the ledger's format that this program knows";
 
-  private static final byte VERSION = 7;
+  private static final byte VERSION = 8;
 
   /** What an older version lacks, such as a watch's earlier armings, keeps its initial value. */
   private static final byte OLDEST_VERSION = Version3.NUMBER;
@@ -48,15 +48,21 @@ public final class Codec {
     return out.toByteArray();
   }
 
+  public static boolean knowsVersionOf(byte[] bytes) {
+    return bytes.length > 1 && bytes[0] >= OLDEST_VERSION && bytes[0] <= VERSION;
+  }
+
   public static <T> T decode(byte[] bytes, Class<T> type) {
     try {
-      if (bytes.length < 2 || bytes[0] < OLDEST_VERSION || bytes[0] > VERSION) {
+      if (!knowsVersionOf(bytes)) {
         throw new IOException(UNKNOWN_VERSION);
       }
-      if (bytes[0] <= Version4.NUMBER) {
+      // An entry is a record. A catalog is not, and as a tree it might not fit the heap.
+      if (bytes[0] == Version3.NUMBER
+          || (bytes[0] <= EarlierGrammars.LAST_VERSION && type.isRecord())) {
         JsonNode stored = MAPPER.readTree(bytes, 1, bytes.length - 1);
         stored = bytes[0] == Version3.NUMBER ? Version3.upgrade(stored) : stored;
-        return MAPPER.treeToValue(Version4.upgrade(stored), type);
+        return MAPPER.treeToValue(EarlierGrammars.upgrade(bytes[0], stored), type);
       }
       return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
     } catch (IOException e) {

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.AddWatches.class),
   @JsonSubTypes.Type(Command.RemoveWatches.class),
   @JsonSubTypes.Type(Command.RearmWatch.class),
+  @JsonSubTypes.Type(Command.Vetted.class),
   @JsonSubTypes.Type(Command.IfRoom.class),
   @JsonSubTypes.Type(Command.IfCatalogRoom.class),
   @JsonSubTypes.Type(Command.RegisterHost.class),
@@ -132,6 +133,15 @@ public sealed interface Command {
    */
   record FinishRun(String run, @Nullable List<String> roster, List<String> hosts, long nowMicros)
       implements Command {}
+
+  /**
+   * A start, a finish or an adding, whose watches a node has parsed and held against the roster.
+   * The ledger does that only for a bare one, as in logs before version 8.
+   *
+   * @param noRosterThrough null if the node knew the run's roster. Otherwise this is refused if the
+   *     run has got one since, or has a watch that was added after this id was given
+   */
+  record Vetted(Command command, @Nullable Long noRosterThrough) implements Command {}
 
   /**
    * A command that adds terms, which a node has found room for. Refused if other such commands have
@@ -308,12 +318,28 @@ public sealed interface Command {
       String run, String host, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> connected)
       implements OfHost {}
 
-  /** Those of an instance that has one already, or of a watch that is gone, are dropped. */
+  /**
+   * Those of an instance that has one already, or of a watch that is gone, are dropped. All are
+   * refused if one names another watch.
+   */
   record RecordDetections(String run, long watchId, List<Encoded> detections) implements Command {
-    /** A detection as it is stored, so that no node has to decode it in order to keep it. */
-    public record Encoded(String instance, byte[] bytes) {
+    /**
+     * A detection as it is stored, so that no node has to decode it in order to keep it.
+     *
+     * @param known whether its watch lists it. Null leaves that to the ledger, as logs before
+     *     version 8 do
+     */
+    public record Encoded(String instance, byte[] bytes, @Nullable Boolean known) {
+      public Encoded(String instance, byte[] bytes) {
+        this(instance, bytes, null);
+      }
+
       public static Encoded of(Detection detection) {
-        return new Encoded(detection.instance(), DetectionCodec.encode(detection));
+        return of(detection, false);
+      }
+
+      public static Encoded of(Detection detection, boolean known) {
+        return new Encoded(detection.instance(), DetectionCodec.encode(detection), known);
       }
     }
   }

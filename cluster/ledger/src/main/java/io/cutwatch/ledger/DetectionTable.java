@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.wire.Decoder;
+import io.cutwatch.wire.DetectionCodec;
 import io.cutwatch.wire.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ final class DetectionTable {
       keys = new ArrayList<>(detections.size());
       int largest = 0;
       for (Encoded found : detections) {
+        watch.requireName(DetectionCodec.watchOf(found.bytes()));
         keys.add(instanceKey(run.id, watchId, found.instance()));
         largest = Math.max(largest, found.bytes().length);
       }

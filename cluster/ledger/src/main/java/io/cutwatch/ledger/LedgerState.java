@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RunEnding;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.io.IOException;
@@ -65,10 +66,8 @@ public final class LedgerState implements LedgerView {
         try {
           change(command, news);
           outcome = ACCEPTED;
-        } catch (BadInputException e) {
-          outcome = Refusals.shorten(String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
-          outcome = malformed(command, e);
+          outcome = refusalOf(command, e);
         }
         // Those would crowd out the requests that must not be repeated.
         if (!(command instanceof Command.Repeatable)) {
@@ -96,10 +95,15 @@ public final class LedgerState implements LedgerView {
           parts.add(new DetectionTable.Part(run, watch, found));
         }
       } catch (RuntimeException e) {
-        refusal = Optional.of(malformed(found, e));
+        refusal = Optional.of(refusalOf(found, e));
       }
     }
-    detections.add(parts);
+    try {
+      detections.add(parts);
+    } catch (RuntimeException e) {
+      refusal = Optional.of(refusalOf(commands.get(0), e));
+      parts.clear();
+    }
     Set<String> grown = new LinkedHashSet<>();
     synchronized (this) {
       countCommand(request);
@@ -122,9 +126,11 @@ public final class LedgerState implements LedgerView {
     }
   }
 
-  private static String malformed(Command command, RuntimeException fault) {
-    if (fault instanceof UncheckedIOException || fault instanceof IllegalStateException) {
-      throw fault; // The table failed, on this node alone.
+  private static String refusalOf(Command command, RuntimeException fault) {
+    if (fault instanceof TableFailure) {
+      throw fault;
+    } else if (fault instanceof BadInputException) {
+      return Refusals.shorten(String.valueOf(fault.getMessage()));
     }
     // Every node meets the same fault. Stopping would end the ledger at this entry for good.
     LOG.error("A malformed command was refused", fault);
@@ -202,22 +208,33 @@ public final class LedgerState implements LedgerView {
     }
   }
 
-  /** Applies a command that concerns one run, and returns the run's name. */
-  private String changeRun(Command command) {
+  /** Applies a command that may bring watches or a roster, and returns the run's name. */
+  private String changeWatches(Command command, WatchCheck check) {
     if (command instanceof Command.StartRun start) {
-      catalog.start(start);
+      catalog.start(start, check);
       return start.run();
     } else if (command instanceof Command.FinishRun finish) {
-      catalog.finish(finish);
+      catalog.finish(finish, check);
       return finish.run();
+    }
+    var add = (Command.AddWatches) command;
+    catalog.run(add.run()).addWatches(add.watches(), check);
+    return add.run();
+  }
+
+  /** Applies a command that concerns one run, and returns the run's name. */
+  private String changeRun(Command command) {
+    if (command instanceof Command.Vetted vetted) {
+      return changeWatches(vetted.command(), new WatchCheck.Done(vetted.noRosterThrough()));
+    } else if (command instanceof Command.StartRun
+        || command instanceof Command.FinishRun
+        || command instanceof Command.AddWatches) {
+      return changeWatches(command, new WatchCheck.InLedger());
     } else if (command instanceof Command.DeleteRun delete) {
       detections.deleteRun(catalog.run(delete.run()).id);
       catalog.runs.remove(delete.run());
       catalog.deletedRuns.add(delete.run());
       return delete.run();
-    } else if (command instanceof Command.AddWatches add) {
-      catalog.run(add.run()).addWatches(add.watches());
-      return add.run();
     } else if (command instanceof Command.RecordEnding ended) {
       catalog.run(ended.run()).ending = ended.ending();
       return ended.run();
@@ -422,6 +439,13 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized Optional<String> conditionOf(String run, long watchId) {
     return shown().run(run).conditionOf(watchId);
+  }
+
+  @Override
+  public synchronized Optional<WatchSpec> specOf(String run, long watchId) {
+    return Optional.ofNullable(shown().runs.get(run))
+        .map(record -> record.findWatch(watchId))
+        .map(watch -> watch.spec);
   }
 
   @Override

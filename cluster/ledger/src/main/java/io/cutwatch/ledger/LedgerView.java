@@ -3,6 +3,7 @@ package io.cutwatch.ledger;
 import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.RunEnding;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.util.List;
@@ -76,6 +77,9 @@ public interface LedgerView {
 
   /** That of a watch's arming. It is kept for only the latest few watches that were removed. */
   Optional<String> conditionOf(String run, long watchId);
+
+  /** That of the watch which has an arming with this id, unless it or its run is gone. */
+  Optional<WatchSpec> specOf(String run, long watchId);
 
   /** The hosts that have listed some history of the run, and have yet to ship its end. */
   List<HostId> deliveringHosts(String run);

@@ -1,7 +1,13 @@
 package io.cutwatch.ledger;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.Condition;
+import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.KnownBindings;
+import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.WatchesFile;
+import org.jspecify.annotations.Nullable;
 
 /** The limits on what the ledger takes, and the refusals that several commands share. */
 public final class Refusals {
@@ -58,6 +64,18 @@ public final class Refusals {
       throw new BadInputException(
           "a %s's name has 1 to %d characters, not %d"
               .formatted(kind, MAX_NAME_CHARS, name.length()));
+    }
+  }
+
+  public static void checkWatch(WatchSpec spec, @Nullable RosterCheck roster) {
+    try {
+      Condition condition = ConditionParser.parse(spec.condition());
+      KnownBindings.of(spec, condition);
+      if (roster != null) {
+        roster.check(condition);
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException("watch \"" + spec.name() + "\": " + e.getMessage());
     }
   }
 

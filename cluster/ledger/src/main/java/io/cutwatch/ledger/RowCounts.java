@@ -11,15 +11,16 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a saved catalog says that the table holds. The rest of the catalog is skipped, since a second
- * copy of it might not fit the heap.
+ * What a saved catalog says that the table holds. The rest of the catalog is skipped, since a
+ * second copy of it might not fit the heap.
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public final class RowCounts {
   private final Map<String, OfRun> runs = new LinkedHashMap<>();
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  private record OfRun(long id, String name, long detections, @Nullable RetentionRecord retention) {}
+  private record OfRun(
+      long id, String name, long detections, @Nullable RetentionRecord retention) {}
 
   /** As {@link Table#scan}. */
   public interface Rows<E extends Exception> {
@@ -49,7 +50,8 @@ public final class RowCounts {
       throws E {
     long baseBytes = kept.bases().stream().mapToLong(Retention.StoredBase::bytes).sum();
     return sum(rows, run, BaseTable.BY_DRAFT, piece -> piece.length) < baseBytes
-        || sum(rows, run, BaseTable.BY_DETECTION, evidence -> evidence.length) < kept.evidenceBytes();
+        || sum(rows, run, BaseTable.BY_DETECTION, evidence -> evidence.length)
+            < kept.evidenceBytes();
   }
 
   private static <E extends Exception> long sum(

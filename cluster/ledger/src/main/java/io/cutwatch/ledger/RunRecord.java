@@ -15,10 +15,6 @@ import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.RunFacts.Loss;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.watch.Condition;
-import io.cutwatch.watch.ConditionParser;
-import io.cutwatch.watch.KnownBindings;
-import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.wire.HistoryLength;
 import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
@@ -103,14 +99,13 @@ final class RunRecord {
     states.forEach(spools::restore);
   }
 
-  void describe(@Nullable List<String> givenRoster, List<String> namedHosts) {
+  void describe(@Nullable List<String> givenRoster, List<String> namedHosts, WatchCheck check) {
     namedHosts.forEach(host -> Refusals.checkName("host", host));
     if (givenRoster != null) {
       List<String> processes = givenRoster.stream().distinct().toList();
       Refusals.checkCount("processes", processes.size(), Refusals.MAX_ROSTER);
       if (roster == null) {
-        var members = new RosterCheck(processes);
-        watches.values().forEach(watch -> checkWatch(watch.spec, members));
+        check.ofNewRoster(processes, watches.values());
         roster = processes;
         factsChanged();
       } else if (!Set.copyOf(roster).equals(Set.copyOf(processes))) {
@@ -132,10 +127,9 @@ final class RunRecord {
     }
   }
 
-  void addWatches(List<WatchSpec> specs) {
+  void addWatches(List<WatchSpec> specs, WatchCheck check) {
     Set<String> names = new HashSet<>();
     List<WatchSpec> fresh = new ArrayList<>();
-    RosterCheck members = roster == null ? null : new RosterCheck(roster);
     for (WatchSpec spec : specs) {
       Refusals.checkName("watch", spec.name());
       if (!names.add(spec.name())) {
@@ -143,13 +137,13 @@ final class RunRecord {
       }
       WatchRecord existing = watches.get(spec.name());
       if (existing == null) {
-        checkWatch(spec, members);
         fresh.add(spec);
       } else if (!existing.spec.equals(spec)) {
         throw new BadInputException(
             "run \"" + name + "\" already has a different watch \"" + spec.name() + '"');
       }
     }
+    check.ofNewWatches(fresh, roster);
     Refusals.checkCount("watches", watches.size() + fresh.size(), Refusals.MAX_WATCHES);
     for (WatchSpec spec : fresh) {
       var watch = new WatchRecord(spec);
@@ -157,18 +151,6 @@ final class RunRecord {
       watches.put(spec.name(), watch);
     }
     watchesById = null;
-  }
-
-  private static void checkWatch(WatchSpec spec, @Nullable RosterCheck roster) {
-    try {
-      Condition condition = ConditionParser.parse(spec.condition());
-      KnownBindings.of(spec, condition);
-      if (roster != null) {
-        roster.check(condition);
-      }
-    } catch (BadInputException e) {
-      throw new BadInputException("watch \"" + spec.name() + "\": " + e.getMessage());
-    }
   }
 
   void removeWatches(List<String> names) {
@@ -272,6 +254,7 @@ final class RunRecord {
     if (watch == null || finishedMicros == null || part.factsVersion() != factsVersion) {
       return;
     }
+    watch.arming(watchId).requireName(part.watch());
     // "Never held" is the one answer that must not rest on a checker's word alone.
     boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
     if (whole || !part.gaps().isEmpty()) {

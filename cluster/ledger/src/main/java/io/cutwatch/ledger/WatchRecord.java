@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -13,7 +15,6 @@ import io.cutwatch.model.GapList;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.KnownBindings;
 import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ final class WatchRecord {
   /** How many of them are on its list of known ones. */
   long knownDetections;
 
-  private transient @Nullable KnownBindings known;
+  private transient @Nullable Predicate<Detection> known;
 
   /** Every id that the watch has had, oldest first. Re-arming adds one. */
   final List<Long> ids = new ArrayList<>();
@@ -153,13 +155,25 @@ final class WatchRecord {
   }
 
   long countKnown(List<Encoded> found) {
-    if (spec.known() == null) {
-      return 0;
+    return spec.known() == null ? 0 : found.stream().filter(this::isKnown).count();
+  }
+
+  private boolean isKnown(Encoded found) {
+    if (found.known() != null) {
+      return found.known();
     }
     if (known == null) {
-      known = KnownBindings.of(spec, ConditionParser.parse(spec.condition()));
+      known = KnownBindings.of(spec);
     }
-    return found.stream().map(WatchRecord::decode).filter(known::covers).count();
+    return known.test(decode(found));
+  }
+
+  /** Refuses a finding that was meant for another watch, should an id ever come to be misread. */
+  void requireName(String named) {
+    if (!named.equals(spec.name()) && !named.equals(toArming().key())) {
+      throw new BadInputException(
+          "watch %d is \"%s\", not \"%s\"".formatted(id(), spec.name(), named));
+    }
   }
 
   void reopen() {

@@ -38,7 +38,7 @@ class DetectionBatchesTest implements DetectionBatches.Timer {
   @Test
   void detectionsThatAreRareWaitForNothing() {
     for (int i = 0; i < 100; i++) {
-      CompletableFuture<Void> done = batches.submit(part(0, Findings.range("w", i, i + 1)));
+      CompletableFuture<Void> done = batches.submit(part(0, Findings.range("w0", i, i + 1)));
       pass(0);
       assertThat(done).isCompleted();
       pass(i % 10 == 9 ? 10 * DetectionBatches.INTERVAL_NANOS : 0);
@@ -56,7 +56,7 @@ class DetectionBatchesTest implements DetectionBatches.Timer {
       pieces.add(CompletableFuture.completedFuture(null));
     }
     for (int found = 1; found <= 2_000; found++) {
-      kept.get(found % watches).add(Findings.of("w", found, 2, true));
+      kept.get(found % watches).add(Findings.of("w" + found % watches, found, 2, true));
       for (int watch = 0; watch < watches; watch++) {
         if (pieces.get(watch).isDone() && !kept.get(watch).isEmpty()) {
           pieces.set(watch, batches.submit(part(watch, kept.set(watch, new ArrayList<>()))));
@@ -71,7 +71,7 @@ class DetectionBatchesTest implements DetectionBatches.Timer {
   @Test
   void aFloodIsNotPaced() {
     for (int i = 0; i < 100; i++) {
-      assertThat(batches.submit(part(0, Findings.range("w", 500L * i, 500L * i + 500))))
+      assertThat(batches.submit(part(0, Findings.range("w0", 500L * i, 500L * i + 500))))
           .isCompleted();
     }
     assertThat(ledger.view().extent("r").count()).isEqualTo(50_000);
@@ -81,8 +81,8 @@ class DetectionBatchesTest implements DetectionBatches.Timer {
   void aBatchIsGivenUpOnlyWithAllOfItsParts() {
     var sent = new CompletableFuture<Void>();
     var stalled = new DetectionBatches(command -> sent, this);
-    CompletableFuture<Void> one = stalled.submit(part(0, Findings.range("w", 0, 1)));
-    CompletableFuture<Void> two = stalled.submit(part(1, Findings.range("w", 1, 2)));
+    CompletableFuture<Void> one = stalled.submit(part(0, Findings.range("w0", 0, 1)));
+    CompletableFuture<Void> two = stalled.submit(part(1, Findings.range("w1", 1, 2)));
     pass(0);
     one.cancel(false);
     assertThat(sent).isNotDone();

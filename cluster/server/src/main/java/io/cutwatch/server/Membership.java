@@ -85,9 +85,8 @@ final class Membership {
     boolean unused = ledger.view().runs().isEmpty() && ledger.view().deletedRuns().isEmpty();
     // A founder may be started again before it has got in. Once it has, only a leave takes it out.
     boolean founding = unused && owner.isUnclaimed();
-    // Whoever entered this founder entered all of them, and some may have left since.
     if (config.start() == NodeConfig.Start.INITIALISE && founding && !isMember()) {
-      add(config.peers());
+      add(foundersThatHaveNotLeft());
     } else if (config.start() == NodeConfig.Start.JOIN || founding) {
       add(List.of(config.self()));
     } else if (!isMember()) {
@@ -97,6 +96,15 @@ final class Membership {
     announceZone();
     owner.claim(ledger.view().clusterId());
     ledger.haltIfSetBack();
+  }
+
+  /** Once there are members, only its vote shows that another founder has not been taken out. */
+  private List<Address> foundersThatHaveNotLeft() {
+    List<Address> voters = ledger.status().voters();
+    boolean first = members().isEmpty();
+    return config.peers().stream()
+        .filter(peer -> first || peer.equals(config.self()) || voters.contains(peer))
+        .toList();
   }
 
   private void announceZone() {

@@ -38,6 +38,25 @@ class LateFounderTest {
     }
   }
 
+  @Test
+  void norDoesOneThatWasTakenOutItself() throws IOException {
+    try (TestCluster cluster = new TestCluster(root, 5, null)) {
+      IntStream.range(0, 5).forEach(node -> awaitEntry(cluster, node));
+      for (int node : new int[] {4, 3}) {
+        cluster.stop(node);
+        cluster.client.removeMember(cluster.addresses.get(node));
+      }
+      Directories.deleteTree(cluster.directory(3));
+
+      cluster.start(3, NodeConfig.Start.INITIALISE);
+      awaitEntry(cluster, 3);
+      assertThat(cluster.ledger(3).view().members())
+          .extracting(Member::name)
+          .hasSize(4)
+          .doesNotContain(cluster.addresses.get(4).toString());
+    }
+  }
+
   private static void awaitEntry(TestCluster cluster, int node) {
     var owner = new StoreOwner(cluster.directory(node).resolve("store"));
     eventually("it has got in", () -> !owner.isUnclaimed());

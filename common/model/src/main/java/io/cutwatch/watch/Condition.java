@@ -1,6 +1,8 @@
 package io.cutwatch.watch;
 
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,12 @@ public record Condition(
       return relation.holds(leftValue, rightValue, constant);
     }
 
+    boolean holds(String leftKey, String rightKey) {
+      Long leftValue = Names.wholeNumber(leftKey);
+      Long rightValue = Names.wholeNumber(rightKey);
+      return leftValue != null && rightValue != null && holds(leftValue, rightValue);
+    }
+
     public List<Variable> variables() {
       return right == null ? List.of(left) : List.of(left, right);
     }
@@ -52,6 +60,34 @@ public record Condition(
       }
       return false;
     }
+  }
+
+  /** Whether these values of some variables, by name, break no constraint. */
+  boolean allows(Map<String, String> values) {
+    Function<Variable, @Nullable String> value = variable -> values.get(variable.name());
+    for (Restriction each : restrictions) {
+      String text = value.apply(each.variable);
+      if (text != null && !each.admits(text)) {
+        return false;
+      }
+    }
+    for (Difference each : differences) {
+      String text = value.apply(each.one);
+      // Two processes differ anyway, even if they share a name.
+      if (text != null
+          && text.equals(value.apply(each.other))
+          && (standsForKey(each.one) || standsForKey(each.other))) {
+        return false;
+      }
+    }
+    for (Order each : orders) {
+      String left = value.apply(each.left);
+      String right = each.right == null ? "0" : value.apply(each.right);
+      if (left != null && right != null && !each.holds(left, right)) {
+        return false;
+      }
+    }
+    return exclusions.stream().noneMatch(each -> each.text.equals(value.apply(each.variable)));
   }
 
   public boolean standsForProcess(Variable variable) {

@@ -3,14 +3,10 @@ package io.cutwatch.watch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,31 +16,20 @@ import org.jspecify.annotations.Nullable;
 public final class KnownBindings {
   private static final int MAX_ENTRIES = 1_000;
 
-  /** The ledger asks for each detection, so an entry's search for an order must end soon. */
-  private static final int MAX_TRIES = 10_000;
-
-  private final Set<TermTemplate> terms;
+  private final Condition condition;
   private final List<String> variables;
 
-  /** Those that {@code <} or its like tells apart, and that can therefore not be exchanged. */
-  private final Set<String> ordered;
-
-  private final List<Entry> entries;
-
-  /** Variables that have a glob come first in the order. */
-  private record Entry(Map<String, Glob> globs, List<String> order) {}
+  /** Each has a glob for some of the variables. */
+  private final List<Map<String, Glob>> entries;
 
   /** Refuses a list that names a variable which the condition lacks. */
   public KnownBindings(Condition condition, @Nullable List<Map<String, String>> known) {
-    List<TermTemplate> templates = TermTemplate.allOf(condition);
-    terms = Set.copyOf(templates);
-    variables = templates.stream().flatMap(term -> term.variables().stream()).distinct().toList();
-    ordered =
-        condition.orders().stream()
-            .flatMap(order -> Stream.of(order.left(), order.right()))
-            .filter(Objects::nonNull)
-            .map(Variable::name)
-            .collect(Collectors.toSet());
+    this.condition = condition;
+    variables =
+        TermTemplate.allOf(condition).stream()
+            .flatMap(term -> term.variables().stream())
+            .distinct()
+            .toList();
     if (known != null && known.size() > MAX_ENTRIES) {
       throw new BadInputException(
           "`known` has more than " + MAX_ENTRIES + " entries; * stands for any text");
@@ -66,7 +51,14 @@ public final class KnownBindings {
     return new KnownBindings(condition, spec.known());
   }
 
-  private Entry entry(Map<String, String> given) {
+  /** The test of a watch that has been accepted. */
+  public static Predicate<Detection> of(WatchSpec spec) {
+    return spec.known() == null
+        ? any -> false
+        : of(spec, ConditionParser.parse(spec.condition()))::covers;
+  }
+
+  private Map<String, Glob> entry(Map<String, String> given) {
     Map<String, Glob> globs = new TreeMap<>();
     given.forEach(
         (spelled, value) -> {
@@ -83,59 +75,19 @@ public final class KnownBindings {
             throw new BadInputException("an entry of `known` gives $" + variable + " twice");
           }
         });
-    return new Entry(
-        globs, Stream.concat(globs.keySet().stream(), variables.stream()).distinct().toList());
+    return globs;
   }
 
   public boolean covers(Detection detection) {
     if (entries.isEmpty()) {
       return false;
     }
-    List<String> values =
-        variables.stream().map(variable -> TermTemplate.valueOf(variable, detection)).toList();
-    return entries.stream().anyMatch(entry -> new Renaming(entry, values).canBeCompleted());
+    return entries.stream().anyMatch(entry -> fitsAsItIs(entry, detection))
+        || entries.stream().anyMatch(new InstanceBindings(condition, detection)::anyFits);
   }
 
-  /** A search for an exchange of variables that keeps the terms, and under which an entry fits. */
-  private final class Renaming {
-    private final Entry entry;
-    private final List<String> values;
-    private final Map<String, String> chosen = new HashMap<>();
-    private int tries;
-
-    Renaming(Entry entry, List<String> values) {
-      this.entry = entry;
-      this.values = values;
-    }
-
-    boolean canBeCompleted() {
-      if (chosen.size() == variables.size()) {
-        return true;
-      }
-      String variable = entry.order.get(chosen.size());
-      Glob glob = entry.globs.getOrDefault(variable, Glob.ANY);
-      int own = variables.indexOf(variable);
-      for (int step = 0; step < variables.size() && tries++ < MAX_TRIES; step++) {
-        int other = (own + step) % variables.size();
-        boolean mayMove =
-            other == own || !(ordered.contains(variable) || ordered.contains(variables.get(other)));
-        if (mayMove
-            && glob.matches(values.get(other))
-            && !chosen.containsValue(variables.get(other))) {
-          chosen.put(variable, variables.get(other));
-          if (keepsTheTerms() && canBeCompleted()) {
-            return true;
-          }
-          chosen.remove(variable);
-        }
-      }
-      return false;
-    }
-
-    private boolean keepsTheTerms() {
-      return terms.stream()
-          .filter(term -> chosen.keySet().containsAll(term.variables()))
-          .allMatch(term -> terms.contains(term.renamed(name -> chosen.getOrDefault(name, name))));
-    }
+  private static boolean fitsAsItIs(Map<String, Glob> entry, Detection detection) {
+    return entry.entrySet().stream()
+        .allMatch(glob -> glob.getValue().matches(TermTemplate.valueOf(glob.getKey(), detection)));
   }
 }

@@ -4,7 +4,6 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * A term as a watch spells it, with a hole for each use of a variable.
@@ -42,10 +41,6 @@ record TermTemplate(List<String> pieces, List<String> variables) {
     return new TermTemplate(List.copyOf(pieces), List.copyOf(variables));
   }
 
-  TermTemplate renamed(UnaryOperator<String> newName) {
-    return new TermTemplate(pieces, variables.stream().map(newName).toList());
-  }
-
   String filled(Detection detection) {
     var text = new StringBuilder(pieces.get(0));
     for (int i = 0; i < variables.size(); i++) {
@@ -56,7 +51,10 @@ record TermTemplate(List<String> pieces, List<String> variables) {
 
   /** A process goes by its name alone, since its history has another id in each run. */
   static String valueOf(String variable, Detection detection) {
-    String value = detection.bindings().getOrDefault(variable, "");
+    return nameOf(detection.bindings().getOrDefault(variable, ""), detection);
+  }
+
+  static String nameOf(String value, Detection detection) {
     return value.indexOf('#') < 0
         ? value
         : detection.cut().stream()

@@ -6,6 +6,7 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,19 @@ class BindingsTest {
           read[$k]@$a AND write[$k]@$b => [{a: east}] => true
           lock[$k]@$a AND lock[$j]@$b => [{a: west, k: 18}] => true
           lock[$k]@$a AND lock[$j]@$b => [{a: west, k: 17}] => false
+          up@$a AND up@$b AND $a IN e* => [{b: e*}] => false
+          up@$a AND up@$b AND $a IN *st => [{b: e*}] => true
+          up@$a AND up@$b AND $a != west => [{b: east}] => false
+          f[$k]@$a AND f[$k]@$b AND g[$j]@east AND $j != $b => [{b: east}] => true
+          f[$k]@$a AND f[$j]@$b AND $k < $j + 5 => [{a: west, k: 18}] => true
+          term@$a = term@$b AND up@$a AND up@$b => [{a: west, b: east}] => true
+          term@$a != term@$b => [{a: west}] => true
+          term@$a = term@$b + 1 => [{a: west}] => false
+          term@$a < term@$b => [{a: west}] => false
+          term@$a = round@$b => [{a: west}] => false
+          size[$k,$j]@$a = size[$j,$k]@$a => [{k: 18, j: 17}] => true
+          up@east AND up@north AND up@$a => [{a: north}] => true
+          up@north AND up@$a => [{a: north}] => false
           """)
   void anEntryMayExchangeOnlyVariablesThatGiveTheSameTerms(
       String when, String known, boolean covered) {
@@ -43,6 +57,25 @@ class BindingsTest {
             KnownBindings.of(watch.spec(), watch.condition())
                 .covers(found("w", "17", "east", "west")))
         .isEqualTo(covered);
+  }
+
+  /** Trying the orders of the variables one by one would take 11! steps. */
+  @Test
+  void manyInterchangeableVariablesAreMatchedInAnyOrder() {
+    Map<String, String> bindings = new TreeMap<>();
+    Map<String, String> entry = new TreeMap<>();
+    for (char variable = 'a'; variable <= 'l'; variable++) {
+      bindings.put(String.valueOf(variable), "client-" + variable);
+      entry.put(String.valueOf(variable), "client-*");
+    }
+    Condition condition =
+        ConditionParser.parse("permit@$" + String.join(" AND permit@$", bindings.keySet()));
+    var found = new Detection("w", "", bindings, List.of(), null, null, List.of());
+
+    entry.put("l", "client-a");
+    assertThat(new KnownBindings(condition, List.of(entry)).covers(found)).isTrue();
+    entry.put("k", "client-a");
+    assertThat(new KnownBindings(condition, List.of(entry)).covers(found)).isFalse();
   }
 
   @Test

@@ -83,6 +83,13 @@ public final class DetectionCodec {
     return out.toBytes();
   }
 
+  /** Reads only the name of its watch. */
+  public static String watchOf(byte[] bytes) {
+    var in = new Decoder(bytes);
+    in.number();
+    return text(in);
+  }
+
   public static Detection decode(String instance, byte[] bytes) {
     var in = new Decoder(bytes);
     long added = in.number() - PLAIN;

@@ -8,6 +8,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.watch.KnownBindings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +115,9 @@ public final class Outbox implements Findings, AutoCloseable {
   }
 
   public void open(String watch, long watchId) {
-    byWatch.put(watch, new Waiting(watchId));
+    Predicate<Detection> known =
+        ledger.view().specOf(run, watchId).map(KnownBindings::of).orElse(ofRemovedWatch -> false);
+    byWatch.put(watch, new Waiting(watchId, known));
   }
 
   /** Drops what waits for a watch that the ledger no longer has. */
@@ -177,8 +181,8 @@ public final class Outbox implements Findings, AutoCloseable {
 
   @Override
   public void detected(String watch, Detection detection) {
-    Encoded encoded = Encoded.of(detection);
     Waiting waiting = waiting(watch);
+    Encoded encoded = Encoded.of(detection, waiting.known.test(detection));
     boolean due;
     synchronized (this) {
       boolean quiet = !pending.contains(waiting);
@@ -249,6 +253,7 @@ public final class Outbox implements Findings, AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the lock's holder writes.
   private final class Waiting {
     private final long watchId;
+    final Predicate<Detection> known;
 
     /** The first {@code sent} of them are on their way. */
     private final Queue<Finding> queue = new ArrayDeque<>();
@@ -267,7 +272,8 @@ public final class Outbox implements Findings, AutoCloseable {
     private boolean leftToFirst;
     private @Nullable Long heldUntilNanos;
 
-    Waiting(long watchId) {
+    Waiting(long watchId, Predicate<Detection> known) {
+      this.known = known;
       this.watchId = watchId;
     }
 

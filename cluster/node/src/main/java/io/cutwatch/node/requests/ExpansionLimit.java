@@ -7,8 +7,6 @@ import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.checking.WatchSizes;
-import io.cutwatch.watch.ConditionParser;
-import io.cutwatch.watch.RosterCheck;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * the ledger, since heaps differ, and since a log that an earlier release accepted must replay.
  */
 final class ExpansionLimit {
-  /** Of a glob with a name, for one request: about half a second. */
-  private static final long MAX_COMPARISONS = 20_000_000;
-
   private final Supplier<LedgerView> caughtUp;
   private final long limit;
   private final RunSizes sizes = new RunSizes();
@@ -66,9 +61,6 @@ final class ExpansionLimit {
     Stream<WatchSpec> unsized =
         knownRoster == null ? known.stream().map(RunWatch::spec) : Stream.of();
     List<WatchSpec> unchecked = Stream.concat(unsized, fresh.stream()).toList();
-    if (roster != null) {
-      checkEffort(unchecked, roster);
-    }
     var sizer = new WatchSizes(roster);
     long more = unchecked.stream().mapToLong(sizer::ofGlobs).sum();
     var premise = run == null || knownRoster != null ? null : premiseOf(run, givenRoster != null);
@@ -107,23 +99,6 @@ final class ExpansionLimit {
             "With a retention earlier armings count too: remove the watch and add it again with"
                 + " \"since\"");
     return new Room(more, addedBefore + more + spare, null);
-  }
-
-  /** The ledger makes the same check as it applies the request, and all runs wait meanwhile. */
-  private static void checkEffort(List<WatchSpec> watches, List<String> roster) {
-    var check = new RosterCheck(roster);
-    for (WatchSpec watch : watches) {
-      try {
-        check.check(ConditionParser.parse(watch.condition()));
-      } catch (BadInputException e) {
-        return; // The ledger stops here too, and names the watch.
-      }
-      if (check.comparisons() > MAX_COMPARISONS) {
-        throw new BadInputException(
-            "these globs take too long to look up in the roster at once: give the roster first,"
-                + " and add the watches in smaller batches");
-      }
-    }
   }
 
   /** How many terms are left if the run has so many of its own. Throws if they do not fit. */

@@ -22,6 +22,7 @@ final class WatchRequests {
   private static final int MAX_TRIES = 10;
 
   private final LedgerView view;
+  private final Supplier<LedgerView> caughtUp;
   private final ExpansionLimit expansion;
   private final CatalogLimit catalog;
   private final BiConsumer<UUID, Command> commit;
@@ -36,6 +37,7 @@ final class WatchRequests {
       BiConsumer<UUID, Command> commit,
       long heapBytes) {
     this.view = view;
+    this.caughtUp = caughtUp;
     this.commit = commit;
     expansion = new ExpansionLimit(caughtUp, heapBytes);
     catalog = new CatalogLimit(view, heapBytes);
@@ -44,11 +46,12 @@ final class WatchRequests {
   void start(UUID request, Command.StartRun start) {
     commitChecked(
         request,
-        () ->
-            catalog
-                .checkStart(start)
-                .apply(
-                    expansion.check(start.run(), start.roster(), start.watches()).takenBy(start)));
+        () -> {
+          UnaryOperator<Command> inCatalog = catalog.checkStart(start);
+          Command vetted = Vetting.of(start);
+          return inCatalog.apply(
+              expansion.check(start.run(), start.roster(), start.watches()).takenBy(vetted));
+        });
   }
 
   void finish(UUID request, String run, RunFinish finish) {
@@ -57,10 +60,10 @@ final class WatchRequests {
         request,
         () -> {
           UnaryOperator<Command> inCatalog = catalog.checkLateRoster(run, roster);
-          Room room = expansion.check(run, roster, List.of());
-          return inCatalog.apply(
-              room.takenBy(
-                  new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros())));
+          var command =
+              new Command.FinishRun(run, roster, finish.hosts(), Clock.SYSTEM.wallMicros());
+          Command vetted = Vetting.of(command, roster == null ? view : caughtUp.get());
+          return inCatalog.apply(expansion.check(run, roster, List.of()).takenBy(vetted));
         });
   }
 
@@ -68,11 +71,11 @@ final class WatchRequests {
     List<WatchSpec> added = Inputs.watches(watches);
     commitChecked(
         request,
-        () ->
-            catalog
-                .checkAdding(run, added)
-                .apply(
-                    expansion.check(run, null, added).takenBy(new Command.AddWatches(run, added))));
+        () -> {
+          UnaryOperator<Command> inCatalog = catalog.checkAdding(run, added);
+          Command vetted = Vetting.of(new Command.AddWatches(run, added), view);
+          return inCatalog.apply(expansion.check(run, null, added).takenBy(vetted));
+        });
   }
 
   Command rearming(String run, String watch, @Nullable Long sinceMicros) {

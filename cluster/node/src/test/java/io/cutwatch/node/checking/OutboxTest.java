@@ -47,6 +47,24 @@ class OutboxTest {
   }
 
   @Test
+  void itDecidesWhatIsKnownBeforeTheCommit() {
+    var listed =
+        new WatchSpec("listed", "f[$k]@a", null).expecting(null, List.of(Map.of("k", "1")));
+    ledger.real.submit(new Command.AddWatches("r", List.of(listed))).join();
+    outbox.open("listed", ledger.view().run("r").watch("listed").id());
+
+    for (String key : List.of("1", "2")) {
+      outbox.detected(
+          new Detection("listed", key, Map.of("k", key), List.of(), null, null, List.of()));
+      pump();
+      assertThat(((Command.RecordDetections) ledger.commitNext()).detections())
+          .extracting(Encoded::known)
+          .containsExactly(key.equals("1"));
+    }
+    assertThat(ledger.view().run("r").watch("listed").knownDetections()).isEqualTo(1);
+  }
+
+  @Test
   void aFloodFillsOnlyItsOwnWatch() {
     for (int instance = 0; outbox.hasRoom("loud"); instance++) {
       outbox.detected(detection("loud", instance));

@@ -98,7 +98,6 @@ class ExpansionLimitTest {
 
   @Test
   void globsThatNoIndexNarrowsAreRefusedBeforeTheyReachTheLedger() {
-    var limit = new ExpansionLimit(LocalLedger.inMemory()::view, Long.MAX_VALUE);
     List<WatchSpec> watches =
         IntStream.range(0, 10_000)
             .mapToObj(
@@ -110,7 +109,8 @@ class ExpansionLimitTest {
                             + "*",
                         null))
             .toList();
-    assertThatThrownBy(() -> limit.check("one", roster(100_000), watches))
+    assertThatThrownBy(
+            () -> Vetting.of(new Command.StartRun("one", roster(100_000), List.of(), watches, 1)))
         .hasMessageContaining("smaller batches");
   }
 

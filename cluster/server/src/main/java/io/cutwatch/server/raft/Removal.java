@@ -55,8 +55,8 @@ final class Removal {
   private boolean finish(UUID request) {
     // Otherwise the request is a repeat, or the node has joined again. The ledger knows which.
     if (ledger.view().leaving().contains(node.toString())) {
-      askLeader(new Request.Dismiss(node, false));
       succession.await(node);
+      askLeader(new Request.Dismiss(node, false));
     }
     try {
       Threads.await(ledger.submit(request, new Command.FinishLeave(node.toString())), PATIENCE);

@@ -18,8 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Waits for a spare member to take the seat of a leaving voter. Until then, the cluster cannot
- * afford the next step of a rolling change.
+ * Waits for a spare member to take the seat of a leaving voter. That is one change of the voters,
+ * so the ledger is never a vote short.
  */
 final class Succession {
   private static final Duration LOOK = Duration.ofMillis(100);
@@ -40,10 +40,9 @@ final class Succession {
   }
 
   /**
-   * Returns once no seat is free that a live member could take. A dead spare keeps nobody from
-   * leaving.
+   * Returns once no live member is due a seat. A dead spare keeps nobody from leaving.
    *
-   * @throws BadInputException if a seat stays free
+   * @throws BadInputException if a live spare does not take its seat
    */
   void await(Address leaver) {
     long startNanos = System.nanoTime();
@@ -62,7 +61,7 @@ final class Succession {
 
   private boolean endsSoon(Address leaver) {
     long startNanos = System.nanoTime();
-    while (view.leaving().contains(leaver.toString()) && !isSucceeded(leaver)) {
+    while (view.leaving().contains(leaver.toString()) && !isSucceeded()) {
       if (System.nanoTime() - startNanos > BETWEEN_ROLL_CALLS.toNanos()) {
         return false;
       }
@@ -71,11 +70,9 @@ final class Succession {
     return true;
   }
 
-  private boolean isSucceeded(Address leaver) {
+  private boolean isSucceeded() {
     Voters voters = supervisor.voters();
-    return voters.previous().isEmpty()
-        && !voters.addresses().contains(leaver)
-        && Seating.of(view).areEnough(voters.current().size());
+    return voters.previous().isEmpty() && Seating.of(view).successors(voters.addresses()).isEmpty();
   }
 
   private List<PeerState> callTheRoll() {
@@ -101,10 +98,8 @@ final class Succession {
     }
     Set<Address> live = answers.stream().map(PeerState::address).collect(toSet());
     List<Address> voters = leader.voters().addresses();
-    return Seating.of(view, node -> !live.contains(node))
-        .successors(voters, leader.address())
-        .stream()
+    return Seating.of(view, node -> !live.contains(node)).successors(voters).stream()
         .findFirst()
-        .map(spare -> "only %s vote, and %s has not taken the free seat".formatted(voters, spare));
+        .map(spare -> "%s vote, and %s has not taken its seat".formatted(voters, spare));
   }
 }

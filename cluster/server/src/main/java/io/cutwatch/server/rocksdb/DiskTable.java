@@ -1,12 +1,12 @@
 package io.cutwatch.server.rocksdb;
 
-import java.util.Optional;
-import io.cutwatch.ledger.RowCounts;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_FILES;
 import static org.rocksdb.SizeApproximationFlag.INCLUDE_MEMTABLES;
 
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.RowCounts;
 import io.cutwatch.ledger.Table;
+import io.cutwatch.ledger.TableFailure;
 import io.cutwatch.os.Daemons;
 import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.os.Directories;
@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -263,7 +264,7 @@ public final class DiskTable implements Table {
             return db;
           });
       shrunk = true;
-    } catch (UncheckedIOException | IllegalStateException e) {
+    } catch (TableFailure e) {
       LOG.debug("A deleted range was not compacted", e); // The table has failed, or is closed.
     }
   }
@@ -324,7 +325,10 @@ public final class DiskTable implements Table {
     }
   }
 
-  /** Replaces the content with a saved copy that has been {@linkplain #verify verified}, or with nothing. */
+  /**
+   * Replaces the content with a saved copy that has been {@linkplain #verify verified}, or with
+   * nothing.
+   */
   public void restore(@Nullable Path saved) {
     synchronized (gathering) {
       gathered.clear();
@@ -383,7 +387,7 @@ public final class DiskTable implements Table {
     lock.readLock().lock();
     try {
       if (database == null) {
-        throw new IllegalStateException("the ledger is closed");
+        throw new TableFailure(new IOException("the ledger is closed"));
       }
       return use.of(database);
     } catch (RocksDBException e) {
@@ -398,9 +402,9 @@ public final class DiskTable implements Table {
     return failed;
   }
 
-  private UncheckedIOException failure(Exception cause) {
+  private TableFailure failure(Exception cause) {
     failed = true;
-    return new UncheckedIOException(new IOException(files + ": " + cause.getMessage(), cause));
+    return new TableFailure(new IOException(files + ": " + cause.getMessage(), cause));
   }
 
   private void closeDatabase() {

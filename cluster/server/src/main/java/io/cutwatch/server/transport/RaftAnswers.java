@@ -1,18 +1,15 @@
 package io.cutwatch.server.transport;
 
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
-import java.util.Optional;
-import org.apache.ratis.util.IOUtils;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
-import java.util.function.Supplier;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -21,6 +18,9 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
 
 /** Hands other voters' messages to a Ratis server, with the checks that it lacks. */
 public final class RaftAnswers implements Acceptor.Handler {
@@ -31,7 +31,8 @@ public final class RaftAnswers implements Acceptor.Handler {
   private final Object appending = new Object();
 
   /** Leaders of a term below {@code lowestTerm} are deposed, even if this disk has forgotten it. */
-  public RaftAnswers(RaftServer server, Supplier<RaftLog> log, long lowestTerm, Durability durability) {
+  public RaftAnswers(
+      RaftServer server, Supplier<RaftLog> log, long lowestTerm, Durability durability) {
     this.log = log;
     this.durability = durability;
     this.server = server;
@@ -82,7 +83,8 @@ public final class RaftAnswers implements Acceptor.Handler {
    * A deposed leader's batch may be about to replace the entry that a heartbeat names, unless that
    * entry is of the heartbeat's own term.
    */
-  private static AppendEntriesRequestProto commitOnlyInOwnTerm(AppendEntriesRequestProto heartbeat) {
+  private static AppendEntriesRequestProto commitOnlyInOwnTerm(
+      AppendEntriesRequestProto heartbeat) {
     return heartbeat.getPreviousLog().getTerm() == heartbeat.getLeaderTerm()
         ? heartbeat
         : heartbeat.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build();
@@ -102,7 +104,10 @@ public final class RaftAnswers implements Acceptor.Handler {
     if (log.get().getFlushIndex() < last.getIndex()) {
       throw new IOException("entry " + last.getIndex() + " is not written yet");
     }
-    return reply.toBuilder().setMatchIndex(last.getIndex()).setNextIndex(last.getIndex() + 1).build();
+    return reply.toBuilder()
+        .setMatchIndex(last.getIndex())
+        .setNextIndex(last.getIndex() + 1)
+        .build();
   }
 
   /**

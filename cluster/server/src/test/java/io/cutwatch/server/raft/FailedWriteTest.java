@@ -55,7 +55,7 @@ class FailedWriteTest extends ClusterFixture {
     cluster.record(0, 10);
     cluster.outgrowTheLog(0);
     cluster.stop(0);
-    for (Path list : cluster.files(0, "voters")) {
+    for (Path list : cluster.files(0, "voters|inventory")) {
       Files.delete(list);
     }
     replaceByEmptyFile(cluster.files(0, "raft-meta.conf").get(0));

@@ -1,10 +1,8 @@
 package io.cutwatch.server.raft;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cutwatch.os.CheckedFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.os.CheckedFile;
 import io.cutwatch.server.raft.log.Barriers;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.Seat;
@@ -19,6 +17,8 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a deposed leader left in a voter's log, or on its way there, must count for nothing. */
 class LateMessagesTest extends VoterFixture {

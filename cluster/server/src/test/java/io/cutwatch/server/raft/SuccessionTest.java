@@ -34,6 +34,7 @@ class SuccessionTest extends ClusterFixture {
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining(cluster.address(2) + " is still a member");
     assertThat(cluster.node(0).view().members()).hasSize(4);
+    assertThat(cluster.node(0).status().voters()).hasSize(3);
 
     heldBack.set(false);
     leave(2, 0);
@@ -55,6 +56,31 @@ class SuccessionTest extends ClusterFixture {
     cluster.stop(1, 2);
     cluster.record(0, 10);
     cluster.assertComplete(3);
+  }
+
+  @Test
+  void aLeaderThatLeavesIsSucceededToo() {
+    foundThree();
+    cluster.enrol(0, cluster.address(3));
+    cluster.start(3, false);
+    int leader = cluster.leader(0);
+
+    leave(leader, 3);
+
+    cluster.stop(leader, (leader + 1) % 3);
+    cluster.record(3, 10);
+    cluster.assertComplete(3);
+  }
+
+  @Test
+  void threeVoteOnceOneOfFiveHasLeft() {
+    cluster.found(5);
+    IntStream.range(0, 5).forEach(cluster::seated);
+
+    leave(4, 0);
+
+    cluster.until(() -> cluster.node(0).status().voters().size() == 3);
+    assertThat(cluster.node(0).status().voters()).doesNotContain(cluster.address(4));
   }
 
   @Test

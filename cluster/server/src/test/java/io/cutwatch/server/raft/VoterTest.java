@@ -1,10 +1,10 @@
 package io.cutwatch.server.raft;
 
-import io.cutwatch.ledger.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.ledger.Member;

@@ -1,6 +1,5 @@
 package io.cutwatch.server.transport;
 
-import org.apache.ratis.server.raftlog.RaftLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Daemons;
@@ -18,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -60,7 +60,9 @@ class RaftAnswersTest {
   private RaftLog emptyLog() {
     return (RaftLog)
         Proxy.newProxyInstance(
-            getClass().getClassLoader(), new Class<?>[] {RaftLog.class}, (log, contains, entry) -> false);
+            getClass().getClassLoader(),
+            new Class<?>[] {RaftLog.class},
+            (log, contains, entry) -> false);
   }
 
   private RaftServer server() {

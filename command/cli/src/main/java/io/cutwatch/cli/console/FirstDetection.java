@@ -4,7 +4,6 @@ import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Report;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.KnownBindings;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,7 +42,7 @@ public final class FirstDetection {
   }
 
   private static Predicate<Detection> isNotKnown(WatchSpec watch) {
-    return Predicate.not(KnownBindings.of(watch, ConditionParser.parse(watch.condition()))::covers);
+    return Predicate.not(KnownBindings.of(watch));
   }
 
   /** The sequence number to follow from, so that no removed watch's detection comes first. */

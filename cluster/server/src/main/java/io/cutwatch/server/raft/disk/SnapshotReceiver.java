@@ -1,7 +1,5 @@
 package io.cutwatch.server.raft.disk;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import java.util.Optional;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
@@ -10,11 +8,13 @@ import io.cutwatch.server.transport.RaftAnswers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +62,10 @@ public final class SnapshotReceiver {
   /** Ratis has all of the files. At the word that they are all, it purges the log. */
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto last) throws IOException {
     SnapshotChunkProto chunk = last.getSnapshotChunk();
-    Optional<LogEntryProto> voters = snapshots.accept(
-        snapshots.incoming().resolve("snapshot-" + chunk.getRequestId()),
-        new Position(chunk.getTermIndex().getTerm(), chunk.getTermIndex().getIndex()));
+    Optional<LogEntryProto> voters =
+        snapshots.accept(
+            snapshots.incoming().resolve("snapshot-" + chunk.getRequestId()),
+            new Position(chunk.getTermIndex().getTerm(), chunk.getTermIndex().getIndex()));
     snapshots.moveAside();
     try {
       return ratis.install(last, voters);

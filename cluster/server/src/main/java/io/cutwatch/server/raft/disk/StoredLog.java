@@ -120,7 +120,8 @@ public final class StoredLog {
       return;
     }
     List<Segment> under = segments.stream().filter(segment -> segment.start() <= index).toList();
-    if (under.get(under.size() - 1).end() > index || terms.lastEntry().getValue() < snapshot.term()) {
+    if (under.get(under.size() - 1).end() > index
+        || terms.lastEntry().getValue() < snapshot.term()) {
       spareAll();
       configurations.tailMap(index, false).clear();
     } else {

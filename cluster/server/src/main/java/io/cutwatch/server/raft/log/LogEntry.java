@@ -17,16 +17,20 @@ import org.jspecify.annotations.Nullable;
  * cold code, so those are packed. The others are in the {@link Codec}'s form.
  *
  * <pre>
- * 65 (version 1 of this form) | request | (run, watch id, (instance, detection)...)...
+ * 66 | request | (run, watch id, (instance, detection, known)...)...
  * </pre>
+ *
+ * <p>Form 65, which releases up to 0.4.0 wrote, does not say what is known.
  *
  * @param command null for a barrier
  */
 public record LogEntry(UUID request, @Nullable Command command) {
   public static final int MAX_BYTES = 15 << 20;
 
-  /** No version of the codec's form will reach it. */
-  private static final byte PACKED = 65;
+  /** No version of the codec's form will reach these. */
+  private static final byte PACKED_UNDECIDED = 65;
+
+  private static final byte PACKED = 66;
 
   public byte[] encode() {
     if (command instanceof RecordAll all) {
@@ -36,24 +40,40 @@ public record LogEntry(UUID request, @Nullable Command command) {
   }
 
   private byte[] pack(List<RecordDetections> parts) {
-    var out = new Encoder().number(PACKED);
+    boolean decided =
+        parts.stream()
+            .flatMap(part -> part.detections().stream())
+            .allMatch(found -> found.known() != null);
+    var out = new Encoder().number(decided ? PACKED : PACKED_UNDECIDED);
     out.number(request.getMostSignificantBits()).number(request.getLeastSignificantBits());
     out.number(parts.size());
     for (RecordDetections part : parts) {
       out.text(part.run()).number(part.watchId()).number(part.detections().size());
       for (Encoded found : part.detections()) {
         out.text(found.instance()).bytes(found.bytes());
+        if (decided) {
+          out.flag(Boolean.TRUE.equals(found.known()));
+        }
       }
     }
     return out.toBytes();
   }
 
+  /** False for what a later release has written. */
+  static boolean hasKnownForm(byte[] bytes) {
+    return isPacked(bytes) || Codec.knowsVersionOf(bytes);
+  }
+
+  private static boolean isPacked(byte[] bytes) {
+    return bytes[0] == PACKED || bytes[0] == PACKED_UNDECIDED;
+  }
+
   static LogEntry decode(byte[] bytes) {
-    if (bytes[0] != PACKED) {
+    if (!isPacked(bytes)) {
       return Codec.decode(bytes, LogEntry.class);
     }
     var in = new Decoder(bytes);
-    in.number();
+    boolean decided = in.number() == PACKED;
     var request = new UUID(in.number(), in.number());
     List<RecordDetections> parts = new ArrayList<>();
     for (long partsLeft = in.number(); partsLeft > 0; partsLeft--) {
@@ -61,7 +81,7 @@ public record LogEntry(UUID request, @Nullable Command command) {
       long watchId = in.number();
       List<Encoded> detections = new ArrayList<>();
       for (long left = in.number(); left > 0; left--) {
-        detections.add(new Encoded(in.text(MAX_BYTES), in.bytes()));
+        detections.add(new Encoded(in.text(MAX_BYTES), in.bytes(), decided ? in.flag() : null));
       }
       parts.add(new RecordDetections(run, watchId, detections));
     }

@@ -99,7 +99,10 @@ public final class RaftSnapshots implements StateMachineStorage {
     return position;
   }
 
-  /** Checks and syncs a leader's snapshot, before it replaces this voter's own and its log. Returns the entry that names its voters. */
+  /**
+   * Checks and syncs a leader's snapshot, before it replaces this voter's own and its log. Returns
+   * the entry that names its voters.
+   */
   public Optional<LogEntryProto> accept(Path gathered, Position position) throws IOException {
     Path snapshot = gathered.resolve(directory(position).getFileName());
     verify(snapshot);
@@ -108,7 +111,10 @@ public final class RaftSnapshots implements StateMachineStorage {
     return configuration(snapshot);
   }
 
-  /** Cannot fail, since Ratis cannot stop unless it moves on to a snapshot that it has received. Waits for the receiver, since readers must not find the replaced log under the new snapshot. */
+  /**
+   * Cannot fail, since Ratis cannot stop unless it moves on to a snapshot that it has received.
+   * Waits for the receiver, since readers must not find the replaced log under the new snapshot.
+   */
   public synchronized void publishReceived() {
     latest = received;
   }

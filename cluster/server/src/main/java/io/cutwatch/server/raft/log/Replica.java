@@ -1,8 +1,8 @@
 package io.cutwatch.server.raft.log;
 
-import io.cutwatch.ledger.RowCounts;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerState;
+import io.cutwatch.ledger.RowCounts;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.server.rocksdb.DiskTable;
 import java.io.IOException;
@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,13 +114,28 @@ public final class Replica implements AutoCloseable {
       applied = index;
       return;
     }
-    LogEntry entry = LogEntry.decode(bytes);
+    LogEntry entry = decode(index, bytes);
     Command command = entry.command();
     Optional<String> refusal =
         command == null ? Optional.empty() : state.apply(entry.request(), command);
     applied = index;
     lastEntry = EntryPrint.of(index, ByteBuffer.wrap(bytes));
     submitter.applied(entry.request(), refusal);
+  }
+
+  /**
+   * Every node fails alike on a malformed entry, so stopping would end the ledger there for good.
+   */
+  private static LogEntry decode(long index, byte[] bytes) {
+    try {
+      return LogEntry.decode(bytes);
+    } catch (RuntimeException e) {
+      if (!LogEntry.hasKnownForm(bytes)) {
+        throw e;
+      }
+      LOG.error("Entry {} of the ledger is malformed, and changes nothing", index, e);
+      return new LogEntry(new UUID(0, 0), null);
+    }
   }
 
   /** Saves the state into a new directory, provided that it is at just this index. */

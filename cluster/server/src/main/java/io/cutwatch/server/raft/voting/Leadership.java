@@ -63,7 +63,7 @@ public final class Leadership {
   private @Nullable Seat unpaired;
 
   private long unpairedNanos;
-  private long handedOverNanos = System.nanoTime() - HAND_OVER_PAUSE.toNanos();
+  private volatile long handedOverNanos = System.nanoTime() - HAND_OVER_PAUSE.toNanos();
 
   public Leadership(Voter voter, LedgerView view) {
     this.voter = voter;
@@ -127,7 +127,8 @@ public final class Leadership {
   }
 
   /** Offers a place to one member at a time, so that hundreds do not all start a Raft server. */
-  private boolean makeRoom(List<Seat> seats, Address applicant, Seating seating) {
+  private boolean makeRoom(List<Seat> seats, Address applicant, Seating seating)
+      throws IOException {
     Address offered = offeredTo;
     if (offered != null && !offered.equals(applicant) && isWithin(OFFER_STANDS, offeredNanos)) {
       return false;
@@ -135,6 +136,9 @@ public final class Leadership {
     List<Address> rest = seating.beside(applicant, addresses(seats), self()).orElse(null);
     if (rest == null || !canDoWithOnly(rest)) {
       return false;
+    }
+    if (!rest.contains(self())) {
+      throw handOverToLeave();
     }
     seats.removeIf(seat -> !rest.contains(seat.address()));
     offeredTo = applicant;
@@ -164,11 +168,18 @@ public final class Leadership {
       return CompletableFuture.completedFuture(refusal);
     }
     if (address.equals(self())) {
-      // The leader's successor makes the change, which spares the cluster an election timeout.
-      voter.handOver(bestFollower().orElseThrow(() -> new IOException("no successor")).seat());
-      throw new IOException("the leader is handing over");
+      throw handOverToLeave();
     }
-    return voter.changeVoters(seats, rest).thenApply(changed -> "");
+    return voter.changeVoters(seats, withoutSurplus(seats).orElse(rest)).thenApply(changed -> "");
+  }
+
+  /** The leader's successor makes the change, which spares the cluster an election timeout. */
+  private IOException handOverToLeave() throws IOException {
+    if (!isWithin(HAND_OVER_PAUSE, handedOverNanos)) {
+      handedOverNanos = System.nanoTime();
+      voter.handOver(bestFollower().orElseThrow(() -> new IOException("no successor")).seat());
+    }
+    return new IOException("the leader is handing over");
   }
 
   /**
@@ -238,11 +249,17 @@ public final class Leadership {
     if (seats.size() <= Seating.FEW_VOTERS || !voters.previous().isEmpty()) {
       return;
     }
-    List<Address> rest = seating().fewer(addresses(seats), self()).orElse(null);
-    if (rest != null && canDoWithOnly(rest) && !voter.isBeyondMending()) {
-      voter.changeVoters(
-          seats, seats.stream().filter(seat -> rest.contains(seat.address())).toList());
+    List<Seat> rest = withoutSurplus(seats).orElse(null);
+    if (rest != null && !voter.isBeyondMending()) {
+      voter.changeVoters(seats, rest);
     }
+  }
+
+  private Optional<List<Seat>> withoutSurplus(List<Seat> seats) {
+    return seating()
+        .fewer(addresses(seats), self())
+        .filter(this::canDoWithOnly)
+        .map(rest -> seats.stream().filter(seat -> rest.contains(seat.address())).toList());
   }
 
   /**
@@ -290,6 +307,8 @@ public final class Leadership {
     return voter.followers().stream()
         .max(
             Comparator.comparing(Leadership::answers)
+                .thenComparing(
+                    follower -> !view.leaving().contains(follower.seat().address().toString()))
                 .thenComparing(follower -> !isSlow(follower.seat().address()))
                 .thenComparingLong(Progress::acknowledged)
                 .thenComparing(Progress::silence, Comparator.reverseOrder()));

@@ -28,6 +28,7 @@ public final class Seating {
 
   private final Map<Address, String> namedZones = new HashMap<>();
   private final Set<Address> staying = new HashSet<>();
+  private final Set<Address> leavers = new HashSet<>();
   private final Predicate<Address> dead;
   private final boolean byZone;
   private final int wanted;
@@ -39,9 +40,7 @@ public final class Seating {
       if (!member.zone().isEmpty()) {
         namedZones.put(node, member.zone());
       }
-      if (!leaving.contains(member.name())) {
-        staying.add(node);
-      }
+      (leaving.contains(member.name()) ? leavers : staying).add(node);
     }
     Collection<Long> sizes = liveByZone(staying).values();
     byZone = !namedZones.isEmpty() && sizes.size() >= FEW_VOTERS;
@@ -62,28 +61,26 @@ public final class Seating {
     return members >= MANY_VOTERS ? MANY_VOTERS : FEW_VOTERS;
   }
 
-  /** Whether no seat is free, or no member is left to take one. */
-  public boolean areEnough(int voters) {
-    return voters >= Math.min(wanted, staying.size());
-  }
-
-  /** The live members that may take a free seat. */
-  public List<Address> successors(List<Address> voters, Address leader) {
-    if (areEnough(voters.size())) {
+  /** The live members that may take a free seat, or that of a leaving voter. */
+  public List<Address> successors(List<Address> voters) {
+    if (withoutLeavers(voters).size() >= wanted) {
       return List.of();
     }
     return staying.stream()
         .filter(node -> !voters.contains(node) && !dead.test(node))
-        .filter(node -> beside(node, voters, leader).isPresent())
+        .filter(node -> hasRoomInItsZone(node, voters))
         .toList();
   }
 
-  /** The voters that stay if the applicant gets a seat. Nothing if it is to have none. */
+  /**
+   * The voters that stay if the applicant gets a seat. Nothing if it is to have none. The leader is
+   * left out only if it is leaving.
+   */
   public Optional<List<Address>> beside(Address applicant, List<Address> voters, Address leader) {
     List<Address> rest = new ArrayList<>(voters);
-    Map<String, Long> seated = liveByZone(voters);
+    Map<String, Long> seated = liveByZone(withoutLeavers(voters));
     long inItsZone = 1 + seated.getOrDefault(zoneOf(applicant), 0L);
-    if (!staying.contains(applicant) || (byZone && inItsZone > wanted / 2)) {
+    if (!staying.contains(applicant) || !hasRoomInItsZone(applicant, voters)) {
       return Optional.empty();
     }
     if (voters.size() < wanted) {
@@ -94,9 +91,21 @@ public final class Seating {
             .filter(voter -> !voter.equals(leader))
             .filter(voter -> seated.getOrDefault(zoneOf(voter), 0L) > inItsZone)
             .sorted(Comparator.comparing(voter -> -seated.getOrDefault(zoneOf(voter), 0L)));
-    Optional<Address> displaced = Stream.concat(voters.stream().filter(dead), crowded).findFirst();
+    Stream<Address> leaving =
+        voters.stream()
+            .filter(leavers::contains)
+            .sorted(
+                Comparator.comparing((Address voter) -> !zoneOf(voter).equals(zoneOf(applicant)))
+                    .thenComparing(leader::equals));
+    Optional<Address> displaced =
+        Stream.of(voters.stream().filter(dead), leaving, crowded).flatMap(each -> each).findFirst();
     displaced.ifPresent(rest::remove);
     return displaced.map(any -> rest);
+  }
+
+  private boolean hasRoomInItsZone(Address applicant, List<Address> voters) {
+    return !byZone
+        || liveByZone(withoutLeavers(voters)).getOrDefault(zoneOf(applicant), 0L) < wanted / 2;
   }
 
   /** Seated alone, the applicant would give its zone half of voters that now outlive any zone. */
@@ -108,17 +117,33 @@ public final class Seating {
         && !outliveAnyZone(more);
   }
 
-  /** One voter from each of three zones, if the zones have too few members for more. */
+  /** The voters that stay, spread over the zones, if there are more than are wanted. */
   Optional<List<Address>> fewer(List<Address> voters, Address leader) {
-    Set<String> zones = new HashSet<>();
-    List<Address> kept =
-        Stream.concat(Stream.of(leader), voters.stream())
-            .filter(voter -> staying.contains(voter) && !dead.test(voter))
-            .filter(voter -> zones.add(zoneOf(voter)))
-            .limit(wanted)
-            .toList();
-    boolean due = byZone && voters.size() > wanted;
-    return Optional.of(kept).filter(all -> due && all.size() == wanted && all.contains(leader));
+    // The founders vote before they are members.
+    if (voters.size() <= wanted
+        || !staying.contains(leader)
+        || !(byZone || staying.containsAll(withoutLeavers(voters)))) {
+      return Optional.empty();
+    }
+    List<Address> kept = new ArrayList<>(List.of(leader));
+    while (kept.size() < wanted) {
+      Map<String, Long> seated = liveByZone(kept);
+      Optional<Address> next =
+          voters.stream()
+              .filter(
+                  voter -> staying.contains(voter) && !dead.test(voter) && !kept.contains(voter))
+              .filter(voter -> !byZone || !seated.containsKey(zoneOf(voter)))
+              .min(Comparator.comparing(voter -> seated.getOrDefault(zoneOf(voter), 0L)));
+      if (next.isEmpty()) {
+        return Optional.empty();
+      }
+      kept.add(next.get());
+    }
+    return Optional.of(kept);
+  }
+
+  private List<Address> withoutLeavers(List<Address> voters) {
+    return voters.stream().filter(voter -> !leavers.contains(voter)).toList();
   }
 
   private boolean outliveAnyZone(List<Address> voters) {

@@ -29,4 +29,14 @@ class LogEntryTest {
   void detectionsThatEarlierLogsSpelledOutAreStillRead() {
     assertThat(LogEntry.decode(Codec.encode(entry))).usingRecursiveComparison().isEqualTo(entry);
   }
+
+  @Test
+  void soDoThoseThatSayWhetherTheyAreKnown() {
+    var part = new RecordDetections("r", 3, List.of(new Encoded("i", new byte[] {7, 8}, true)));
+    var decided = new LogEntry(entry.request(), new RecordAll(List.of(part)));
+    byte[] stored = HexFormat.of().parseHex("42ffffffffffffffffff01020101720301016902070801");
+
+    assertThat(decided.encode()).isEqualTo(stored);
+    assertThat(LogEntry.decode(stored)).usingRecursiveComparison().isEqualTo(decided);
+  }
 }

@@ -3,6 +3,7 @@ package io.cutwatch.server.raft.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
@@ -58,6 +59,17 @@ class ReplicaTest {
     start(Eras.termBeyond(0), 0, "other");
 
     assertThat(view.runs()).extracting(Run::name).containsExactly("other");
+  }
+
+  @Test
+  void aMalformedEntryIsPassedButOneOfALaterReleaseIsNot() {
+    byte[] entry = Codec.encode("no entry");
+    replica.apply(new Position(1, 0), entry);
+
+    entry[0]++;
+    assertThatThrownBy(() -> replica.apply(new Position(1, 1), entry))
+        .hasMessageContaining("not a version");
+    assertThat(replica.applied()).isZero();
   }
 
   private void assertLooksAsBefore() {
