@@ -7,7 +7,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Arming;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;

@@ -3,6 +3,7 @@ package io.cutwatch.server.transport;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -26,13 +27,19 @@ import org.apache.ratis.util.IOUtils;
 public final class RaftAnswers implements Acceptor.Handler {
   private final RaftServer server;
   private final Supplier<RaftLog> log;
+  private final UnaryOperator<RequestVoteRequestProto> lendOwnVote;
   private final long lowestTerm;
   private final Durability durability;
   private final Object appending = new Object();
 
   /** Leaders of a term below {@code lowestTerm} are deposed, even if this disk has forgotten it. */
   public RaftAnswers(
-      RaftServer server, Supplier<RaftLog> log, long lowestTerm, Durability durability) {
+      RaftServer server,
+      Supplier<RaftLog> log,
+      UnaryOperator<RequestVoteRequestProto> lendOwnVote,
+      long lowestTerm,
+      Durability durability) {
+    this.lendOwnVote = lendOwnVote;
     this.log = log;
     this.durability = durability;
     this.server = server;
@@ -187,7 +194,7 @@ public final class RaftAnswers implements Acceptor.Handler {
     TermIndexProto last = request.getCandidateLastEntry();
     durability.requireElectable(last.getTerm(), last.getIndex());
     synchronized (appending) {
-      RequestVoteReplyProto reply = server.requestVote(request);
+      RequestVoteReplyProto reply = server.requestVote(lendOwnVote.apply(request));
       if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
         durability.requireTerm(request.getCandidateTerm(), true);
       }

@@ -46,6 +46,7 @@ public final class RaftCalls implements RaftServerRpc {
   private final Map<RaftPeerId, Address> addresses = new ConcurrentHashMap<>();
   private final Durability durability;
   private final DamageWatch damage;
+  private final OwnVote ownVote = new OwnVote();
   private final AtomicLong votesAsked = new AtomicLong();
   private final Map<RaftPeerId, Long> answeredNanos = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, Long> supportedTerms = new ConcurrentHashMap<>();
@@ -99,8 +100,10 @@ public final class RaftCalls implements RaftServerRpc {
     long term = request.getCandidateTerm();
     if (request.getPreVote()) {
       preVotedTerm = term;
-    } else {
+    } else if (ownVote.claim(request)) {
       durability.requireTerm(term, true);
+    } else {
+      throw new IOException("its vote of term " + term + " has gone to another candidate");
     }
     boolean forced = !request.getPreVote() && term != preVotedTerm + 1;
     var reply =
@@ -143,6 +146,10 @@ public final class RaftCalls implements RaftServerRpc {
         .filter(peer -> System.nanoTime() - peer.getValue() < span.toNanos())
         .map(peer -> peer.getKey().toString())
         .toList();
+  }
+
+  public OwnVote ownVote() {
+    return ownVote;
   }
 
   DamageWatch damageWatch() {

@@ -14,6 +14,9 @@ import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +127,30 @@ class LateMessagesTest extends VoterFixture {
     byte[] reply = voter.answer(afterTheFirstTerm(heartbeat.toBuilder()));
 
     assertThat(AppendEntriesReplyProto.parseFrom(reply).getFollowerCommit()).isNegative();
+  }
+
+  /** They were seated while this voter was cut off. */
+  @Test
+  void oneStrangerWithABetterLogGetsTheVoteOfATerm() throws IOException {
+    append(deposed.batch(1, 2, ByteString.EMPTY));
+
+    assertThat(votesForAStranger(TERM + 1, 1)).isFalse();
+    assertThat(votesForAStranger(TERM + 1, 9)).isTrue();
+    assertThat(votesForAStranger(TERM + 1, 9)).isFalse();
+    assertThat(votesForAStranger(TERM + 2, 9)).isTrue();
+  }
+
+  private boolean votesForAStranger(long term, long lastIndex) throws IOException {
+    var stranger = new Appends(group, term, Seat.fresh(cluster.address(4)), deposed.to());
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(
+                AppendEntriesRequestProto.parseFrom(stranger.heartbeat(0, -1).body())
+                    .getServerRequest())
+            .setCandidateTerm(term)
+            .setCandidateLastEntry(TermIndexProto.newBuilder().setTerm(TERM).setIndex(lastIndex));
+    byte[] reply = voter.answer(new Frame(Frame.Kind.VOTE, request.build().toByteArray()));
+    return RequestVoteReplyProto.parseFrom(reply).getServerReply().getSuccess();
   }
 
   private void assertVoters(Voters expected) {

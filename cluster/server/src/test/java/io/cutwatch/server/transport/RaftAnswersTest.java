@@ -28,7 +28,8 @@ class RaftAnswersTest {
   private final RaftRpcRequestProto header =
       RaftRpcRequestProto.newBuilder().setReplyId(SELF.toByteString()).build();
   private final List<String> events = new CopyOnWriteArrayList<>();
-  private final RaftAnswers answers = new RaftAnswers(server(), this::emptyLog, 0, new SoundDisk());
+  private final RaftAnswers answers =
+      new RaftAnswers(server(), this::emptyLog, request -> request, 0, new SoundDisk());
   private FutureTask<byte[]> duringBatch;
 
   /** Or the vote could go by a log that lacks what is then acknowledged. */

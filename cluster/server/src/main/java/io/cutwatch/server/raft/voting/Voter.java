@@ -136,7 +136,13 @@ public final class Voter implements AutoCloseable {
             .setStateMachine(machine)
             .build();
     division = server.getDivision(group);
-    answers = new RaftAnswers(server, division::getRaftLog, ticket.lowestTerm(), gate);
+    answers =
+        new RaftAnswers(
+            server,
+            division::getRaftLog,
+            request -> outgoing.ownVote().lend(division, request),
+            ticket.lowestTerm(),
+            gate);
     receiver = new SnapshotReceiver(snapshots, answers, machine::applied);
   }
 
