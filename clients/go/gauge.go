@@ -13,7 +13,7 @@ type KeyedGauge struct{ named namedFlags }
 const gaugeSuffix = " (gauge)"
 
 // Gauge declares a gauge. It has nothing to do with a flag of the same name.
-func (p *Probe) Gauge(name string) Gauge { return Gauge{p.declare(name + gaugeSuffix)} }
+func (p *Probe) Gauge(name string) Gauge { return Gauge{p.declare(name, gaugeSuffix)} }
 
 // KeyedGauge declares a family of gauges, one for each key.
 func (p *Probe) KeyedGauge(name string) KeyedGauge { return KeyedGauge(p.Gauge(name)) }

@@ -2,6 +2,7 @@ package cutwatch
 
 import (
 	"encoding/hex"
+	"flag"
 	"fmt"
 	"os"
 	"regexp"
@@ -15,8 +16,8 @@ import (
 
 type memorySink struct {
 	history.Sink
-	full    bool
-	written []byte
+	full, unrecorded bool
+	written          []byte
 }
 
 func (s *memorySink) HasRoom(int, bool) bool { return !s.full }
@@ -24,7 +25,8 @@ func (s *memorySink) HasRecovered() bool     { return !s.full }
 func (s *memorySink) Append(record []byte)   { s.written = append(s.written, record...) }
 func (*memorySink) Commit(*history.State)    {}
 func (*memorySink) MarkTiming()              {}
-func (*memorySink) BeginEnding() bool        { return false }
+func (s *memorySink) BeginEnding() bool      { return s.unrecorded }
+func (s *memorySink) SetUnrecorded(now bool) { s.unrecorded = now }
 func (*memorySink) WasStampLost() bool       { return false }
 func (*memorySink) Close()                   {}
 
@@ -105,6 +107,25 @@ func (p *scripted) setGauge(gauge, value, note string) {
 		p.KeyedGauge(name).SetWithNote(KeyOf(parts...), must(strconv.ParseInt(value, 10, 64)), note)
 	default:
 		p.Gauge(name).SetWithNote(must(strconv.ParseInt(value, 10, 64)), note)
+	}
+}
+
+// TestMain plays one process's script instead of the tests, if the Java probe's SameBytesTest gives it one.
+func TestMain(tests *testing.M) {
+	script := flag.String("script", "", "a file of operations to play")
+	if flag.Parse(); *script == "" {
+		os.Exit(tests.Run())
+	}
+	var process scripted
+	for _, line := range strings.Split(string(must(os.ReadFile(*script))), "\n") {
+		words := strings.Fields(line)
+		fmt.Println(process.play(words[0], words[1], words[2:]))
+	}
+}
+
+func TestBytesAreTheSamePartAsTheirString(t *testing.T) {
+	if key := KeyOf([]byte("a,\xff"), 17); key != "a%2C\xff,17" {
+		t.Errorf("the key is %q", key)
 	}
 }
 

@@ -6,6 +6,7 @@ from .unicode13 import nfc
 
 ID_BYTES = 6
 MAX_TEXT_BYTES = 1024
+MAX_KEY_BYTES = 4000
 MASK = (1 << 64) - 1
 
 _DIGEST_BYTES = 17
@@ -57,6 +58,14 @@ def storable(value: str) -> str:
     for (unit,) in struct.iter_unpack("<H", normal.encode("utf-16-le", "surrogatepass")):
         digest = mix(digest + 1 + unit & MASK)
     return f"{utf8[: MAX_TEXT_BYTES - _DIGEST_BYTES].decode(errors='ignore')}~{digest:016x}"
+
+
+def storable_parts(key_text: str) -> str | None:
+    """Each part by itself, so that equal parts stay equal whatever stands beside them. None if they do not fit."""
+    if "," not in key_text:
+        return storable(key_text)
+    joined = ",".join(map(storable, key_text.split(",")))
+    return joined if len(joined.encode()) <= MAX_KEY_BYTES else None
 
 
 def hash64(seed: int, data: bytes) -> int:

@@ -10,12 +10,12 @@ from typing import NamedTuple, Protocol
 from . import encoding
 from .atomic import Step
 
-VERSION = 3
+VERSION = 4
 MARK_CLOSED = 1
 MARK_SEALED = 2
 OPEN_UNBORN, OPEN_PROVENANCE = 4, 8
 DAMAGE_DOUBT = 1
-GAP_NO_SPACE, GAP_UNRECORDED = 0, 1
+GAP_NO_SPACE, GAP_UNRECORDED, GAP_AT_END = 0, 1, 3
 
 _RAISED_TWICE, _VALUE = 1, 2
 """Extended types, less 16."""

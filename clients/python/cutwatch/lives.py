@@ -37,6 +37,9 @@ class Life(Protocol):
     def close(self) -> None:
         ...
 
+    def report_unrecorded(self) -> bool:
+        """Has the history end with a gap. Returns whether it is sure to."""
+
     def has_true(self, name: str) -> bool:
         """Whether a flag of this name is true, with any key. It uses no global."""
 
@@ -73,6 +76,9 @@ class Unrecorded:
 
     def close(self) -> None:
         pass
+
+    def report_unrecorded(self) -> bool:
+        return False
 
     def has_true(self, name: str) -> bool:
         return False
@@ -145,6 +151,9 @@ class Child:
     def close(self) -> None:
         if self._born:
             self._born.close()
+
+    def report_unrecorded(self) -> bool:
+        return self._life().report_unrecorded()
 
     def has_true(self, name: str) -> bool:
         own = self._born is not None and self._born.has_true(name)

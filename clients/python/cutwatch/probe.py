@@ -9,7 +9,7 @@ from typing import AnyStr, TypeVar
 
 from .atomic import Forked, this_process
 from .clocks import Link
-from .encoding import storable
+from .encoding import storable, storable_parts
 from .history import GAUGE_SUFFIX, Value
 from .lives import Child, Life, Unrecorded, bequest_of
 from .own_errors import is_own
@@ -23,6 +23,10 @@ _PARTIAL_MARK = b"~"
 # Python 3.10's own validation would swallow a signal handler's KeyError.
 _BASE64 = re.compile(rb"([\w+/-]+={0,2})?")
 
+# No watch can take apart a key that has more.
+_MAX_WATCHED_PARTS = 16
+
+Key = str | int | bytes | bytearray | memoryview
 T = TypeVar("T")
 
 
@@ -79,12 +83,12 @@ class Probe(_Handle):
     @survives_teardown(lambda probe, name: probe._gauge_type(probe, name + probe._gauge_suffix))
     def gauge(self, name: str) -> "Gauge":
         """Declares a gauge. It has nothing to do with a flag of the same name."""
-        return Gauge(self, self._declare(name + GAUGE_SUFFIX))
+        return Gauge(self, self._declare(name, GAUGE_SUFFIX))
 
     @survives_teardown(lambda probe, name: probe._keyed_gauge_type(probe, name + probe._gauge_suffix))
     def keyed_gauge(self, name: str) -> "KeyedGauge":
         """Declares a family of gauges, one for each key."""
-        return KeyedGauge(self, self._declare(name + GAUGE_SUFFIX))
+        return KeyedGauge(self, self._declare(name, GAUGE_SUFFIX))
 
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
@@ -143,12 +147,21 @@ class Probe(_Handle):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _declare(self, name: str) -> str:
-        normal = storable(name)
+    def _declare(self, name: str, suffix: str = "") -> str:
+        normal = storable(name) + suffix
         if normal not in self._names:
             self._call(lambda life: life.declare(normal))
             self._names[normal] = None
         return normal
+
+    def _storable_key(self, key: Key) -> str:
+        """One whose parts do not fit becomes one part, which is a gap if a watch could have taken it apart."""
+        text = _text_of(key)
+        if (in_parts := storable_parts(text)) is not None:
+            return in_parts
+        if text.count(",") < _MAX_WATCHED_PARTS:
+            self._call(lambda life: life.report_unrecorded())
+        return storable(text).replace(",", ";")
 
     def _whole_note(self, note: str | None) -> str | None:
         try:
@@ -260,15 +273,15 @@ class KeyedFlag(_Named):
     """A family of flags such as lock[17]. The number 17 is the key "17", which is not "017"."""
 
     @survives_teardown(lambda flag, key, value, note=None: flag._probe._set_late(flag._name, value))
-    def set(self, key: str | int, value: bool, note: str | None = None) -> None:
-        self._probe._set(self._name, storable(_text_of(key)), bool(value), note)
+    def set(self, key: Key, value: bool, note: str | None = None) -> None:
+        self._probe._set(self._name, self._probe._storable_key(key), bool(value), note)
 
     @survives_teardown(lambda flag, key, note=None: flag._probe._hold_late(flag._name))
-    def hold(self, key: str | int, note: str | None = None) -> Hold:
+    def hold(self, key: Key, note: str | None = None) -> Hold:
         """Keeps one flag true until the result is closed, whatever it is set to meanwhile."""
-        return self._probe._hold(Hold(self._probe, self._name, storable(_text_of(key))), True, note)
+        return self._probe._hold(Hold(self._probe, self._name, self._probe._storable_key(key)), True, note)
 
-    def mark(self, key: str | int, note: str | None = None) -> None:
+    def mark(self, key: Key, note: str | None = None) -> None:
         """Makes a hold that ends at once, so that TWICE counts every call."""
         self.hold(key, note).close()
 
@@ -290,22 +303,26 @@ class KeyedGauge(_Named):
     """A family of gauges such as checkpoint[orders], with keys as in KeyedFlag."""
 
     @survives_teardown(lambda gauge, *_, **__: gauge._probe._give_up())
-    def set(self, key: str | int, value: int, note: str | None = None) -> None:
-        self._probe._set(self._name, storable(_text_of(key)), _whole(value), note)
+    def set(self, key: Key, value: int, note: str | None = None) -> None:
+        self._probe._set(self._name, self._probe._storable_key(key), _whole(value), note)
 
     @survives_teardown(lambda gauge, key: gauge._probe._set_late(gauge._name, False))
-    def clear(self, key: str | int) -> None:
-        self._probe._set(self._name, storable(_text_of(key)), False, None)
+    def clear(self, key: Key) -> None:
+        self._probe._set(self._name, self._probe._storable_key(key), False, None)
 
 
-def key_of(*parts: str | int) -> str:
+def key_of(*parts: Key) -> str:
     """A key with parts, which commas divide. A comma within a part becomes %2C."""
     return ",".join(re.sub("%(?=25|2C)", "%25", _text_of(part)).replace(",", "%2C") for part in parts)
 
 
-def _text_of(key: str | int) -> str:
-    # A member of an enum of text or numbers equals its value, though str() gives its name.
-    return key if isinstance(key, str) else str(key.value if isinstance(key, Enum) and key == key.value else key)
+def _text_of(key: Key) -> str:
+    if isinstance(key, str):
+        return key
+    if isinstance(key, (bytes, bytearray, memoryview)):
+        return bytes(key).decode(errors="surrogateescape")
+    # A member of an enum of numbers equals its value, though str() gives its name.
+    return str(key.value if isinstance(key, Enum) and key == key.value else key)
 
 
 def _whole(value: int) -> tuple[int]:

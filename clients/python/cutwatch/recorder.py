@@ -7,7 +7,7 @@ from threading import get_ident
 
 from .atomic import Forked, Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
-from .history import DAMAGE_DOUBT, GAP_UNRECORDED, Identity, Record, Sink, State, Value, Writer
+from .history import DAMAGE_DOUBT, GAP_AT_END, GAP_UNRECORDED, Identity, Record, Sink, State, Value, Writer
 from .own_errors import is_own
 from .stamps import UNREADABLE, OtherRun, RunKeys
 
@@ -240,7 +240,7 @@ class Recorder:
         def own_up(writer: Writer) -> None:
             if not writer.state.closed and self._sink.begin_ending():
                 writer.overdrawing = True
-                self._gap(writer, GAP_UNRECORDED)
+                self._gap(writer, GAP_AT_END)
                 writer.steps.append(self._sink.clearing_unrecorded())
 
         def end(writer: Writer) -> None:
@@ -272,7 +272,7 @@ class Recorder:
         return self._true.keys()
 
     def report_unrecorded(self) -> bool:
-        """For a forked child that has no spool. Returns whether this, its parent's history, is sure to get a gap."""
+        """A forked child that has no spool may call it too. Returns whether this history is sure to get a gap."""
         return self._sink.report_unrecorded()
 
     def _heard_late(self) -> None:

@@ -1,6 +1,7 @@
 """Plays the test vectors of docs/formats.md."""
 
 import re
+import sys
 import unittest
 from functools import partial
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 from cutwatch import encoding
 from cutwatch.atomic import Step
 from cutwatch.history import GAP_NO_SPACE, Identity, State
-from cutwatch.probe import Hold, Probe, key_of
+from cutwatch.probe import Hold, Key, Probe, key_of
 from cutwatch.recorder import Recorder
 
 PAGE = Path(__file__).parents[3] / "docs" / "formats.md"
@@ -17,6 +18,7 @@ PAGE = Path(__file__).parents[3] / "docs" / "formats.md"
 class MemorySink:
     def __init__(self) -> None:
         self.full = False
+        self.unrecorded = False
         self.written = bytearray()
 
     def is_empty(self) -> bool:
@@ -47,16 +49,17 @@ class MemorySink:
         raise NotImplementedError
 
     def report_unrecorded(self) -> bool:
-        raise AssertionError("nothing is dropped")
+        self.unrecorded = True
+        return True
 
     def set_heard_late(self, heard: bool) -> None:
         raise AssertionError("nothing is dropped")
 
     def begin_ending(self) -> bool:
-        return False
+        return self.unrecorded
 
     def clearing_unrecorded(self) -> Step:
-        raise AssertionError("nothing is dropped")
+        return partial(setattr, self, "unrecorded", False)
 
     def was_stamp_lost(self) -> bool:
         return False
@@ -160,6 +163,14 @@ class VectorsTest(unittest.TestCase):
             self.assertRaises(error, gauge.set, value)
         self.assertEqual(process.sink.written, before)
 
+    def test_bytes_are_the_same_key_as_their_text(self) -> None:
+        process = Process("a", "demo", "direct", "1", "0")
+        keys: list[Key] = ["pay-7", b"pay-7", bytearray(b"pay-7"), memoryview(b"pay-7")]
+        for key in keys:
+            process.probe.keyed_flag("settled").set(key, True)
+        self.assertEqual(list(process.recorder.true_flags()), [("settled", "pay-7")])
+        self.assertEqual(key_of(b"a,\xff", b"17"), "a%2C\udcff,17")
+
     def test_every_line_gives_its_bytes(self) -> None:
         scripts = re.findall(r"```vectors\n(.*?)```", PAGE.read_text("utf-8"), re.DOTALL)
         self.assertEqual(len(scripts), 6)
@@ -168,3 +179,9 @@ class VectorsTest(unittest.TestCase):
             for line in script.splitlines():
                 operation, _, expected = line.partition("=")
                 self.assertEqual(play(operation.split(), processes), expected.replace(" ", ""), line)
+
+
+if __name__ == "__main__":  # The Java probe's SameBytesTest gives it a script.
+    opened: dict[str, Process] = {}
+    for call in Path(sys.argv[1]).read_text("utf-8", "surrogateescape").splitlines():
+        print(play(call.split(), opened))

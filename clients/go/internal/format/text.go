@@ -4,19 +4,22 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strconv"
+	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
 
 	"cutwatch/internal/nfc"
 )
 
-// MaxTextBytes bounds every name, key and note in a history.
-const MaxTextBytes = 1024
+// MaxTextBytes bounds every name, note and part of a key in a history, and MaxKeyBytes a whole key.
+const MaxTextBytes, MaxKeyBytes = 1024, 4000
 
 const (
 	digestBytes  = 17
 	maxKeyDigits = 18
 	numberLimit  = 1e18
+
+	maxWatchedParts = 16
 )
 
 // Storable gives the text in NFC. If that is too long or not UTF-8, it is cut and ends in a digest.
@@ -70,6 +73,8 @@ func digest(runes []rune) (sum uint64) {
 type Key struct {
 	head uint64 // Twice the number, or twice the text's length plus 1.
 	text string
+
+	hidesParts bool
 }
 
 // NoKey stands in for the key of a flag that has none.
@@ -88,9 +93,29 @@ func TextKey(text string) Key {
 	if number, ok := decimal(text); ok {
 		return Key{head: 2 * number}
 	}
-	text = Storable(text)
-	return Key{2*uint64(len(text)) + 1, text}
+	stored, hidesParts := storableParts(text), false
+	if len(stored) > MaxKeyBytes {
+		stored, hidesParts = strings.ReplaceAll(Storable(text), ",", ";"), strings.Count(text, ",") < maxWatchedParts
+	}
+	return Key{2*uint64(len(stored)) + 1, stored, hidesParts}
 }
+
+// storableParts takes each part by itself, so that equal parts stay equal whatever stands beside them.
+func storableParts(key string) string {
+	if len(key) <= MaxTextBytes && nfc.IsPlain(key) {
+		return key
+	} else if !strings.Contains(key, ",") {
+		return normalised(key)
+	}
+	parts := strings.Split(key, ",")
+	for i, part := range parts {
+		parts[i] = Storable(part)
+	}
+	return strings.Join(parts, ",")
+}
+
+// HidesParts says that the parts did not fit and are stored as one, though a watch could have taken them apart.
+func (k Key) HidesParts() bool { return k.hidesParts }
 
 // decimal stands in for strconv, which allocates its errors.
 func decimal(text string) (number uint64, ok bool) {

@@ -35,9 +35,8 @@ type claims uint64
 
 const plainRaise, oneHold claims = 1, 2
 
-// Flag declares a name, or finds it again.
+// Flag declares a storable name, or finds it again.
 func (r *Recorder) Flag(name string) *Flag {
-	name = format.Storable(name)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	flag := r.flags.byName[name]

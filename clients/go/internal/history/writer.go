@@ -30,7 +30,7 @@ const (
 // An extended type, less 16, is the argument of a head with typeOpen.
 const extendedValue = 2
 
-const version = 3
+const version = 4
 
 // The records' arguments.
 const (
@@ -57,7 +57,7 @@ type writer struct {
 	State
 	sink        Sink
 	wallMicros  func() int64
-	buffer      [2*format.MaxTextBytes + 128]byte
+	buffer      [format.MaxTextBytes + format.MaxKeyBytes + 128]byte
 	overdrawing bool
 
 	unwrittenUnstamped uint64
@@ -139,6 +139,9 @@ func (w *writer) endChange(record []byte, flag uint64, key format.Key, value boo
 	}
 	if key != format.NoKey {
 		kind += typeRaiseKey - typeRaise
+	}
+	if key.HidesParts() {
+		w.sink.SetUnrecorded(true)
 	}
 	w.appendTimed(appendHead(record, kind, flag), key)
 	w.tick()

@@ -3,7 +3,6 @@
 package spool
 
 import (
-	"log"
 	"time"
 
 	"cutwatch/internal/history"
@@ -30,7 +29,7 @@ func keepHouse(s *sink, recorder *history.Recorder, process string) {
 		}
 		if s.state().InGap && recorder.Resume() && !warned {
 			warned = true
-			go log.Printf("cutwatch: the spool of %s is full, so its history has a gap", process) // A log can block.
+			go warn("the spool of %s is full, so its history has a gap", process) // A pipe can block.
 		}
 	}
 }

@@ -4,7 +4,6 @@ package spool
 
 import (
 	"errors"
-	"log"
 	"os"
 	"runtime"
 
@@ -37,7 +36,7 @@ func Open(root, run, process string, limitBytes int64) (*history.Recorder, error
 			go keepHouse(opened.sink, opened.recorder, process)
 			return opened.recorder, nil
 		case err == errFinished:
-			log.Printf("cutwatch: run %s has finished, so nothing is recorded", run)
+			warn("run %s has finished, so nothing is recorded", run)
 			return nil, nil
 		case try == maxTries || !errors.Is(err, os.ErrNotExist) && !errors.Is(err, os.ErrExist):
 			return nil, err
@@ -217,7 +216,7 @@ func (o *opener) writeFirstRecords(l life, unborn bool) error {
 	}
 	heardLate := s.isSet(heardLateAt)
 	if !l.recorder.Restart(unborn || heardLate) {
-		log.Printf("cutwatch: not continuing %s: the disk is full, or its backlog is damaged", s.path)
+		warn("not continuing %s: the disk is full, or its backlog is damaged", s.path)
 		s.SetUnrecorded(true) // No RESTART ends its open intervals, so a gap must.
 		return errOutOfReach
 	}

@@ -5,7 +5,6 @@ package spool
 import (
 	"errors"
 	"fmt"
-	"log"
 	"os"
 	"path/filepath"
 	"strings"
@@ -65,7 +64,7 @@ func (d runDirectory) checkUnfinished() error {
 		err = syncPath(string(d))
 	}
 	if err != nil {
-		log.Printf("cutwatch: cannot note that a probe came too late: %v", err)
+		warn("cannot note that a probe came too late: %v", err)
 	}
 	// A shipper removes the mark before it looks for that note, so one sees what the other did.
 	if exists(d.file("finished")) {

@@ -3,7 +3,6 @@
 package spool
 
 import (
-	"log"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -133,7 +132,7 @@ func (s *sink) SetUnrecorded(unrecorded bool) {
 	s.store(unrecordedAt, bitIf(unrecorded, 1))
 	if s.closed {
 		if err := leaveArchive(s.path); err != nil {
-			log.Printf("cutwatch: cannot record that a flag changed after its probe closed: %v", err)
+			warn("cannot record that a flag changed after its probe closed: %v", err)
 		}
 	}
 }

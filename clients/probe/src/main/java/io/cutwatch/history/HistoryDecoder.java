@@ -7,6 +7,8 @@ import static io.cutwatch.history.HistoryFormat.ID_BYTES;
 import static io.cutwatch.history.HistoryFormat.LOWER;
 import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.history.HistoryFormat.MARK;
+import static io.cutwatch.history.HistoryFormat.MAX_FLAG_BYTES;
+import static io.cutwatch.history.HistoryFormat.MAX_KEY_BYTES;
 import static io.cutwatch.history.HistoryFormat.MAX_TEXT_BYTES;
 import static io.cutwatch.history.HistoryFormat.NOTE;
 import static io.cutwatch.history.HistoryFormat.OPEN;
@@ -36,7 +38,7 @@ public final class HistoryDecoder {
   public static final int INCOMPLETE = -1;
 
   /** A buffer of this size always holds a whole record. */
-  public static final int MAX_RECORD_BYTES = 2 * MAX_TEXT_BYTES + 96;
+  public static final int MAX_RECORD_BYTES = MAX_KEY_BYTES + 96;
 
   /** What {@link #keyNumber} gives for a key that is not a canonical decimal. */
   public static final long TEXT_KEY = -1;
@@ -202,7 +204,7 @@ public final class HistoryDecoder {
     switch (type) {
       case OPEN -> open();
       case PEER -> id = id48();
-      case FLAG, NOTE -> text = utf8(varint());
+      case FLAG, NOTE -> text = utf8(MAX_FLAG_BYTES);
       case RAISE, LOWER, DAMAGE, GAP, RESUME, RESTART -> advance(varint(), 1);
       case RAISE_KEY, LOWER_KEY -> {
         long elapsed = varint();
@@ -254,8 +256,8 @@ public final class HistoryDecoder {
       throw new CorruptHistoryException("history format " + version + " is not supported");
     }
     id = id48();
-    text = utf8(varint());
-    host = utf8(varint());
+    text = utf8(MAX_TEXT_BYTES);
+    host = utf8(MAX_TEXT_BYTES);
     long openedAt = signed();
     boolean hasProvenance = (argument & HistoryFormat.OPEN_PROVENANCE) != 0;
     provenance = hasProvenance ? new Provenance(signed(), signed(), signed()) : null;
@@ -272,7 +274,7 @@ public final class HistoryDecoder {
       keyNumber = TEXT_KEY;
       keyBytes = bytes;
       keyOffset = at;
-      keyLength = skipText(code >>> 1);
+      keyLength = skipText(code >>> 1, MAX_KEY_BYTES);
       text = null;
     }
   }
@@ -344,14 +346,14 @@ public final class HistoryDecoder {
     return value;
   }
 
-  private String utf8(long length) {
-    int size = skipText(length);
+  private String utf8(int maxBytes) {
+    int size = skipText(varint(), maxBytes);
     return cutShort() ? "" : new String(bytes, at - size, size, UTF_8);
   }
 
-  private int skipText(long length) {
-    if (length < 0 || length > MAX_TEXT_BYTES) {
-      throw new CorruptHistoryException("a text is over " + MAX_TEXT_BYTES + " bytes");
+  private int skipText(long length, int maxBytes) {
+    if (length < 0 || length > maxBytes) {
+      throw new CorruptHistoryException("a text is over " + maxBytes + " bytes");
     }
     at += (int) length;
     return cutShort() ? 0 : (int) length;

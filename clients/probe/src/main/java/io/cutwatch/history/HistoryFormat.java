@@ -1,7 +1,7 @@
 package io.cutwatch.history;
 
 /**
- * The records of a history, version 3. Versions 1 and 2 read the same, and only lack some arguments
+ * The records of a history, version 4. Earlier versions read the same, and only lack some arguments
  * and records. A restart continues a history in its own version, whatever the OPEN says.
  *
  * <p>A history is one process's bytes, through every restart that inherits its clock. A reader
@@ -64,7 +64,7 @@ package io.cutwatch.history;
  * value n above 0 begins hold n, any other ends hold -n, and its fall ends the last.
  */
 public final class HistoryFormat {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   public static final int OPEN = 0;
   public static final int PEER = 1;
@@ -164,8 +164,14 @@ public final class HistoryFormat {
   public static final int ID_BYTES = 6;
   public static final long ID_MASK = (1L << 48) - 1;
 
-  /** The most UTF-8 bytes in a name, key or note. */
+  /** The most UTF-8 bytes in a name, a note or one part of a key. */
   public static final int MAX_TEXT_BYTES = 1024;
+
+  /** The same for the name in a FLAG, which may be a {@link #gaugeFlag}. */
+  public static final int MAX_FLAG_BYTES = MAX_TEXT_BYTES + GAUGE_SUFFIX.length();
+
+  /** The same for all the parts of a key, with their commas. Its record then fits in 4 KiB. */
+  public static final int MAX_KEY_BYTES = 4000;
 
   private HistoryFormat() {}
 

@@ -186,7 +186,7 @@ final class DecodedHistory {
   }
 
   private String text(long length) {
-    if (length > HistoryFormat.MAX_TEXT_BYTES) {
+    if (length > HistoryFormat.MAX_KEY_BYTES) {
       throw new AssertionError("text of " + length + " bytes");
     }
     byte[] bytes = new byte[(int) length];

@@ -38,7 +38,7 @@ class FormatVectorsTest {
     }
   }
 
-  private String play(String[] words) {
+  String play(String[] words) {
     if (words[0].equals("hash")) {
       return HEX.toHexDigits(Hash.of(Long.parseLong(words[1]), words.length > 2 ? words[2] : ""));
     }

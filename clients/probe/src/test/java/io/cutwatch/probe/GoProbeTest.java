@@ -151,8 +151,20 @@ class GoProbeTest {
   }
 
   @Test
+  void aWarningToABrokenPipeDoesNotEndTheProgram() throws Exception {
+    Shipment.probe(root, "b", DIRECT).open().close();
+    Files.createFile(Shipment.histories(root).get(0).file().resolveSibling("finished"));
+    String breakThePipe =
+        "import os, sys; os.dup2(os.pipe()[1], 2); os.execv(sys.argv[1], sys.argv[1:])";
+
+    start("python3", "-c", breakThePipe);
+
+    assertThat(tell("toggle 1")).isEqualTo("_w");
+  }
+
+  @Test
   @Tag("root")
-  void soDoesAFullDisk() throws Exception {
+  void aFullDiskLeavesAnExactGapToo() throws Exception {
     shell("mount -t tmpfs -o size=600k,mode=700 none " + root);
     try {
       start();
@@ -314,12 +326,12 @@ class GoProbeTest {
     return stamp;
   }
 
-  private static void runGo(String arguments) throws IOException {
+  static void runGo(String arguments) throws IOException {
     assumeTrue(Application.isInstalled("go"), "go is not installed");
     shell("go " + arguments);
   }
 
-  private static String shell(String script) throws IOException {
+  static String shell(String script) throws IOException {
     Process shell =
         new ProcessBuilder("sh", "-c", script)
             .directory(CLIENT.toFile())

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules that every name and key follows, and how a watch spells one. */
 public final class Names {
-  /** The most UTF-8 bytes in a name or key, which is what a history can record. */
+  /** The most UTF-8 bytes in a name or a part of a key, which is what a history can record. */
   public static final int MAX_BYTES = 1024;
 
+  private static final int MAX_KEY_BYTES = 4000;
   private static final int EXCERPT_CHARS = 60;
 
   private Names() {}
@@ -24,18 +25,27 @@ public final class Names {
     if (text.isEmpty()) {
       throw new BadInputException(what + " is empty");
     }
-    return normalizeKey(text, what);
+    return within(MAX_BYTES, nfc(text, what), what);
   }
 
-  /** Like {@link #normalize}, for text that may be empty. */
+  /** Like {@link #normalize}, for text that may be empty or have parts. */
   public static String normalizeKey(String text, String what) {
+    String normal = nfc(text, what);
+    KeyParts.split(normal).forEach(part -> within(MAX_BYTES, part, what));
+    return within(MAX_KEY_BYTES, normal, what);
+  }
+
+  private static String nfc(String text, String what) {
     if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
       throw new BadInputException(what + " is not valid Unicode: it has half a surrogate pair");
     }
-    String normal = Normalizer.normalize(text, Normalizer.Form.NFC);
-    if (normal.getBytes(UTF_8).length > MAX_BYTES) {
+    return Normalizer.normalize(text, Normalizer.Form.NFC);
+  }
+
+  private static String within(int maxBytes, String normal, String what) {
+    if (normal.getBytes(UTF_8).length > maxBytes) {
       throw new BadInputException(
-          what + " is longer than " + MAX_BYTES + " bytes: " + excerpt(normal));
+          what + " is longer than " + maxBytes + " bytes: " + excerpt(normal));
     }
     return normal;
   }

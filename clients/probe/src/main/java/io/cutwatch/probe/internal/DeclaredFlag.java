@@ -97,7 +97,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
 
   @Override
   public void set(String key, boolean value, @Nullable String note) {
-    String text = Texts.storable(key);
+    String text = probe.storableKey(key);
     long decimal = Texts.decimal(text);
     if (decimal == Texts.NOT_DECIMAL) {
       setKey(text.hashCode(), text, value, probe.storableNote(note));
@@ -157,7 +157,7 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
 
   @Override
   public Hold hold(String key, @Nullable String note) {
-    String text = Texts.storable(key);
+    String text = probe.storableKey(key);
     long decimal = Texts.decimal(text);
     return beginHold(decimal == Texts.NOT_DECIMAL ? text : decimal, note);
   }

@@ -44,7 +44,7 @@ record DeclaredGauge(RecordingProbe probe, DeclaredFlag flag) implements Gauge, 
   }
 
   private void changeText(String key, boolean sets, long value, @Nullable String note) {
-    String text = Texts.storable(key);
+    String text = probe.storableKey(key);
     long number = Texts.decimal(text);
     change(number, number == Texts.NOT_DECIMAL ? text : null, sets, value, note);
   }

@@ -93,11 +93,8 @@ final class Holds {
 
     void end(Open hold, @Nullable String note) {
       hold.unlink();
-      // The flag's own table has a raise that came before all holds.
-      if (newest == null || (newest == plain && newest.number == 0)) {
-        byKey.remove(key);
-      }
       if (newest == null) {
+        byKey.remove(key);
         writeChange(false, note);
       } else {
         writeHold(-hold.number, note);

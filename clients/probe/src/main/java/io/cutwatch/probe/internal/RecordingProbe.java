@@ -36,6 +36,9 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   /** Room for the records that start a history again: a SKIP, a TAINT and a RESTART. */
   private static final int RESTART_BYTES = 40;
 
+  /** No watch can take apart a key that has more parts. */
+  private static final int MAX_WATCHED_PARTS = 16;
+
   public final long id;
   final RunKeys keys;
   TrueKeys trueKeys = new TrueKeys(false);
@@ -72,6 +75,27 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   final @Nullable String storableNote(@Nullable String note) {
     String whole = context == null ? note : withContext(note, context);
     return whole == null ? null : Texts.storable(whole);
+  }
+
+  /**
+   * Call it without the lock. A key whose parts do not fit becomes one part, which is a gap if a
+   * watch could have taken it apart.
+   */
+  final String storableKey(String key) {
+    String inParts = Texts.storableParts(key);
+    if (inParts != null) {
+      return inParts;
+    }
+    if (key.split(",", -1).length <= MAX_WATCHED_PARTS) {
+      locked(this::loseKeyParts);
+    }
+    return Texts.storable(key).replace(',', ';');
+  }
+
+  private void loseKeyParts() {
+    if (!closed) {
+      sink.setUnrecorded(true);
+    }
   }
 
   private static @Nullable String withContext(
@@ -227,12 +251,12 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   @Override
   public final Flag flag(String name) {
-    return declared(name);
+    return declared(Texts.storable(name));
   }
 
   @Override
   public final KeyedFlag keyedFlag(String name) {
-    return declared(name);
+    return declared(Texts.storable(name));
   }
 
   @Override
@@ -246,7 +270,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   private DeclaredGauge declaredGauge(String name) {
-    return new DeclaredGauge(this, declared(HistoryFormat.gaugeFlag(name)));
+    return new DeclaredGauge(this, declared(HistoryFormat.gaugeFlag(Texts.storable(name))));
   }
 
   @Override
@@ -545,8 +569,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     event(RESUME, complete ? 0 : HistoryFormat.RESUME_KEYS_MISSING);
   }
 
-  private DeclaredFlag declared(String name) {
-    String storable = Texts.storable(name);
+  private DeclaredFlag declared(String storable) {
     DeclaredFlag flag;
     lock();
     try {

@@ -56,7 +56,7 @@ public final class Rehearsal {
 
   /** A class whose initializer overflows the stack stays broken, for the application too. */
   private static void initializeWhatRareCallsNeed() {
-    Texts.storable("e\u0301".repeat(HistoryFormat.MAX_TEXT_BYTES));
+    Texts.storableParts("e\u0301".repeat(HistoryFormat.MAX_TEXT_BYTES).concat(","));
     ThreadLocalRandom.current().nextInt(2);
     new TrueKeys(true).set(0, 0, "", true);
     try {

@@ -1,5 +1,6 @@
 package io.cutwatch.probe.internal;
 
+import static io.cutwatch.history.HistoryFormat.MAX_KEY_BYTES;
 import static io.cutwatch.history.HistoryFormat.MAX_TEXT_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -39,6 +40,25 @@ public final class Texts {
     }
     String normal = nfc(text);
     return isStorable(normal) ? normal : abridged(normal);
+  }
+
+  /**
+   * Makes each part of a key storable by itself, so that equal parts stay equal whatever stands
+   * beside them. Returns null if together they are too long.
+   */
+  static @Nullable String storableParts(@Nullable String key) {
+    if (key == null || key.indexOf(',') < 0) {
+      return storable(key);
+    }
+    if (key.length() <= MAX_TEXT_BYTES && isAscii(key)) {
+      return key;
+    }
+    String[] parts = key.split(",", -1);
+    for (int i = 0; i < parts.length; i++) {
+      parts[i] = storable(parts[i]);
+    }
+    String joined = String.join(",", parts);
+    return joined.getBytes(UTF_8).length <= MAX_KEY_BYTES ? joined : null;
   }
 
   static boolean isAscii(String text) {

@@ -1,0 +1,13 @@
+# A gauge with a name of over 1,016 bytes was never found
+
+Found by the tester of the suspects, a model.
+
+**Showed as** `incomplete`, with "no process has declared the gauge".
+
+**Cause.** The probes appended ` (gauge)` and then cut the result to 1,024 bytes. The checker looked for the uncut name.
+
+**Fix.** They cut the name first, and the suffix does not count towards the limit.
+
+**Cost.** History version 4.
+
+**Tests.** `KeyPartsTest.aGaugesNameMayBeAsLongAsAFlags` and `SameBytesTest`.
