@@ -34,6 +34,8 @@ _LEAST_LIMIT = 16 << 10
 _RANDOM_ID_BITS = 36
 _GROUP_HISTORIES = 12
 _MAX_TRIES = 20
+_WATCHED_MICROS = 1_000_000
+"""A running shipper finds a death well within this."""
 
 
 def open_probe(
@@ -133,9 +135,11 @@ class _Opener:
                 heard.append(UNREADABLE)
                 continue
             if isinstance(opened, _Opened):
-                heard += filter(None, (self._stamp_if_ended(other) or self._end(other) for other in doubles))
+                for other, is_sure in doubles.items():
+                    if last := self._stamp_if_ended(other) or self._end(other):
+                        heard.append(last if is_sure else UNREADABLE)
                 break
-            if self._may_have_died(predecessor, opened):
+            if self._give_up_on(predecessor, opened):
                 heard.append(UNREADABLE)  # If it has, this process follows all that it had heard.
         else:
             opened = self._create(index, forked=False, inherits=bool(heard))
@@ -153,7 +157,7 @@ class _Opener:
         try:
             opened = self._continue(double, inherits=True, show_alive=False)
             if isinstance(opened, Owner):
-                return UNREADABLE if self._may_have_died(double, opened) else None
+                return UNREADABLE if self._give_up_on(double, opened) else None
             opened.file.mark_ended_as_double()
             stamp = opened.recorder.stamp(None)
             opened.recorder.close()
@@ -174,11 +178,16 @@ class _Opener:
                 return stamp if file.state() == state else None
         return None
 
-    def _may_have_died(self, passed_over: Predecessor, owner: Owner) -> bool:
+    def _give_up_on(self, passed_over: Predecessor, owner: Owner) -> bool:
+        """Returns whether its process may have died. No RESTART then ends its open intervals, so a gap must."""
         if owner is not Owner.UNKNOWN:
             return False
         now = spool_layout.continuable(passed_over.path, self.process, self.direct)
-        return now is None or now.last_alive_micros <= passed_over.last_alive_micros
+        if now and now.last_alive_micros > passed_over.last_alive_micros:
+            return False
+        with suppress(FileNotFoundError):
+            SpoolFile(passed_over.path, None, self.limit).give_up()
+        return True
 
     def _continue(self, predecessor: Predecessor, inherits: bool, show_alive: bool = True) -> _Opened | Owner:
         """Returns the owner if the history cannot be had. One that inherits has no interval until note_birth."""
@@ -214,7 +223,9 @@ class _Opener:
         with closing(lock), suppress(FileNotFoundError):  # One that is archived has ended.
             file = SpoolFile(dead.path, lock, self.limit)
             if not file.is_empty() and not file.state().ended:
-                self._recorder(dead.history, file, file.last_seen, inherits=False).close(dead_by=_wall_micros())
+                now = _wall_micros()
+                file.mark_found_dead(now)
+                self._recorder(dead.history, file, file.last_seen, inherits=False).close(dead_by=now)
 
     def _create(self, index: NameIndex, forked: bool, inherits: bool) -> _Opened:
         history = _new_id(index)
@@ -247,15 +258,22 @@ class _Opener:
             raise _Finished
 
 
-def _doubles_of(taken: Predecessor, earlier: list[Predecessor]) -> list[Predecessor]:
+def _doubles_of(taken: Predecessor, earlier: list[Predecessor]) -> dict[Predecessor, bool]:
     """The others that may have been the process.
 
-    Those are a forked child that outlived it, as a daemon does, and the newest copy, which may have replaced it.
+    Those are each that may have outlived it, as a daemon does, and the newest copy, which may have replaced it.
+    One has False if it counts only because no shipper saw when it died. To hear it could hide a race.
     """
-    orphans = [each for each in earlier if each.forked and each.last_alive_micros > taken.last_alive_micros]
-    untried = earlier[earlier.index(taken) + 1 :]
-    newer = [each for each in untried if not each.forked and each.opened_millis > taken.opened_millis]
-    return orphans + sorted(newer, key=lambda each: each.opened_millis)[-1:]
+    untried = [each for each in earlier[earlier.index(taken) + 1 :] if not each.forked]
+    children = [each for each in earlier if each.forked]
+    newest = max([taken, *untried], key=lambda each: each.opened_millis)
+    return {
+        each: each is newest
+        or each.last_alive_micros > taken.last_alive_micros
+        or each.dead_by_micros - each.last_alive_micros <= _WATCHED_MICROS
+        for each in children + untried
+        if each is newest or each.dead_by_micros > taken.last_alive_micros
+    }
 
 
 @contextmanager

@@ -4,14 +4,21 @@ import fcntl
 import os
 import re
 import socket
+from collections.abc import Callable
+from contextlib import suppress
 from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple
 
-from .own_errors import suppress_own
+from .own_errors import is_own, suppress_own
 
 # Fields of /proc/PID/stat, counted from the one after the command's name.
-_STATE, _THREADS, _STARTED, _STACK = 0, 17, 19, 25
+_STATE, _FLAGS, _THREADS, _STARTED, _PENDING_SIGNALS = 0, 6, 17, 19, 28
+_EXITING = 0x404
+"""The kernel's PF_EXITING and PF_SIGNALED."""
+_KILL_SIGNAL = 0x100
+_KILLED = re.compile(rb"\nShdPnd:\s*\w*[13579bdf]\w\w\n")
+"""In a process's status: that signal has been sent to it as a whole."""
 
 
 class Owner(Enum):
@@ -27,13 +34,14 @@ class _Process(NamedTuple):
     view: int
     pid: int
     started: int
-    stack: int | None = None
-    """Where its stack starts, which an exec changes. Only a probe with locks of the open file gives it."""
+    has_lasting_locks: bool
+    """Its locks belong to an open file, which it has also mapped."""
 
 
 class Ownership:
     def __init__(self, spool_file: Path) -> None:
         self._owner_file = Path(f"{spool_file}.owner")
+        self._lock_name = f"{spool_file.name}.lock".encode()
         self._socket_file = spool_file.with_name(f"{spool_file.stem[-12:]}.sock")
         self._root = spool_file.parents[1]
 
@@ -41,9 +49,9 @@ class Ownership:
         owner = _named_in(self._owner_file)
         if owner is None:
             return Owner.NONE
-        if owner.view == os.stat("/proc").st_dev:
-            return Owner.ALIVE if _is_alive(owner) else Owner.NONE
-        if owner.stack is not None:
+        if owner.view == _own_view():
+            return self._owner_in(owner) if _is_alive(owner) else Owner.NONE
+        if owner.has_lasting_locks:
             return Owner.NONE
         if self._socket_file.exists():
             return Owner.ALIVE if _is_listening(self._socket_file) else Owner.NONE
@@ -51,13 +59,20 @@ class Ownership:
         watched = shipper and shipper.view == owner.view and _is_locked(self._root / "shipper.lock")
         return Owner.HIDDEN if watched else Owner.UNKNOWN
 
+    def may_be_leaving(self, is_held_plainly: Callable[[bool], bool]) -> bool:
+        """Whether the owner has ended or may be about to. The function is told whether it has lasting locks."""
+        owner = _named_in(self._owner_file)
+        if owner is None:
+            return False
+        return not (_may_run_again(owner) if owner.view == _own_view() else is_held_plainly(owner.has_lasting_locks))
+
     def claim(self) -> None:
         """A history must go on when the disk is full, and then has only its locks."""
         with suppress_own(OSError):
             pid = int(os.readlink("/proc/self"))
             status = _status(pid)
             with open(os.open(self._owner_file, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                file.write(b"%d %d %b %b\n" % (os.stat("/proc").st_dev, pid, status[_STARTED], status[_STACK]))
+                file.write(b"%d %d %b 1\n" % (_own_view(), pid, status[_STARTED]))
 
     def erase(self) -> None:
         """Removes the claim of an owner that writes no more."""
@@ -65,13 +80,29 @@ class Ownership:
             os.truncate(self._owner_file, 0)
         self._socket_file.unlink(missing_ok=True)
 
+    def _owner_in(self, living: _Process) -> Owner:
+        """A process outlives its probe if it replaces itself."""
+        if not living.has_lasting_locks:
+            return Owner.ALIVE
+        try:
+            mappings = Path(f"/proc/{living.pid}/maps").read_bytes()
+        except OSError as error:
+            if not is_own(error):
+                raise
+            return Owner.UNKNOWN if _is_alive(living) else Owner.NONE
+        return Owner.NONE if mappings and self._lock_name not in mappings else Owner.ALIVE
+
+
+def _own_view() -> int:
+    return os.stat("/proc").st_dev
+
 
 def _named_in(path: Path) -> _Process | None:
     try:
-        line = re.fullmatch(rb"[0-9]+( [0-9]+){2,3}\n", path.read_bytes())
+        line = re.fullmatch(rb"(\d+) (\d+) (\d+)( \d+)?\n", path.read_bytes())
     except FileNotFoundError:
         return None
-    return _Process(*map(int, line[0].split())) if line else None
+    return _Process(int(line[1]), int(line[2]), int(line[3]), bool(line[4])) if line else None
 
 
 def _is_alive(process: _Process) -> bool:
@@ -80,12 +111,25 @@ def _is_alive(process: _Process) -> bool:
     except (FileNotFoundError, ProcessLookupError):
         return False
     exited = status[_STATE] in b"ZX" and int(status[_THREADS]) <= 1
-    replaced = process.stack is not None and int(status[_STACK]) not in (0, process.stack)
-    return int(status[_STARTED]) == process.started and not exited and not replaced
+    return int(status[_STARTED]) == process.started and not exited
 
 
-def _status(pid: int) -> list[bytes]:
-    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+def _may_run_again(process: _Process) -> bool:
+    with suppress(FileNotFoundError, ProcessLookupError):
+        if _is_alive(process) and not _KILLED.search(Path(f"/proc/{process.pid}/status").read_bytes()):
+            return any(_may_run(f"{process.pid}/task/{each}") for each in os.listdir(f"/proc/{process.pid}/task"))
+    return False
+
+
+def _may_run(thread: str) -> bool:
+    with suppress(FileNotFoundError, ProcessLookupError):
+        status = _status(thread)
+        return not int(status[_FLAGS]) & _EXITING and not int(status[_PENDING_SIGNALS]) & _KILL_SIGNAL
+    return False
+
+
+def _status(task: int | str) -> list[bytes]:
+    return Path(f"/proc/{task}/stat").read_bytes().rpartition(b")")[2].split()
 
 
 def _is_listening(path: Path) -> bool:

@@ -90,6 +90,10 @@ class SpoolFile:
     def mark_born(self) -> None:
         self._store_now(spool_layout.UNBORN_AFTER, 0)
 
+    def mark_found_dead(self, wall_micros: int) -> None:
+        """Call it before a seal."""
+        self._store_now(spool_layout.FOUND_DEAD, wall_micros)
+
     def mark_ended_as_double(self) -> None:
         """Call it after the RESTART by which a namesake ends it."""
         self._store_now(spool_layout.ENDED_AS_DOUBLE, self.state().time)

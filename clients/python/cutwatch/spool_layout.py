@@ -10,20 +10,21 @@ from typing import NamedTuple
 from . import boot, copy_on_write
 from .clocks import MAX_ENTRIES
 
-VERSION, VERSION_AT = 3, 8
+VERSION, VERSION_AT = 4, 8
 FIRST_VERSION_WITH_CHECKSUMS = 3
 BLOCK = 8192
 SLOTS = 32
 
 HISTORY, ARCHIVABLE, UNRECORDED, ENDING, FORKED = 16, 32, 40, 48, 56
 COMMIT, SPILLED, TIMING, STATES, RELEASED, LAST_SEEN, SLOT_TABLE = 64, 72, 80, 128, 192, 200, 256
-HEARD_LATE, UNBORN_AFTER, ENDED_AS_DOUBLE, FIRST_CHECKED = 88, 96, 104, 112
+HEARD_LATE, UNBORN_AFTER, ENDED_AS_DOUBLE, FIRST_CHECKED, FOUND_DEAD = 88, 96, 104, 112, 120
 LIFE_START = 232
 SLOTS_AT = 4096
 ENTRIES = SLOTS_AT + SLOTS * BLOCK
 STATE = struct.Struct("<qqqQ")
 
 _MAGIC = b"cutspool"
+_ENDED_BIT = 4
 _ARCHIVE = "ended"
 _IDENTITY = struct.Struct("<8sIIQQ")
 _WORD = struct.Struct("<Q")
@@ -39,6 +40,7 @@ class Predecessor(NamedTuple):
     path: Path
     forked: bool
     opened_millis: int
+    dead_by_micros: int
 
 
 def write_durably(path: Path, content: bytes) -> None:
@@ -98,7 +100,7 @@ def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:
         return None
     if not boot.is_this_one(_text(header, _BOOT), *_BOOT_FACTS.unpack_from(header, _BOOT_FACTS_AT)):
         return None
-    return Predecessor(last_alive_micros(header), history, path, bool(header[FORKED]), opened)
+    return Predecessor(last_alive_micros(header), history, path, bool(header[FORKED]), opened, _dead_by_micros(header))
 
 
 def last_alive_micros(header: bytes) -> int:
@@ -106,6 +108,15 @@ def last_alive_micros(header: bytes) -> int:
     (unborn_after,) = _WORD.unpack_from(header, UNBORN_AFTER)
     _, _, wall, _ = STATE.unpack_from(header, STATES + STATE.size * (header[COMMIT] & 1))
     return int(unborn_after - 1 if unborn_after else max(wall, *_WORD.unpack_from(header, LAST_SEEN)))
+
+
+def _dead_by_micros(header: bytes) -> int:
+    """The latest that its process can have lived. It may have done so unseen until a sealer came."""
+    (commit,) = _WORD.unpack_from(header, COMMIT)
+    *_, counts = STATE.unpack_from(header, STATES + STATE.size * (commit & 1))
+    (found_dead,) = _WORD.unpack_from(header, FOUND_DEAD)
+    settled = not commit >> 1 or counts & _ENDED_BIT
+    return max(last_alive_micros(header), int(found_dead) if settled else time.time_ns() // 1000)
 
 
 def _header(path: Path, least_size: int) -> bytes | None:

@@ -50,7 +50,7 @@ class WriterLock:
 
     @staticmethod
     def acquire(spool_file: Path, *, show_alive: bool = True) -> "WriterLock | Owner":
-        """Waits for a sealer. If it gets no lock, it returns what is known of the history's owner."""
+        """Waits for a sealer or an exit. If it gets no lock, it returns what is known of the history's owner."""
         while True:
             lock, owner, linked = WriterLock(spool_file), Owner.UNKNOWN, False
             try:
@@ -98,20 +98,23 @@ class WriterLock:
     def _take(self, show_alive: bool) -> Owner:
         deadline = time.monotonic() + _PATIENCE_SECONDS
         while time.monotonic() < deadline:
+            # Asked first, since an exit that has ended by then has also freed the locks.
+            leaving = self._ownership.may_be_leaving(lambda lasting: self._is_held(_PLAIN if lasting else _ALIVE))
             if self._try(_TURN, fcntl.F_WRLCK):
                 owner = self._ownership.owner()
-                if owner in (Owner.ALIVE, Owner.UNKNOWN):
+                if owner is Owner.UNKNOWN or (owner is Owner.ALIVE and not leaving):
                     return owner
                 if owner is Owner.NONE and (not show_alive or (self._try_plain() and self._try(_ALIVE, fcntl.F_WRLCK))):
                     self._ownership.erase()
                     return owner
                 self._try(_TURN, fcntl.F_UNLCK)
-            elif self._try(_ALIVE, fcntl.F_RDLCK):
-                self._try(_ALIVE, fcntl.F_UNLCK)
-            else:
+            elif not leaving and self._is_held(_ALIVE):
                 return Owner.ALIVE
             time.sleep(0.001)
         return Owner.UNKNOWN
+
+    def _is_held(self, byte: int) -> bool:
+        return not (self._try(byte, fcntl.F_RDLCK) and self._try(byte, fcntl.F_UNLCK))
 
     def _try_plain(self) -> bool:
         return self._try(_PLAIN, fcntl.F_WRLCK, fcntl.F_SETLK)

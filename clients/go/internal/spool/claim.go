@@ -24,13 +24,23 @@ const (
 )
 
 // Fields of /proc/PID/stat, counted from the one after the command's name.
-const stateField, threadsField, startedField, stackField = 0, 17, 19, 25
+const stateField, flagsField, threadsField, startedField, pendingSignalsField = 0, 6, 17, 19, 28
+
+const (
+	exitingFlags = 0x404 // The kernel's PF_EXITING and PF_SIGNALED.
+	killSignal   = 0x100
+)
+
+// In a process's status: that signal has been sent to it as a whole.
+var killed = regexp.MustCompile(`\nShdPnd:\s*\w*[13579bdf]\w\w\n`)
 
 // A claim holds even if its application has dropped the locks. It is named by its history's main file.
 type claim string
 
-// An identity has a stack only if its probe has locks of the open file.
-type identity struct{ procDevice, pid, started, stack string }
+type identity struct {
+	procDevice, pid, started string
+	hasLastingLocks          bool // They belong to an open file, which it has also mapped.
+}
 
 var identityLine = regexp.MustCompile(`^(\d+) (\d+) (\d+)(?: (\d+))?\n$`)
 
@@ -47,8 +57,8 @@ func (c claim) owner() owner {
 	case !named:
 		return noOwner
 	case claimant.procDevice == procDevice():
-		return claimant.ownerByProc()
-	case claimant.stack != "":
+		return claimant.ownerByProc(filepath.Base(string(c)) + ".lock")
+	case claimant.hasLastingLocks:
 		return noOwner
 	case exists(c.socket()):
 		return ownerBySocket(c.socket())
@@ -65,7 +75,7 @@ func (c claim) owner() owner {
 func (c claim) write() {
 	pid, _ := os.Readlink("/proc/self")
 	if status, err := statusOf(pid); err == nil {
-		_ = os.WriteFile(c.file(), fmt.Appendln(nil, procDevice(), pid, status[startedField], status[stackField]), fileMode)
+		_ = os.WriteFile(c.file(), fmt.Appendln(nil, procDevice(), pid, status[startedField], 1), fileMode)
 	}
 }
 
@@ -80,12 +90,46 @@ func procDevice() string { return strconv.FormatUint(deviceOf("/proc"), 10) }
 func identityIn(path string) (_ identity, found bool) {
 	line, _ := os.ReadFile(path)
 	if numbers := identityLine.FindStringSubmatch(string(line)); numbers != nil {
-		return identity{numbers[1], numbers[2], numbers[3], numbers[4]}, true
+		return identity{numbers[1], numbers[2], numbers[3], numbers[4] != ""}, true
 	}
 	return identity{}, false
 }
 
-func (i identity) ownerByProc() owner {
+// ownerByProc allows for a process that has outlived its probe, by replacing itself.
+func (i identity) ownerByProc(lockName string) owner {
+	mappings, err := os.ReadFile("/proc/" + i.pid + "/maps")
+	switch process := i.liveness(); {
+	case process != livingOwner || !i.hasLastingLocks:
+		return process
+	case err != nil:
+		return unknownOwner
+	case len(mappings) > 0 && !strings.Contains(string(mappings), lockName):
+		return noOwner
+	}
+	return livingOwner
+}
+
+// mayRunAgain says whether a visible process lives, and is neither killed nor exiting.
+func (i identity) mayRunAgain() bool {
+	if status, _ := os.ReadFile("/proc/" + i.pid + "/status"); killed.Match(status) || i.liveness() == noOwner {
+		return false
+	}
+	threads, _ := os.ReadDir("/proc/" + i.pid + "/task")
+	for _, thread := range threads {
+		status, err := statusOf(i.pid + "/task/" + thread.Name())
+		if err == nil && !hasAnyBit(status[flagsField], exitingFlags) && !hasAnyBit(status[pendingSignalsField], killSignal) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasAnyBit(decimal string, bits uint64) bool {
+	number, _ := strconv.ParseUint(decimal, 10, 64)
+	return number&bits != 0
+}
+
+func (i identity) liveness() owner {
 	status, err := statusOf(i.pid)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.ESRCH) {
 		return noOwner
@@ -94,8 +138,7 @@ func (i identity) ownerByProc() owner {
 	}
 	threads, _ := strconv.Atoi(status[threadsField])
 	hasExited := strings.ContainsAny(status[stateField], "ZX") && threads <= 1
-	wasReplaced := i.stack != "" && status[stackField] != "0" && status[stackField] != i.stack
-	if status[startedField] != i.started || hasExited || wasReplaced {
+	if status[startedField] != i.started || hasExited {
 		return noOwner
 	}
 	return livingOwner
@@ -104,7 +147,7 @@ func (i identity) ownerByProc() owner {
 func statusOf(pid string) ([]string, error) {
 	line, err := os.ReadFile("/proc/" + pid + "/stat")
 	fields := strings.Fields(string(line[strings.LastIndexByte(string(line), ')')+1:]))
-	if err == nil && len(fields) <= stackField {
+	if err == nil && len(fields) <= pendingSignalsField {
 		err = errors.New("too few fields")
 	}
 	return fields, err

@@ -14,7 +14,7 @@ import (
 
 const (
 	magic                     = "cutspool"
-	version                   = 3
+	version                   = 4
 	firstVersionWithChecksums = 3
 	directKind                = 1
 
@@ -30,7 +30,7 @@ const (
 	archivableAt, unrecordedAt, endingAt, forkedAt = 32, 40, 48, 56
 	commitAt, spilledAt, timingAt, heardLateAt     = 64, 72, 80, 88
 	unbornAfterAt, endedAsDoubleAt, firstCheckedAt = 96, 104, 112
-	statesAt, releasedAt, lastSeenAt               = 128, 192, 200
+	foundDeadAt, statesAt, releasedAt, lastSeenAt  = 120, 128, 192, 200
 	seenInBootAt, bootedAt, containersBootAt       = 208, 216, 224
 	lifeStartAt, slotTableAt, bootIDAt, processAt  = 232, 256, 512, 1024
 )
@@ -109,6 +109,14 @@ func (m image) lastAliveMicros() int64 {
 		return m.load(unbornAfterAt) - 1
 	}
 	return greater(m.state().WallMicros, m.load(lastSeenAt))
+}
+
+// deadByMicros is the latest that its process can have lived. It may have done so unseen until a sealer came.
+func (m image) deadByMicros() int64 {
+	if m.length() > 0 && !m.state().Ended {
+		return greater(m.lastAliveMicros(), wallMicros())
+	}
+	return greater(m.lastAliveMicros(), m.load(foundDeadAt))
 }
 
 // isEndedAsDouble says whether nothing has happened to the history since a namesake ended it.

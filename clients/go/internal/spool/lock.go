@@ -24,12 +24,12 @@ const asSealer, asProbe role = false, true
 // A writerLock gives a history one writer at a time.
 type writerLock struct {
 	claim   claim
-	claimed bool
+	mapping []byte // Of the file, if there is a claim. It shows that no exec has replaced the probe.
 	mutex   sync.Mutex
 	file    *os.File // Nil once closed.
 }
 
-// acquire waits for a sealer. If it gets no lock, it says what is known of the history's owner.
+// acquire waits for a sealer or an exit. If it gets no lock, it says what is known of the history's owner.
 func acquire(mainFile string, as role) (*writerLock, owner, error) {
 	for {
 		file, err := os.OpenFile(mainFile+".lock", os.O_RDWR|os.O_CREATE, fileMode)
@@ -43,8 +43,8 @@ func acquire(mainFile string, as role) (*writerLock, owner, error) {
 		wasRemoved := syscall.Fstat(int(file.Fd()), &status) == nil && status.Nlink == 0
 		if owner == noOwner && !wasRemoved {
 			lock.claim.erase()
-			if lock.claimed = as == asProbe; lock.claimed {
-				lock.claim.write()
+			if as == asProbe {
+				lock.makeClaim()
 			}
 			return lock, noOwner, nil
 		}
@@ -55,25 +55,54 @@ func acquire(mainFile string, as role) (*writerLock, owner, error) {
 	}
 }
 
+// makeClaim maps the file through another descriptor, since the system may free a mapping well
+// after an exit, and the locks with it. Closing that one drops the plain lock.
+func (l *writerLock) makeClaim() {
+	err := withFile(l.file.Name(), os.O_RDONLY, func(file *os.File) (err error) {
+		l.mapping, err = syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_NONE, syscall.MAP_SHARED)
+		return err
+	})
+	l.retakePlain()
+	if err == nil {
+		l.claim.write()
+	}
+}
+
 func (l *writerLock) take(as role) owner {
 	for start := time.Now(); time.Since(start) < patience; time.Sleep(time.Millisecond) {
-		switch {
+		// Asked first, since an exit that has ended by then has also freed the locks.
+		switch leaving := l.mayBeLeaving(); {
 		case l.try(turnByte, syscall.F_WRLCK):
 			owner := l.claim.owner()
-			if owner == livingOwner || owner == unknownOwner {
+			if owner == livingOwner && !leaving || owner == unknownOwner {
 				return owner
 			}
 			if owner == noOwner && (as == asSealer || l.retakePlain() && l.try(aliveByte, syscall.F_WRLCK)) {
 				return owner
 			}
 			l.try(turnByte, syscall.F_UNLCK)
-		case l.try(aliveByte, syscall.F_RDLCK):
-			l.try(aliveByte, syscall.F_UNLCK)
-		default:
+		case !leaving && l.isHeld(aliveByte):
 			return livingOwner
 		}
 	}
 	return unknownOwner
+}
+
+// mayBeLeaving says whether the claim's owner has ended or may be about to, whatever it still holds.
+func (l *writerLock) mayBeLeaving() bool {
+	switch claimant, named := identityIn(l.claim.file()); {
+	case !named:
+		return false
+	case claimant.procDevice == procDevice():
+		return !claimant.mayRunAgain()
+	case claimant.hasLastingLocks:
+		return !l.isHeld(plainByte)
+	}
+	return !l.isHeld(aliveByte)
+}
+
+func (l *writerLock) isHeld(index int64) bool {
+	return !(l.try(index, syscall.F_RDLCK) && l.try(index, syscall.F_UNLCK))
 }
 
 // retakePlain takes the lock that goes early in an exit, for a shipper in another container.
@@ -90,8 +119,9 @@ func (l *writerLock) close() {
 	if l.file == nil {
 		return
 	}
-	if l.claimed {
+	if l.mapping != nil {
 		l.claim.erase()
+		_ = syscall.Munmap(l.mapping)
 	}
 	l.try(aliveByte, syscall.F_UNLCK) // A child that is just being started shares the open file.
 	l.try(turnByte, syscall.F_UNLCK)

@@ -75,7 +75,9 @@ func (o *opener) open(root, process string) (life, error) {
 		switch continued, err := o.restart(candidate, len(inherited)+len(doubles) > 0, asProbe); err {
 		case nil:
 			for _, double := range doubles {
-				if stamp := o.end(double); stamp != nil {
+				if stamp := o.end(double.predecessor); stamp != nil && double.isUnsure {
+					inherited = append(inherited, unreadableStamp)
+				} else if stamp != nil {
 					inherited = append(inherited, stamp)
 				}
 			}
@@ -154,7 +156,7 @@ func (o *opener) restart(dead predecessor, unborn bool, as role) (life, error) {
 		return life{}, err
 	case lock != nil:
 		return o.beginLife(dead.path, lock, unborn, restore)
-	case dead.mayHaveDied(owner):
+	case dead.giveUp(owner):
 		return life{}, errOutOfReach
 	}
 	return life{}, errLives
@@ -171,7 +173,8 @@ func (o *opener) seal(dead predecessor, lock *writerLock) error {
 	}
 	defer s.unmap()
 	if s.end > 0 && !s.state().Ended {
-		o.recorder(s.image, s, func() int64 { return s.load(lastSeenAt) }).Seal(wallMicros())
+		s.store(foundDeadAt, wallMicros())
+		o.recorder(s.image, s, func() int64 { return s.load(lastSeenAt) }).Seal(s.load(foundDeadAt))
 	}
 	return nil
 }

@@ -67,30 +67,47 @@ func readHeaderAt(path string, leastSize int64) (header image, err error) {
 	return header, err
 }
 
-// doublesOf gives the others that may have been the process: each forked child that outlived it, as
-// a daemon does, and the newest copy, which may have replaced it.
-func doublesOf(taken int, all []predecessor) (doubles []predecessor) {
+type double struct {
+	predecessor
+	// It counts only because no shipper saw when it died. To hear it could hide a race.
+	isUnsure bool
+}
+
+// A running shipper finds a death well within this.
+const watchedMicros = 1e6
+
+// doublesOf gives the others that may have been the process: each that may have outlived it, as a
+// daemon does, and the newest copy, which may have replaced it.
+func doublesOf(taken int, all []predecessor) (doubles []double) {
 	newest := taken
-	for i, other := range all {
-		if other.isSet(forkedAt) {
-			if other.lastAliveMicros() > all[taken].lastAliveMicros() {
-				doubles = append(doubles, other)
-			}
-		} else if i > taken && other.load(createdAt) > all[newest].load(createdAt) {
+	for i := taken + 1; i < len(all); i++ {
+		if !all[i].isSet(forkedAt) && all[i].load(createdAt) > all[newest].load(createdAt) {
 			newest = i
 		}
 	}
-	if newest != taken {
-		doubles = append(doubles, all[newest])
+	for i, other := range all {
+		isUntried := i > taken || other.isSet(forkedAt)
+		if isUntried && (i == newest || other.deadByMicros() > all[taken].lastAliveMicros()) {
+			seen := other.lastAliveMicros()
+			isUnsure := i != newest && seen <= all[taken].lastAliveMicros() && other.deadByMicros()-seen > watchedMicros
+			doubles = append(doubles, double{other, isUnsure})
+		}
 	}
 	return doubles
 }
 
-// mayHaveDied is for one whose lock could not be had.
-func (p predecessor) mayHaveDied(owner owner) bool {
+// giveUp is for one whose lock could not be had, and says whether its process may have died. No
+// RESTART then ends its open intervals, so a gap must.
+func (p predecessor) giveUp(owner owner) (mayHaveDied bool) {
 	if owner != unknownOwner {
 		return false
 	}
-	now, err := readHeader(p.path)
-	return err != nil || now == nil || now.lastAliveMicros() <= p.lastAliveMicros()
+	if now, _ := readHeader(p.path); now != nil && now.lastAliveMicros() > p.lastAliveMicros() {
+		return false
+	}
+	if s, err := openSink(p.path, nil, 0); err == nil {
+		defer s.unmap()
+		s.SetUnrecorded(true)
+	}
+	return true
 }

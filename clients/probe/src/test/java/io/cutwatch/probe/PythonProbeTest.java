@@ -367,6 +367,11 @@ class PythonProbeTest {
     tell("pass");
     try (Shipment parent = new Shipment(root, "a")) {
       tell(inChild("busy.set(True)"));
+      for (var history : Shipment.histories(root)) {
+        try (SpoolReader shipper = history.open()) {
+          assertThat(shipper.seal()).isEqualTo(!history.equals(parent.entry));
+        }
+      }
       tell("busy.set(True)");
       kill();
       python = restart.start(root);

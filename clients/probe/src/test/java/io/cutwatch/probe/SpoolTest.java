@@ -307,7 +307,7 @@ class SpoolTest {
 
   @ParameterizedTest
   @EnumSource
-  void aSpoolOfVersionOneIsShippedAndBecomesVersionThreeAtARestart(Application restart)
+  void aSpoolOfVersionOneIsShippedAndBecomesVersionFourAtARestart(Application restart)
       throws Exception {
     Shipment.probe(root, "a", DIRECT).open().close();
     SpoolEntry old = Shipment.histories(root).get(0);
@@ -318,7 +318,7 @@ class SpoolTest {
       restart.start(root).destroyForcibly().waitFor();
       assertThat(shipment.shipAll().count("restart")).isOne();
     }
-    assertThat(Files.readAllBytes(old.file())[VERSION_AT]).isEqualTo((byte) 3);
+    assertThat(Files.readAllBytes(old.file())[VERSION_AT]).isEqualTo((byte) 4);
   }
 
   @Test

@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param owner who had the history: NONE, ALIVE or UNKNOWN
  */
 record Acquisition(@Nullable WriterLock lock, Owner owner) {
-  /** How long to wait for a sealer. One that takes longer is paused. */
+  /** How long to wait for a sealer, which may be paused, or for an exit. */
   private static final long PATIENCE_NANOS = 5_000_000_000L;
 
   private static final long POLL_NANOS = 1_000_000;
 
-  /** Waits for a sealer, but not for a probe. */
+  /** Waits for a sealer or a process that is exiting, but not for a living probe. */
   static Acquisition of(SpoolEntry entry, boolean showAlive) throws IOException {
     for (long start = System.nanoTime();
         System.nanoTime() - start <= PATIENCE_NANOS;
@@ -29,8 +29,10 @@ record Acquisition(@Nullable WriterLock lock, Owner owner) {
         if (taken) {
           return new Acquisition(lock, Owner.NONE);
         }
+        // Asked first, since an exit that has ended by then has also freed the locks.
+        boolean leaving = lock.mayBeLeaving();
         Owner owner = lock.owner();
-        if (owner == Owner.ALIVE || owner == Owner.UNKNOWN) {
+        if ((owner == Owner.ALIVE && !leaving) || owner == Owner.UNKNOWN) {
           return new Acquisition(null, owner);
         }
       } finally {

@@ -47,7 +47,7 @@ final class ExitDetector {
     }
     if (owner.isVisible()) {
       programLink = owner.programLink();
-      return owner.isExiting() ? Finding.EXITING : Finding.NOT_EXITING;
+      return owner.mayRunAgain() ? Finding.NOT_EXITING : Finding.EXITING;
     }
     hiddenOwner = owner;
     boolean tookNone = owner.hasLastingLocks() && !file.isProbeSureToLockPlainly();

@@ -44,12 +44,12 @@ final class Ownership {
   }
 
   Owner owner() throws IOException {
-    ProcessIdentity owner = ProcessIdentity.readFrom(entry.ownerFile());
+    ProcessIdentity owner = named();
     if (owner == null) {
       return Owner.NONE;
     }
     if (owner.isVisible()) {
-      return owner.isAlive() ? Owner.ALIVE : Owner.NONE;
+      return owner.isAlive() ? ownerIn(owner) : Owner.NONE;
     }
     if (owner.hasLastingLocks()) {
       return Owner.NONE;
@@ -60,6 +60,20 @@ final class Ownership {
     ProcessIdentity shipper = shipper();
     boolean watched = shipper != null && shipper.view().equals(owner.view()) && isShipperRunning();
     return watched ? Owner.HIDDEN : Owner.UNKNOWN;
+  }
+
+  /** A process outlives its probe if it replaces itself. */
+  private Owner ownerIn(ProcessIdentity living) throws IOException {
+    try {
+      boolean replaced = living.hasLastingLocks() && living.hasUnmapped(entry.lockFile());
+      return replaced ? Owner.NONE : Owner.ALIVE;
+    } catch (IOException unreadable) {
+      return living.isAlive() ? Owner.UNKNOWN : Owner.NONE;
+    }
+  }
+
+  @Nullable ProcessIdentity named() throws IOException {
+    return ProcessIdentity.readFrom(entry.ownerFile());
   }
 
   /** The caller has the turn to write, and has {@link #erase}d any earlier claim. */
@@ -87,7 +101,7 @@ final class Ownership {
 
   /** Whether no other process has written over this claim. */
   boolean isIntact() throws IOException {
-    return claimant == null || claimant.equals(ProcessIdentity.readFrom(entry.ownerFile()));
+    return claimant == null || claimant.equals(named());
   }
 
   boolean hasSocket() {

@@ -17,8 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one probe: on its dead predecessor's history if there is one, and else on a new one. */
@@ -28,9 +27,6 @@ final class ProbeOpener {
 
   /** The count rises by one for so many histories. A group is its top six bits. */
   private static final int GROUP_HISTORIES = 12;
-
-  private record Predecessor(
-      SpoolEntry entry, long openedMillis, boolean forked, long lastAliveMicros) {}
 
   /** Why a history is opened. */
   private enum Life {
@@ -81,7 +77,7 @@ final class ProbeOpener {
     for (Predecessor predecessor : earlier) {
       if (probe == null && !predecessor.forked()) {
         Acquisition turn = takeOver(predecessor.entry(), true);
-        List<Predecessor> doubles = doublesOf(predecessor, earlier);
+        List<Predecessor> doubles = predecessor.doublesAmong(earlier);
         try {
           probe =
               writeTo(predecessor.entry(), turn, true, Life.of(passedOver || !doubles.isEmpty()));
@@ -91,9 +87,9 @@ final class ProbeOpener {
           passedOver = true;
         }
         if (probe != null) {
-          end(doubles, probe);
+          end(doubles, other -> predecessor.isUnsureOf(other, earlier), probe);
         }
-        passedOver |= mayHaveDied(predecessor, turn);
+        passedOver |= giveUpOn(predecessor, turn);
       }
     }
     if (probe == null) {
@@ -120,23 +116,7 @@ final class ProbeOpener {
     return probe;
   }
 
-  /**
-   * The others that may have been the process: a forked child that outlived it, as a daemon does,
-   * and the newest copy, which may have replaced it in a rolling restart.
-   */
-  private static List<Predecessor> doublesOf(Predecessor taken, List<Predecessor> earlier) {
-    Stream<Predecessor> orphans =
-        earlier.stream()
-            .filter(child -> child.forked() && child.lastAliveMicros() > taken.lastAliveMicros());
-    Optional<Predecessor> newest =
-        earlier.stream()
-            .skip(earlier.indexOf(taken) + 1L)
-            .filter(copy -> !copy.forked() && copy.openedMillis() > taken.openedMillis())
-            .max(Comparator.comparingLong(Predecessor::openedMillis));
-    return Stream.concat(orphans, newest.stream()).toList();
-  }
-
-  private void end(List<Predecessor> doubles, Probe successor) {
+  private void end(List<Predecessor> doubles, Predicate<Predecessor> unsure, Probe successor) {
     for (Predecessor other : doubles) {
       byte[] stamp;
       try {
@@ -146,7 +126,7 @@ final class ProbeOpener {
         stamp = IdleProbe.TOO_LATE.stamp();
       }
       if (stamp != null) {
-        successor.accept(stamp);
+        successor.accept(unsure.test(other) ? IdleProbe.TOO_LATE.stamp() : stamp);
       }
     }
   }
@@ -159,7 +139,7 @@ final class ProbeOpener {
     Acquisition turn = takeOver(other.entry(), false);
     try (Probe ended = writeTo(other.entry(), turn, true, Life.DOUBLE)) {
       if (ended == null) {
-        return mayHaveDied(other, turn) ? IdleProbe.TOO_LATE.stamp() : null;
+        return giveUpOn(other, turn) ? IdleProbe.TOO_LATE.stamp() : null;
       }
       // At a finish, the shipper may have listed it without its last event.
       return (run.turnsProbeAway() ? IdleProbe.TOO_LATE : ended).stamp();
@@ -178,12 +158,29 @@ final class ProbeOpener {
     return file.isEndedAsDouble() && file.commitWord() == commit ? stamp : null;
   }
 
-  private boolean mayHaveDied(Predecessor other, Acquisition turn) throws IOException {
-    return turn.owner() == Owner.UNKNOWN
-        && openWhereverItIs(other.entry()).lastAliveMicros() <= other.lastAliveMicros();
+  /**
+   * Returns whether a history that could not be had may be that of a dead process. No RESTART then
+   * ends its open intervals, so a gap must.
+   */
+  private boolean giveUpOn(Predecessor other, Acquisition turn) throws IOException {
+    if (turn.owner() != Owner.UNKNOWN) {
+      return false;
+    }
+    SpoolFile file = openWhereverItIs(other.entry());
+    boolean mayHaveDied = file.lastAliveMicros() <= other.lastAliveMicros();
+    if (mayHaveDied) {
+      file.setUnrecorded(true);
+    }
+    return mayHaveDied;
   }
 
   private static Acquisition takeOver(SpoolEntry entry, boolean showAlive) throws IOException {
+    Acquisition asSealer = Acquisition.of(entry, false);
+    WriterLock lock = asSealer.lock();
+    if (lock == null) {
+      return asSealer;
+    }
+    lock.close();
     sealIfDead(entry);
     return Acquisition.of(entry, showAlive);
   }
@@ -217,7 +214,12 @@ final class ProbeOpener {
         SpoolFile file = openWhereverItIs(entry);
         if (file.isFromThisBoot() && file.kind() == kind && file.process().equals(process)) {
           found.add(
-              new Predecessor(entry, file.openedMillis(), file.isForked(), file.lastAliveMicros()));
+              new Predecessor(
+                  entry,
+                  file.openedMillis(),
+                  file.isForked(),
+                  file.lastAliveMicros(),
+                  file.deadByMicros()));
         }
       } catch (IOException unusable) {
         Warnings.warn("not continuing an earlier history of " + process + ": " + unusable);

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view the mount's device number
  * @param started in clock ticks since the boot, which tells the users of one pid apart
- * @param stack where its stack starts, which an exec changes. Only some probes give it
+ * @param hasLastingLocks its locks belong to an open file, which it has also mapped
  */
-record ProcessIdentity(String view, String pid, String started, @Nullable String stack) {
+record ProcessIdentity(String view, String pid, String started, boolean hasLastingLocks) {
   private static final Path PROC = Path.of("/proc");
 
   // Fields of /proc/PID/stat, counted from the one after the command's name.
@@ -28,10 +29,15 @@ record ProcessIdentity(String view, String pid, String started, @Nullable String
   private static final int FLAGS = 6;
   private static final int THREADS = 17;
   private static final int STARTED = 19;
-  private static final int STACK = 25;
+  private static final int PENDING_SIGNALS = 28;
 
-  /** The kernel's PF_EXITING. */
-  private static final long EXITING = 4;
+  /** The kernel's PF_EXITING and PF_SIGNALED. */
+  private static final long EXITING = 0x404;
+
+  private static final long KILL_SIGNAL = 0x100;
+
+  /** In a process's status: that signal has been sent to it as a whole. */
+  private static final Pattern KILLED = Pattern.compile("\nShdPnd:\\s*\\w*[13579bdf]\\w\\w\n");
 
   /** Null on a system without /proc. */
   static @Nullable ProcessIdentity current() throws IOException {
@@ -40,7 +46,7 @@ record ProcessIdentity(String view, String pid, String started, @Nullable String
       return null;
     }
     String pid = Files.readSymbolicLink(self).toString();
-    return new ProcessIdentity(currentView(), pid, status(pid)[STARTED], null);
+    return new ProcessIdentity(currentView(), pid, status(pid)[STARTED], false);
   }
 
   /** Null if the file is missing or names no process. */
@@ -51,7 +57,7 @@ record ProcessIdentity(String view, String pid, String started, @Nullable String
     String line = read(file);
     String[] words = line.strip().split(" ", -1);
     return line.matches("[0-9]+( [0-9]+){2,3}\n")
-        ? new ProcessIdentity(words[0], words[1], words[2], words.length > 3 ? words[3] : null)
+        ? new ProcessIdentity(words[0], words[1], words[2], words.length > 3)
         : null;
   }
 
@@ -68,11 +74,6 @@ record ProcessIdentity(String view, String pid, String started, @Nullable String
     }
   }
 
-  /** Whether its locks belong to an open file, so that free ones show its death. */
-  boolean hasLastingLocks() {
-    return stack != null;
-  }
-
   /** Whether this process's /proc is the one in which the pid has its meaning. */
   boolean isVisible() throws IOException {
     return Files.exists(PROC) && view.equals(currentView());
@@ -83,36 +84,51 @@ record ProcessIdentity(String view, String pid, String started, @Nullable String
     try {
       String[] status = status(pid);
       boolean exited = "ZX".contains(status[STATE]) && Integer.parseInt(status[THREADS]) <= 1;
-      boolean replaced =
-          stack != null && !status[STACK].equals("0") && !status[STACK].equals(stack);
-      return status[STARTED].equals(started) && !exited && !replaced;
+      return status[STARTED].equals(started) && !exited;
     } catch (IOException unreadable) {
       throwUnlessGone(pid, unreadable);
       return false;
     }
   }
 
-  /** Whether a visible process has yet to end, though none of its threads will run again. */
-  boolean isExiting() throws IOException {
+  /** Whether a visible process lives, and is neither killed nor exiting. */
+  boolean mayRunAgain() throws IOException {
     String[] threads = PROC.resolve(pid).resolve("task").toFile().list();
-    if (threads == null) {
+    if (threads == null || !isAlive() || wasKilled()) {
       return false;
     }
     for (String thread : threads) {
       if (mayRun(pid + "/task/" + thread)) {
-        return false;
+        return true;
       }
     }
-    return isAlive();
+    return false;
+  }
+
+  /** Whether a visible process has memory, and this file is not in it, as after an exec. */
+  boolean hasUnmapped(Path file) throws IOException {
+    String mappings = read(PROC.resolve(pid).resolve("maps"));
+    return !mappings.isEmpty() && !mappings.contains(String.valueOf(file.getFileName()));
   }
 
   File programLink() {
     return PROC.resolve(pid).resolve("exe").toFile();
   }
 
+  private boolean wasKilled() throws IOException {
+    try {
+      return KILLED.matcher(read(PROC.resolve(pid).resolve("status"))).find();
+    } catch (IOException unreadable) {
+      throwUnlessGone(pid, unreadable);
+      return true;
+    }
+  }
+
   private static boolean mayRun(String thread) throws IOException {
     try {
-      return (Long.parseLong(status(thread)[FLAGS]) & EXITING) == 0;
+      String[] status = status(thread);
+      return (Long.parseLong(status[FLAGS]) & EXITING) == 0
+          && (Long.parseLong(status[PENDING_SIGNALS]) & KILL_SIGNAL) == 0;
     } catch (IOException unreadable) {
       throwUnlessGone(thread, unreadable);
       return false;

@@ -17,6 +17,7 @@ import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.PeerTable;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Tail;
+import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.WriterState;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -43,6 +44,7 @@ import java.nio.file.StandardOpenOption;
  *   96  while the latest life is unborn: 1 + when the history was last alive before it
  *  104  the time at which a namesake's restart last ended it
  *  112  the first block whose spilled copy has a checksum
+ *  120  when a sealer last found its process dead, in microseconds
  *  128  state 0: time, position, wall, counts                160  state 1
  *  192  released, 200  last seen alive, in microseconds (the fields that the shipper writes)
  *  208  hash of a boot id, under which a reader found the process alive
@@ -64,7 +66,7 @@ class SpoolFile {
   private static final long MAGIC = 0x6c6f6f7073747563L;
 
   /** Earlier versions read the same, and have 0 in the later fields. */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private static final int FIRST_VERSION_WITH_CHECKSUMS = 3;
   private static final int FIRST_VERSION_WITH_PLAIN_LOCKS = 3;
@@ -82,6 +84,7 @@ class SpoolFile {
   private static final int UNBORN_AFTER_AT = 96;
   private static final int ENDED_AS_DOUBLE_AT = 104;
   private static final int FIRST_CHECKED_AT = 112;
+  private static final int FOUND_DEAD_AT = 120;
   static final int RELEASED_AT = 192;
   static final int LAST_SEEN_AT = 200;
   private static final int SEEN_IN_BOOT_AT = 208;
@@ -269,6 +272,18 @@ class SpoolFile {
   long lastAliveMicros() {
     long unbornAfter = acquire(UNBORN_AFTER_AT);
     return unbornAfter != 0 ? unbornAfter - 1 : Math.max(wall(commitWord()), lastSeenMicros());
+  }
+
+  /** The latest that its process can have lived. It may have done so unseen until a sealer came. */
+  long deadByMicros() {
+    boolean settled = length() == 0 || state().ended();
+    return Math.max(
+        lastAliveMicros(), settled ? acquire(FOUND_DEAD_AT) : WallClock.SYSTEM.getAsLong());
+  }
+
+  /** Call before a seal. */
+  void setFoundDeadMicros(long wallMicros) {
+    release(FOUND_DEAD_AT, wallMicros);
   }
 
   /** Call before the first record of an unborn life. */

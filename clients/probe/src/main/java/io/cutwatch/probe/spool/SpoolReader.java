@@ -235,6 +235,7 @@ public final class SpoolReader implements AutoCloseable {
       }
       if (!isEnded()) {
         long deadByMicros = foundDeadMicros();
+        file.setFoundDeadMicros(deadByMicros);
         new SpoolSink(entry, SpoolFile.open(entry), turn, Long.MAX_VALUE)
             .recover(file::lastSeenMicros)
             .seal(deadByMicros);

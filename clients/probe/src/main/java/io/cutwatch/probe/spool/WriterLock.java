@@ -138,6 +138,12 @@ final class WriterLock implements AutoCloseable {
     }
   }
 
+  /** Whether the claim's owner has ended or may be about to, whatever it still holds. */
+  boolean mayBeLeaving() throws IOException {
+    ProcessIdentity owner = ownership.named();
+    return owner != null && !(owner.isVisible() ? owner.mayRunAgain() : isHeldPlainlyBy(owner));
+  }
+
   /** Unlike a claim, a lock cannot be left from an earlier boot. */
   boolean isHeldByProbe() throws IOException {
     return isAnyHeld(ALIVE_BYTE, ALIVE_BYTE);
