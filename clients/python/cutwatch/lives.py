@@ -37,8 +37,8 @@ class Life(Protocol):
     def close(self) -> None:
         ...
 
-    def report_unrecorded(self) -> bool:
-        """Has the history end with a gap. Returns whether it is sure to."""
+    def mark_unrecorded(self) -> None:
+        """Has the history end with a gap."""
 
     def has_true(self, name: str) -> bool:
         """Whether a flag of this name is true, with any key. It uses no global."""
@@ -77,8 +77,8 @@ class Unrecorded:
     def close(self) -> None:
         pass
 
-    def report_unrecorded(self) -> bool:
-        return False
+    def mark_unrecorded(self) -> None:
+        pass
 
     def has_true(self, name: str) -> bool:
         return False
@@ -152,8 +152,8 @@ class Child:
         if self._born:
             self._born.close()
 
-    def report_unrecorded(self) -> bool:
-        return self._life().report_unrecorded()
+    def mark_unrecorded(self) -> None:
+        self._life().mark_unrecorded()
 
     def has_true(self, name: str) -> bool:
         own = self._born is not None and self._born.has_true(name)

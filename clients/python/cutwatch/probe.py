@@ -9,10 +9,11 @@ from typing import AnyStr, TypeVar
 
 from .atomic import Forked, this_process
 from .clocks import Link
+from .cut_short import Owed, make_up, sees_through
 from .encoding import storable, storable_parts
 from .history import GAUGE_SUFFIX, Value
 from .lives import Child, Life, Unrecorded, bequest_of
-from .own_errors import is_own
+from .own_errors import is_handlers, is_own
 from .recorder import Recorder
 from .stamps import UNREADABLE
 from .teardown import survives_teardown
@@ -63,9 +64,11 @@ class Probe(_Handle):
         self._context = context
         self._flag_type, self._keyed_flag_type = Flag, KeyedFlag
         self._gauge_type, self._keyed_gauge_type = Gauge, KeyedGauge
-        self._hold_type = Hold
+        self._hold_type, self._channel_type = Hold, Channel
         self._gauge_suffix = GAUGE_SUFFIX
         self._hears_unseen = False
+        self._probe = self
+        self._owed: dict[object, Owed] = {}
         self._names: dict[str, None] = {}
         # By process, from the one that opened the probe down to its latest descendant that has used it.
         self._lives: dict[object, Life] = {this_process(): recorder or Unrecorded(UNREADABLE if enabled else b"")}
@@ -93,7 +96,7 @@ class Probe(_Handle):
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
         """The stamp for an outgoing message, or to store for whoever must wait for this process."""
-        self._doubt_unseen()
+        self._catch_up()
         return self._call(lambda life: life.stamp(None))
 
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp("_w"))
@@ -101,12 +104,12 @@ class Probe(_Handle):
         """The stamp as URL-safe text."""
         return base64.urlsafe_b64encode(self.stamp()).rstrip(b"=").decode()
 
-    @survives_teardown(lambda probe, *_, **__: probe._give_up())
+    @sees_through(lambda probe, *_, **__: probe._give_up())
     def accept(self, stamp: bytes | None) -> None:
         """Takes in an incoming stamp. None, empty or another run's counts as unstamped; a damaged one is a gap."""
         self._accept(stamp, None)
 
-    @survives_teardown(lambda probe, *_, **__: probe._give_up())
+    @sees_through(lambda probe, *_, **__: probe._give_up())
     def accept_text(self, stamp: str | bytes | None) -> None:
         """As accept, for the text form. Some libraries give a header's text as bytes.
 
@@ -122,21 +125,22 @@ class Probe(_Handle):
             decoded = UNREADABLE
         if text != marked and self._call(lambda life: life.expect_rest(decoded)):
             self._hears_unseen = True
-        self.accept(decoded)
+        self._accept(decoded, None)
 
-    @survives_teardown(lambda probe, *_, **__: probe._give_up())
+    @sees_through(lambda probe, *_, **__: probe._give_up())
     def accept_lost(self) -> None:
         """Records a doubt: a signal has arrived from a process of the run, and its stamp is missing."""
         self._call(lambda life: life.accept_lost())
 
+    @survives_teardown(lambda probe: probe._channel_type(probe, None, None))
     def channel(self) -> "Channel":
         """A new channel, for this end of one ordered, reliable connection."""
-        return Channel(self)
+        return Channel(self, Link(), this_process())
 
     @survives_teardown(lambda probe, *_, **__: None)
     def close(self) -> None:
         """Ends the history. Call it after the last change and the last receive, since later ones are gaps."""
-        self._doubt_unseen()
+        self._catch_up()
         self._hears_unseen = False
         self._call(lambda life: life.close())
         self._on_close(self)
@@ -160,13 +164,15 @@ class Probe(_Handle):
         if (in_parts := storable_parts(text)) is not None:
             return in_parts
         if text.count(",") < _MAX_WATCHED_PARTS:
-            self._call(lambda life: life.report_unrecorded())
+            self._call(lambda life: life.mark_unrecorded())
         return storable(text).replace(",", ";")
 
     def _whole_note(self, note: str | None) -> str | None:
         try:
             added = self._context() if self._context else None
         except Exception as error:  # The change itself must not be lost.
+            if is_handlers(error):
+                raise
             added = f"no context: {type(error).__name__}"
         if added:
             note = str(added) if note is None else f"{added}: {note}"
@@ -174,27 +180,25 @@ class Probe(_Handle):
 
     def _set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         text = None if note is None and self._context is None else self._whole_note(note)
-        try:
-            self._doubt_unseen()
-            self._call(lambda life: life.set(name, key, value, text))
-        except BaseException:  # As from a signal handler. The state has ended all the same.
-            if not value:
-                self._call(lambda life: life.set(name, key, False, text))
-            raise
+        self._catch_up()
+        self._call(lambda life: life.set(name, key, value, text))
 
-    def _hold(self, hold: "Hold", begins: bool, note: str | None) -> "Hold":
+    def _hold(self, hold: "Hold", begins: bool, note: str | None) -> None:
         flag, text = (hold._name, hold._key), self._whole_note(note)
-        try:
-            self._doubt_unseen()
-            self._call(lambda life: life.hold(flag, hold, begins, text))
-        except BaseException:  # As from a signal handler. Nobody could end the hold later.
-            self._call(lambda life: life.hold(flag, hold, False, text))
-            raise
-        return hold
+        self._catch_up()
+        self._call(lambda life: life.hold(flag, hold, begins, text))
 
-    def _doubt_unseen(self) -> None:
+    def _catch_up(self) -> None:
+        """Records what must precede a change or a stamp."""
+        if self._owed:
+            make_up(self._owed)
         if self._hears_unseen:
             self._call(lambda life: life.accept_lost())
+
+    def _mark_owing(self) -> None:
+        """The call will be late, or never come. This needs little stack."""
+        if life := self._lives.get(this_process()):
+            life.mark_unrecorded()
 
     def _accept(self, stamp: bytes | None, link: Link | None) -> None:
         copy = bytes(stamp or b"")
@@ -207,9 +211,8 @@ class Probe(_Handle):
         if value or [*self._lives.values()][-1].has_true(name):
             self._give_up()
 
-    def _hold_late(self, name: str) -> "Hold":
-        self._give_up()
-        return self._hold_type(self, name, None)
+    def _new_hold(self, name: str) -> "Hold":
+        return self._hold_type(self, name)
 
     def _late_stamp(self, unreadable: AnyStr) -> AnyStr:
         return unreadable if self.enabled else unreadable[:0]
@@ -234,13 +237,12 @@ class _Named(_Handle):
         self._name = name
 
 
-class Hold(_Handle):
+class Hold(_Named):
     """One thread's or task's claim on a flag, which is true while it has any. Use it in a with statement."""
 
-    def __init__(self, probe: Probe, name: str, key: str | None) -> None:
-        self._probe, self._name, self._key = probe, name, key
+    _key: str | None = None
 
-    @survives_teardown(lambda hold, note=None: hold._probe._set_late(hold._name, False))
+    @sees_through(lambda hold, note=None: hold._probe._set_late(hold._name, False))
     def close(self, note: str | None = None) -> None:
         """Ends the hold, from any thread. A repeat does nothing."""
         self._probe._hold(self, False, note)
@@ -248,52 +250,69 @@ class Hold(_Handle):
     def __enter__(self) -> "Hold":
         return self
 
+    @sees_through(lambda hold, *_: hold._probe._set_late(hold._name, False))
     def __exit__(self, *_: object) -> None:
-        self.close()
+        self._probe._hold(self, False, None)
+
+    @sees_through(
+        lambda hold, *_, **__: hold._probe._give_up() or hold,
+        lambda hold, *_, **__: hold._probe._hold(hold, False, None),
+    )
+    def _begin(self, note: str | None, *key: Key, ends_at_once: bool = False) -> "Hold":
+        self._key = self._probe._storable_key(*key) if key else None
+        self._probe._hold(self, True, note)
+        if ends_at_once:
+            self._probe._hold(self, False, None)
+        return self
 
 
 class Flag(_Named):
     """A named boolean. Setting the value that it has does nothing."""
 
-    @survives_teardown(lambda flag, value, note=None: flag._probe._set_late(flag._name, value))
+    @sees_through(
+        lambda flag, value, note=None: flag._probe._set_late(flag._name, value),
+        lambda flag, value, note=None: value or flag._probe._set(flag._name, None, False, note),
+    )
     def set(self, value: bool, note: str | None = None) -> None:
         self._probe._set(self._name, None, bool(value), note)
 
-    @survives_teardown(lambda flag, note=None: flag._probe._hold_late(flag._name))
     def hold(self, note: str | None = None) -> Hold:
         """Keeps the flag true until the result is closed, whatever it is set to meanwhile."""
-        return self._probe._hold(Hold(self._probe, self._name, None), True, note)
+        return self._probe._new_hold(self._name)._begin(note)
 
     def mark(self, note: str | None = None) -> None:
         """Makes a hold that ends at once, so that TWICE counts every call."""
-        self.hold(note).close()
+        self._probe._new_hold(self._name)._begin(note, ends_at_once=True)
 
 
 class KeyedFlag(_Named):
     """A family of flags such as lock[17]. The number 17 is the key "17", which is not "017"."""
 
-    @survives_teardown(lambda flag, key, value, note=None: flag._probe._set_late(flag._name, value))
+    @sees_through(
+        lambda flag, key, value, note=None: flag._probe._set_late(flag._name, value),
+        lambda flag, key, value, note=None: value
+        or flag._probe._set(flag._name, flag._probe._storable_key(key), False, note),
+    )
     def set(self, key: Key, value: bool, note: str | None = None) -> None:
         self._probe._set(self._name, self._probe._storable_key(key), bool(value), note)
 
-    @survives_teardown(lambda flag, key, note=None: flag._probe._hold_late(flag._name))
     def hold(self, key: Key, note: str | None = None) -> Hold:
         """Keeps one flag true until the result is closed, whatever it is set to meanwhile."""
-        return self._probe._hold(Hold(self._probe, self._name, self._probe._storable_key(key)), True, note)
+        return self._probe._new_hold(self._name)._begin(note, key)
 
     def mark(self, key: Key, note: str | None = None) -> None:
         """Makes a hold that ends at once, so that TWICE counts every call."""
-        self.hold(key, note).close()
+        self._probe._new_hold(self._name)._begin(note, key, ends_at_once=True)
 
 
 class Gauge(_Named):
     """A named whole number of 64 bits, with no value until it is set. Setting the value that it has does nothing."""
 
-    @survives_teardown(lambda gauge, *_, **__: gauge._probe._give_up())
+    @sees_through(lambda gauge, *_, **__: gauge._probe._give_up())
     def set(self, value: int, note: str | None = None) -> None:
         self._probe._set(self._name, None, _whole(value), note)
 
-    @survives_teardown(lambda gauge: gauge._probe._set_late(gauge._name, False))
+    @sees_through(lambda gauge: gauge._probe._set_late(gauge._name, False))
     def clear(self) -> None:
         """Leaves it with no value, so that no comparison with it holds."""
         self._probe._set(self._name, None, False, None)
@@ -302,11 +321,11 @@ class Gauge(_Named):
 class KeyedGauge(_Named):
     """A family of gauges such as checkpoint[orders], with keys as in KeyedFlag."""
 
-    @survives_teardown(lambda gauge, *_, **__: gauge._probe._give_up())
+    @sees_through(lambda gauge, *_, **__: gauge._probe._give_up())
     def set(self, key: Key, value: int, note: str | None = None) -> None:
         self._probe._set(self._name, self._probe._storable_key(key), _whole(value), note)
 
-    @survives_teardown(lambda gauge, key: gauge._probe._set_late(gauge._name, False))
+    @sees_through(lambda gauge, key: gauge._probe._set_late(gauge._name, False))
     def clear(self, key: Key) -> None:
         self._probe._set(self._name, self._probe._storable_key(key), False, None)
 
@@ -335,17 +354,19 @@ def _whole(value: int) -> tuple[int]:
 class Channel(_Handle):
     """One end of an ordered, reliable connection, on which vector stamps carry only differences."""
 
-    def __init__(self, probe: Probe) -> None:
+    def __init__(self, probe: Probe, link: Link | None, process: object) -> None:
         self._probe = probe
-        self._link = Link()
-        self._process = this_process()
+        self._link = link
+        self._process = process
 
     @survives_teardown(lambda channel, *_, **__: channel._probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
-        self._probe._doubt_unseen()
+        self._probe._catch_up()
         # A channel's differences build on the parent's clock, so a child sends whole stamps on it.
         return self._probe._call(lambda life: life.stamp(self._link if self._process is this_process() else None))
 
-    @survives_teardown(lambda channel, *_, **__: channel._probe._give_up())
+    @sees_through(
+        lambda channel, *_, **__: channel._probe._give_up(), lambda channel, stamp: channel._probe.accept_lost()
+    )
     def accept(self, stamp: bytes | None) -> None:
         self._probe._accept(stamp, self._link)

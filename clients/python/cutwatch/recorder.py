@@ -259,6 +259,9 @@ class Recorder:
     def has_true(self, name: str) -> bool:
         return name in [each for each, _ in self._true.copy()]
 
+    def mark_unrecorded(self) -> None:
+        self._sink.give_up()
+
     def give_up(self) -> None:
         self.trace.clock_lost = True
         self._sink.give_up()
@@ -272,7 +275,7 @@ class Recorder:
         return self._true.keys()
 
     def report_unrecorded(self) -> bool:
-        """A forked child that has no spool may call it too. Returns whether this history is sure to get a gap."""
+        """For a forked child that has no spool. Returns whether this, its parent's history, is sure to get a gap."""
         return self._sink.report_unrecorded()
 
     def _heard_late(self) -> None:

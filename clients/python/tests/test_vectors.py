@@ -46,11 +46,10 @@ class MemorySink:
         return []
 
     def give_up(self) -> None:
-        raise NotImplementedError
+        self.unrecorded = True
 
     def report_unrecorded(self) -> bool:
-        self.unrecorded = True
-        return True
+        raise AssertionError("nothing is dropped")
 
     def set_heard_late(self, heard: bool) -> None:
         raise AssertionError("nothing is dropped")

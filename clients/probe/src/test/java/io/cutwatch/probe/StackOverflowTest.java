@@ -23,6 +23,7 @@ class StackOverflowTest {
   private Probe peer;
   private KeyedFlag visiting;
   private byte[] news;
+  private final Hold[] holds = new Hold[FRAMES_THAT_CALL];
 
   @ParameterizedTest
   @CsvSource({"DIRECT,false", "DIRECT,true", "VECTOR,false"})
@@ -80,6 +81,12 @@ class StackOverflowTest {
       peer.flag("busy").set(request % 2 == 0);
       news = peer.stamp();
       descend();
+      descendHolding();
+      for (Hold hold : holds) {
+        if (hold != null) {
+          hold.close();
+        }
+      }
     }
     for (int height = 0; height < FRAMES_THAT_CALL; height++) {
       visiting.set(keyAt(height), false);
@@ -102,6 +109,21 @@ class StackOverflowTest {
       }
     } catch (StackOverflowError expected) {
       // As a web server does.
+    }
+    return height;
+  }
+
+  /** Only the holds that it is given can be closed afterwards. */
+  private int descendHolding() {
+    int height = 0;
+    try {
+      height = descendHolding() + 1;
+      if (height < FRAMES_THAT_CALL) {
+        holds[height] = visiting.hold(height % 2);
+        visiting.mark(height % 3);
+      }
+    } catch (StackOverflowError expected) {
+      // Likewise.
     }
     return height;
   }

@@ -5,6 +5,7 @@ import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
 import static io.cutwatch.history.HistoryFormat.RAISE;
 import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.probe.internal.HistoryWriter.UNNUMBERED;
+import static io.cutwatch.probe.internal.LockedWriter.DUE;
 import static io.cutwatch.probe.internal.TrueKeys.NONE;
 
 import io.cutwatch.history.HistoryFormat;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
   final String name;
   int number = UNNUMBERED;
+
+  // What calls that were cut short have left for the next mend.
+  boolean loweringLost;
+  boolean changeOfAKeyLost;
+  boolean valueLost;
+  long lostValue;
 
   private final RecordingProbe probe;
   private final int index;
@@ -62,13 +69,47 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
     }
   }
 
+  /** Brings the tables up to date, with no record. Which key was to change is not known. */
+  void finishLostCalls() {
+    if (holds != null) {
+      holds.dropUnwanted(loweringLost, changeOfAKeyLost);
+    }
+    if (loweringLost) {
+      forgetRaise();
+      probe.gaugeValues.clear(this, GaugeValues.NO_KEY, null);
+      loweringLost = false;
+    }
+    if (valueLost) {
+      probe.gaugeValues.set(this, GaugeValues.NO_KEY, null, lostValue);
+      valueLost = false;
+    }
+    if (changeOfAKeyLost) {
+      probe.trueKeys = probe.trueKeys.forgetting(index);
+      probe.gaugeValues.forgetKeysOf(this);
+      forgotAKey = true;
+      changeOfAKeyLost = false;
+    }
+  }
+
   private void forgetRaise() {
     setPlain(get() + (get() & 1));
   }
 
   @Override
   public void set(boolean value, @Nullable String note) {
-    String storableNote = probe.storableNote(note);
+    try {
+      setKeyless(value, probe.storableNote(note));
+    } catch (Throwable e) {
+      if (!value) {
+        loweringLost = true;
+      }
+      probe.cutShort = DUE;
+      probe.askForMending();
+      throw e;
+    }
+  }
+
+  private void setKeyless(boolean value, @Nullable String storableNote) {
     RecordingProbe owner = probe;
     owner.aboutToBeUsed();
     if (owner.tryLock() || lockUnless(race(value, storableNote))) {
@@ -97,21 +138,39 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
 
   @Override
   public void set(String key, boolean value, @Nullable String note) {
-    String text = probe.storableKey(key);
-    long decimal = Texts.decimal(text);
-    if (decimal == Texts.NOT_DECIMAL) {
-      setKey(text.hashCode(), text, value, probe.storableNote(note));
-    } else {
-      setKey(decimal, null, value, probe.storableNote(note));
+    try {
+      String text = probe.storableKey(key);
+      long decimal = Texts.decimal(text);
+      if (decimal == Texts.NOT_DECIMAL) {
+        setKey(text.hashCode(), text, value, probe.storableNote(note));
+      } else {
+        setKey(decimal, null, value, probe.storableNote(note));
+      }
+    } catch (Throwable e) {
+      if (!value) {
+        changeOfAKeyLost = true;
+      }
+      probe.cutShort = DUE;
+      probe.askForMending();
+      throw e;
     }
   }
 
   @Override
   public void set(long key, boolean value, @Nullable String note) {
-    if (key == Texts.NOT_DECIMAL) {
-      set(Long.toString(key), value, note);
-    } else {
-      setKey(key, null, value, probe.storableNote(note));
+    try {
+      if (key == Texts.NOT_DECIMAL) {
+        set(Long.toString(key), value, note);
+      } else {
+        setKey(key, null, value, probe.storableNote(note));
+      }
+    } catch (Throwable e) {
+      if (!value) {
+        changeOfAKeyLost = true;
+      }
+      probe.cutShort = DUE;
+      probe.askForMending();
+      throw e;
     }
   }
 
@@ -152,36 +211,71 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
 
   @Override
   public Hold holdWithNote(@Nullable String note) {
-    return beginHold(Holds.NO_KEY, note);
+    return newHold(GaugeValues.NO_KEY, null, note, false);
   }
 
   @Override
   public Hold hold(String key, @Nullable String note) {
-    String text = probe.storableKey(key);
-    long decimal = Texts.decimal(text);
-    return beginHold(decimal == Texts.NOT_DECIMAL ? text : decimal, note);
+    return newHold(0, String.valueOf(key), note, false);
   }
 
   @Override
   public Hold hold(long key, @Nullable String note) {
-    return key == Texts.NOT_DECIMAL ? hold(Long.toString(key), note) : beginHold(key, note);
+    return newHold(key, Texts.textIfNeeded(key), note, false);
   }
 
-  private Hold beginHold(Object key, @Nullable String note) {
-    String storableNote = probe.storableNote(note);
+  @Override
+  public void mark() {
+    newHold(GaugeValues.NO_KEY, null, null, true);
+  }
+
+  @Override
+  public void mark(String key, @Nullable String note) {
+    newHold(0, String.valueOf(key), note, true);
+  }
+
+  @Override
+  public void mark(long key, @Nullable String note) {
+    newHold(key, Texts.textIfNeeded(key), note, true);
+  }
+
+  private Hold newHold(long key, @Nullable String text, @Nullable String note, boolean endsAtOnce) {
+    Holds.Open hold = null;
+    try {
+      hold = new Holds.Open(probe);
+      begin(hold, text == null ? key : keyOfHolds(text), probe.storableNote(note));
+      if (endsAtOnce) {
+        hold.close();
+      }
+      return hold;
+    } catch (Throwable e) {
+      if (hold != null) {
+        hold.unwanted = true;
+      }
+      probe.cutShort = DUE;
+      probe.askForMending();
+      throw e;
+    }
+  }
+
+  private Object keyOfHolds(String key) {
+    String text = probe.storableKey(key);
+    long decimal = Texts.decimal(text);
+    return decimal == Texts.NOT_DECIMAL ? text : decimal;
+  }
+
+  private void begin(Holds.Open hold, Object key, @Nullable String storableNote) {
     probe.aboutToBeUsed();
-    Hold hold;
     probe.lock();
     try {
       holds = holds == null ? new Holds(probe, this) : holds;
-      hold = holds.begin(key, key.equals(Holds.NO_KEY) ? isTrue() : isSet(key), storableNote);
+      holds.begin(hold, key, key.equals(Holds.NO_KEY) ? isTrue() : isSet(key), storableNote);
       probe.unlock();
     } catch (Throwable e) {
       probe.abandoned = true;
       throw e;
     }
     probe.doChores();
-    return hold;
   }
 
   /** A raise that was forgotten would hide the hold, and end with it. That needs a gap. */

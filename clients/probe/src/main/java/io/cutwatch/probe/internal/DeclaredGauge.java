@@ -1,5 +1,7 @@
 package io.cutwatch.probe.internal;
 
+import static io.cutwatch.probe.internal.LockedWriter.DUE;
+
 import io.cutwatch.probe.Gauge;
 import io.cutwatch.probe.KeyedGauge;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +18,12 @@ record DeclaredGauge(RecordingProbe probe, DeclaredFlag flag) implements Gauge, 
 
   @Override
   public void set(String key, long value, @Nullable String note) {
-    changeText(key, true, value, note);
+    change(0, String.valueOf(key), true, value, note);
   }
 
   @Override
   public void set(long key, long value, @Nullable String note) {
-    change(key, textIfNeeded(key), true, value, note);
+    change(key, Texts.textIfNeeded(key), true, value, note);
   }
 
   @Override
@@ -31,27 +33,41 @@ record DeclaredGauge(RecordingProbe probe, DeclaredFlag flag) implements Gauge, 
 
   @Override
   public void clear(String key) {
-    changeText(key, false, 0, null);
+    change(0, String.valueOf(key), false, 0, null);
   }
 
   @Override
   public void clear(long key) {
-    change(key, textIfNeeded(key), false, 0, null);
-  }
-
-  private static @Nullable String textIfNeeded(long key) {
-    return key == Texts.NOT_DECIMAL ? Long.toString(key) : null;
-  }
-
-  private void changeText(String key, boolean sets, long value, @Nullable String note) {
-    String text = probe.storableKey(key);
-    long number = Texts.decimal(text);
-    change(number, number == Texts.NOT_DECIMAL ? text : null, sets, value, note);
+    change(key, Texts.textIfNeeded(key), false, 0, null);
   }
 
   private void change(
       long key, @Nullable String text, boolean sets, long value, @Nullable String note) {
-    String storableNote = probe.storableNote(note);
+    try {
+      String stored = text == null ? null : probe.storableKey(text);
+      long number = stored == null ? key : Texts.decimal(stored);
+      record(
+          number,
+          number == Texts.NOT_DECIMAL ? stored : null,
+          sets,
+          value,
+          probe.storableNote(note));
+    } catch (Throwable e) {
+      if (key != GaugeValues.NO_KEY || text != null) {
+        flag.changeOfAKeyLost = true;
+      } else {
+        flag.lostValue = value;
+        flag.valueLost = sets;
+        flag.loweringLost = !sets;
+      }
+      probe.cutShort = DUE;
+      probe.askForMending();
+      throw e;
+    }
+  }
+
+  private void record(
+      long key, @Nullable String text, boolean sets, long value, @Nullable String storableNote) {
     probe.aboutToBeUsed();
     probe.lock();
     try {

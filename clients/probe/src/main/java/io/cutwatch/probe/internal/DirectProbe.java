@@ -112,7 +112,26 @@ final class DirectProbe extends RecordingProbe implements Channel {
 
   @Override
   public void accept(byte @Nullable [] stamp) {
-    accept(stamp == null ? null : ByteBuffer.wrap(stamp));
+    try {
+      accept(stamp == null ? null : ByteBuffer.wrap(stamp));
+    } catch (Throwable e) {
+      receiveLost = true;
+      cutShort = DUE;
+      askForMending();
+      throw e;
+    }
+  }
+
+  @Override
+  public void accept(@Nullable ByteBuffer from) {
+    try {
+      takeIn(from);
+    } catch (Throwable e) {
+      receiveLost = true;
+      cutShort = DUE;
+      askForMending();
+      throw e;
+    }
   }
 
   /**
@@ -120,8 +139,7 @@ final class DirectProbe extends RecordingProbe implements Channel {
    * calls: a process that has just woken mispredicts each branch and misses the cache on each
    * method. See journal/probe-cost.md.
    */
-  @Override
-  public void accept(@Nullable ByteBuffer from) {
+  private void takeIn(@Nullable ByteBuffer from) {
     if (from == null || from.remaining() != STAMP_BYTES) {
       acceptOtherLength(from);
       return;

@@ -90,6 +90,15 @@ final class GaugeValues {
     return true;
   }
 
+  void forgetKeysOf(DeclaredFlag flag) {
+    complete = false;
+    for (Entry entry : entries.values().toArray(new Entry[0])) {
+      if (entry.flag.name.equals(flag.name) && hasKey(entry.key, entry.text)) {
+        clear(flag, entry.key, entry.text);
+      }
+    }
+  }
+
   boolean isComplete() {
     return complete;
   }

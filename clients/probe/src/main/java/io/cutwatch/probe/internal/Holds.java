@@ -1,5 +1,7 @@
 package io.cutwatch.probe.internal;
 
+import static io.cutwatch.probe.internal.LockedWriter.DUE;
+
 import io.cutwatch.probe.Hold;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,14 +24,17 @@ final class Holds {
   }
 
   /** {@code isSet}: the flag's own table has the key as true. */
-  Hold begin(Object key, boolean isSet, @Nullable String note) {
+  void begin(Open hold, Object key, boolean isSet, @Nullable String note) {
     OfKey all = byKey.get(key);
     if (all == null) {
       all = new OfKey(key);
-      all.plain = isSet ? all.link() : null;
+      if (isSet) {
+        all.linkPlain();
+      }
       byKey.put(key, all);
     }
-    return all.begin(note);
+    all.link(hold);
+    all.writeBeginning(hold, note);
   }
 
   /** Returns false if the call is left to the flag's own table, since the key has no holds. */
@@ -40,9 +45,8 @@ final class Holds {
     }
     Open plain = all.plain;
     if (value && plain == null) {
-      all.plain = all.begin(note);
+      all.writeBeginning(all.linkPlain(), note);
     } else if (!value && plain != null) {
-      all.plain = null;
       all.end(plain, note);
     }
     return true;
@@ -51,6 +55,17 @@ final class Holds {
   /** At the end of a gap. */
   void stateAgain() {
     byKey.values().forEach(OfKey::stateAgain);
+  }
+
+  /** Ends, with no record, the holds that failed calls have left, and the raises of either kind. */
+  void dropUnwanted(boolean keylessRaise, boolean keyedRaises) {
+    for (var each = byKey.values().iterator(); each.hasNext(); ) {
+      OfKey all = each.next();
+      all.dropUnwanted(all.key.equals(NO_KEY) ? keylessRaise : keyedRaises);
+      if (all.newest == null) {
+        each.remove();
+      }
+    }
   }
 
   void clear() {
@@ -71,28 +86,58 @@ final class Holds {
       this.key = key;
     }
 
-    Open link() {
-      var hold = new Open(this, begun++);
+    void link(Open hold) {
+      hold.all = this;
+      hold.number = begun++;
       hold.older = newest;
       if (newest != null) {
         newest.newer = hold;
       }
       newest = hold;
+    }
+
+    Open linkPlain() {
+      var hold = new Open(probe);
+      link(hold);
+      plain = hold;
       return hold;
     }
 
-    Open begin(@Nullable String note) {
-      Open hold = link();
+    void unlink(Open hold) {
+      if (hold.older != null) {
+        hold.older.newer = hold.newer;
+      }
+      if (hold.newer != null) {
+        hold.newer.older = hold.older;
+      } else {
+        newest = hold.older;
+      }
+      plain = hold == plain ? null : plain;
+      hold.all = null;
+      hold.older = null;
+      hold.newer = null;
+    }
+
+    void dropUnwanted(boolean plainToo) {
+      for (Open next = newest; next != null; ) {
+        Open hold = next;
+        next = hold.older;
+        if (hold.unwanted || (plainToo && hold == plain)) {
+          unlink(hold);
+        }
+      }
+    }
+
+    void writeBeginning(Open hold, @Nullable String note) {
       if (hold.number == 0) {
         writeChange(true, note);
       } else {
         writeHold(hold.number, note);
       }
-      return hold;
     }
 
     void end(Open hold, @Nullable String note) {
-      hold.unlink();
+      unlink(hold);
       if (newest == null) {
         byKey.remove(key);
         writeChange(false, note);
@@ -138,39 +183,40 @@ final class Holds {
     return key instanceof String text ? text : null;
   }
 
-  private final class Open implements Hold {
-    final OfKey all;
-    final long number;
-    @Nullable Open older;
-    @Nullable Open newer;
-    boolean ended;
+  static final class Open implements Hold {
+    /** The call that was to end it, or to hand it out, was cut short. */
+    boolean unwanted;
 
-    Open(OfKey all, long number) {
-      this.all = all;
-      this.number = number;
-    }
+    private final RecordingProbe probe;
 
-    void unlink() {
-      ended = true;
-      if (older != null) {
-        older.newer = newer;
-      }
-      if (newer != null) {
-        newer.older = older;
-      } else {
-        all.newest = older;
-      }
-      older = null;
-      newer = null;
+    /** Null unless it is open. */
+    private @Nullable OfKey all;
+
+    private long number;
+    private @Nullable Open older;
+    private @Nullable Open newer;
+
+    Open(RecordingProbe probe) {
+      this.probe = probe;
     }
 
     @Override
     public void close(@Nullable String note) {
-      String storableNote = probe.storableNote(note);
+      try {
+        end(probe.storableNote(note));
+      } catch (Throwable e) {
+        unwanted = true;
+        probe.cutShort = DUE;
+        probe.askForMending();
+        throw e;
+      }
+    }
+
+    private void end(@Nullable String storableNote) {
       probe.aboutToBeUsed();
       probe.lock();
       try {
-        if (!ended && all.newest != null) {
+        if (all != null && all.newest != null) {
           all.end(this, storableNote);
         }
         probe.unlock();

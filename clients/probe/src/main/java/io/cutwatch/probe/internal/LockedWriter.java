@@ -1,6 +1,7 @@
 package io.cutwatch.probe.internal;
 
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,21 @@ import org.jspecify.annotations.Nullable;
  * try { work(); unlock(); } catch (Throwable e) { abandoned = true; throw e; }
  * doChores();
  * </pre>
+ *
+ * <p>An error can also come before the lock is had, and the caller may never repeat the call. So a
+ * change or a receive has an outer catch too. That stores, with no call and no allocation, what
+ * must still end, and then sets {@link #cutShort}.
  */
 @SuppressWarnings("serial")
 abstract class LockedWriter extends HistoryWriter {
+  static final int DUE = 1;
+  private static final int BEING_MENDED = 2;
+  private static final AtomicIntegerFieldUpdater<LockedWriter> CUT_SHORT =
+      AtomicIntegerFieldUpdater.newUpdater(LockedWriter.class, "cutShort");
+
+  /** A failed call stores {@link #DUE}. It is 0 again once a mend that began later has ended. */
+  volatile int cutShort;
+
   /** The lock is taken, and its holder has left. */
   volatile boolean abandoned;
 
@@ -57,11 +70,7 @@ abstract class LockedWriter extends HistoryWriter {
       boolean inherited = abandoned && inherit();
       if (inherited || (racing == null ? tryLock() : racing.lock())) {
         try {
-          if (inherited) {
-            mend();
-          } else if (racing != null) {
-            racing.sink().reclaim();
-          }
+          takeUp(inherited, racing);
         } catch (Throwable e) {
           abandoned = true;
           throw e;
@@ -70,6 +79,17 @@ abstract class LockedWriter extends HistoryWriter {
         return;
       }
       Backoff.pause(failures);
+    }
+  }
+
+  private void takeUp(boolean inherited, @Nullable Sequencer racing) {
+    if (!inherited && racing != null) {
+      racing.sink().reclaim();
+    }
+    if (inherited || cutShort != 0) {
+      cutShort = BEING_MENDED;
+      mend();
+      CUT_SHORT.compareAndSet(this, BEING_MENDED, 0);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -47,7 +48,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   /** A change or a receive came after the close, so no stamp can tell what this process knows. */
   boolean clockLost;
 
+  /** An error cut a receive short, so the next mend records a doubt. */
+  boolean receiveLost;
+
   public boolean closed;
+  private boolean lostKeyParts;
 
   private boolean changedAfterClose;
   private boolean unborn;
@@ -56,6 +61,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   private volatile boolean hearsUnseen;
 
+  private final BooleanSupplier resumer = this::resume;
   private final List<DeclaredFlag> declared = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
 
@@ -93,6 +99,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   private void loseKeyParts() {
+    lostKeyParts = true;
     if (!closed) {
       sink.setUnrecorded(true);
     }
@@ -280,22 +287,36 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   @Override
   public final void acceptText(@Nullable String stamp) {
-    if (stamp == null || !stamp.endsWith(PARTIAL_MARK)) {
-      accept(Stamps.fromText(stamp));
-      return;
-    }
-    byte[] partial = Stamps.fromText(stamp.substring(0, stamp.length() - PARTIAL_MARK.length()));
-    accept(partial);
-    if (partial != null && !isOfAnotherRun(partial)) {
-      acceptLostFromNowOn();
+    try {
+      if (stamp == null || !stamp.endsWith(PARTIAL_MARK)) {
+        accept(Stamps.fromText(stamp));
+        return;
+      }
+      byte[] partial = Stamps.fromText(stamp.substring(0, stamp.length() - PARTIAL_MARK.length()));
+      accept(partial);
+      if (partial != null && !isOfAnotherRun(partial)) {
+        acceptLostFromNowOn();
+      }
+    } catch (Throwable e) {
+      receiveLost = true;
+      cutShort = DUE;
+      askForMending();
+      throw e;
     }
   }
 
   @Override
   public final void acceptLostFromNowOn() {
-    if (!hearsUnseen) {
-      locked(sink::markHeardLate); // A kill may come between a signal and the next call.
-      hearsUnseen = true;
+    try {
+      if (!hearsUnseen) {
+        locked(sink::markHeardLate); // A kill may come between a signal and the next call.
+        hearsUnseen = true;
+      }
+    } catch (Throwable e) {
+      receiveLost = true;
+      cutShort = DUE;
+      askForMending();
+      throw e;
     }
   }
 
@@ -311,8 +332,22 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** Call this without the lock, before a flag is set or a stamp is taken. */
   final void aboutToBeUsed() {
+    if (cutShort != 0) {
+      locked(() -> {}); // Whoever gets the lock mends.
+    }
     if (hearsUnseen && !closed) {
       acceptLost();
+    }
+  }
+
+  /**
+   * Sees to the gap of a call that was cut short, in case no other follows. It allocates nothing.
+   */
+  final void askForMending() {
+    if (!closed) {
+      sink.setUnrecorded(true);
+      cutShort = DUE; // Another thread may have mended since, and only a mend takes that mark back.
+      sink.whenRoomReturns(resumer);
     }
   }
 
@@ -410,7 +445,14 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   @Override
   public final void acceptLost() {
-    damage(HistoryFormat.DAMAGE_DOUBT);
+    try {
+      damage(HistoryFormat.DAMAGE_DOUBT);
+    } catch (Throwable e) {
+      receiveLost = true;
+      cutShort = DUE;
+      askForMending();
+      throw e;
+    }
   }
 
   final void acceptUnreadable() {
@@ -508,14 +550,23 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   /** The tables may be ahead of the records, so a gap's end states the flags anew. */
   @Override
   final void mend() {
-    if (!closed) {
-      sink.rollBack();
-      sink.overdraw(false);
-      forgetWhatIsRecorded();
-      noteGap(GAP_UNRECORDED);
-      if (dropping) {
-        sink.whenRoomReturns(this::resume);
-      }
+    if (closed) {
+      dropChange();
+      return;
+    }
+    sink.rollBack();
+    sink.overdraw(false);
+    forgetWhatIsRecorded();
+    declared.forEach(DeclaredFlag::finishLostCalls);
+    enterGap(GAP_UNRECORDED);
+    if (receiveLost) {
+      event(DAMAGE, HistoryFormat.DAMAGE_DOUBT);
+      receiveLost = false;
+    }
+    sink.setUnrecorded(lostKeyParts);
+    leaveGap();
+    if (dropping) {
+      sink.whenRoomReturns(resumer);
     }
   }
 

@@ -49,7 +49,10 @@ public final class Rehearsal {
       answer.set(value);
       sender.accept(receiver.stamp());
     }
-    sender.mend();
+    keyed.mark(1);
+    sender.keyedGauge("gauge").set(1, 1);
+    ((DeclaredFlag) keyed).changeOfAKeyLost = true;
+    sender.askForMending();
     receiver.acceptText(sender.stampText());
     initializeWhatRareCallsNeed();
   }

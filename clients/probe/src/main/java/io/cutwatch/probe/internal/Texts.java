@@ -91,6 +91,11 @@ public final class Texts {
     return first == 1 ? -value : value;
   }
 
+  /** The text of the one number that is kept as text. */
+  static @Nullable String textIfNeeded(long key) {
+    return key == NOT_DECIMAL ? Long.toString(key) : null;
+  }
+
   /** Text that is normal by a later Unicode is so by an earlier one too. */
   private static String nfc(String text) {
     return Normalizer.isNormalized(text, Normalizer.Form.NFC) ? text : Unicode13.nfc(text);

@@ -242,6 +242,15 @@ final class TrueKeys {
     return copy;
   }
 
+  /** The same keys, but for those of one flag, which may still be true. */
+  TrueKeys forgetting(int forgotten) {
+    TrueKeys rest = copy(cells());
+    forEach((flag, number, text) -> rest.set(forgotten, number, text, false));
+    rest.complete = false;
+    rest.racing = racing;
+    return rest;
+  }
+
   /** Whether a larger table would take a key for which this one has no room. */
   boolean canGrowFor(@Nullable String text) {
     return cells() < MAX_CELLS && hasRoomFor(text);

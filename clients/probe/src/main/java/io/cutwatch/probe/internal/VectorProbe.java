@@ -146,6 +146,17 @@ final class VectorProbe extends RecordingProbe {
   }
 
   private void acceptOn(@Nullable Link link, byte @Nullable [] stamp) {
+    try {
+      takeIn(link, stamp);
+    } catch (Throwable e) {
+      receiveLost = true;
+      cutShort = DUE;
+      askForMending();
+      throw e;
+    }
+  }
+
+  private void takeIn(@Nullable Link link, byte @Nullable [] stamp) {
     if (stamp == null || stamp.length == 0) {
       acceptEmpty();
       return;
@@ -162,6 +173,17 @@ final class VectorProbe extends RecordingProbe {
   }
 
   private void acceptOn(@Nullable Link link, @Nullable ByteBuffer from) {
+    try {
+      takeIn(link, from);
+    } catch (Throwable e) {
+      receiveLost = true;
+      cutShort = DUE;
+      askForMending();
+      throw e;
+    }
+  }
+
+  private void takeIn(@Nullable Link link, @Nullable ByteBuffer from) {
     if (from == null || !from.hasRemaining()) {
       acceptEmpty();
       return;
