@@ -46,7 +46,7 @@ final class Durations {
   private final Outages outages;
   private final Clocks clocks;
   private final List<? extends Intervals> parts;
-  private final Map<Timeline, Start> starts = new LinkedHashMap<>();
+  private final Map<Intervals, Start> starts = new LinkedHashMap<>();
   private final LatestStart start;
   private final Distance toNode;
 
@@ -62,7 +62,7 @@ final class Durations {
     outages = watch.outages();
     clocks = watch.run().clocks();
     toNode = WallLimits.distanceToNode(parts);
-    parts.forEach(part -> starts.put(part.timeline(), startOf(part)));
+    parts.forEach(part -> starts.put(part, startOf(part)));
     List<Start> all = new ArrayList<>(starts.values());
     Long blind = limits.findsOutages() ? limits.origin().unknownFallsUntil() : null;
     if (blind != null) {
@@ -93,7 +93,7 @@ final class Durations {
         .max(
             Comparator.comparingLong(
                 each -> each.getValue().latest().latestOn(head.timeline(), 0, clocks)))
-        .map(Map.Entry::getKey)
+        .map(each -> each.getKey().timeline())
         .orElse(null);
   }
 

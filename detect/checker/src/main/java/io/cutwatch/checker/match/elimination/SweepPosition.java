@@ -23,6 +23,21 @@ public record SweepPosition(long wall, long time) implements Comparable<SweepPos
         : of(head.timeline(), head.start());
   }
 
+  /**
+   * A count does not wait for a live process that had yet to open. So what is true from the start
+   * takes its turn at the opening.
+   */
+  public static SweepPosition inCount(Timeline timeline, long time) {
+    return time == 0 && !timeline.isScripted()
+        ? new SweepPosition(timeline.wallAt(0), 0)
+        : of(timeline, time);
+  }
+
+  public static SweepPosition inCount(Intervals head) {
+    SweepPosition position = of(head);
+    return position.time == 0 ? inCount(head.timeline(), 0) : position;
+  }
+
   /** Where null is later than any. */
   public static @Nullable SweepPosition earlier(
       @Nullable SweepPosition one, @Nullable SweepPosition other) {

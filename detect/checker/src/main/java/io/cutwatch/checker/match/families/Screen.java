@@ -1,16 +1,14 @@
 package io.cutwatch.checker.match.families;
 
-import static io.cutwatch.checker.match.pattern.Atom.NO_VARIABLE;
-
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Constraints;
 import io.cutwatch.checker.match.pattern.KeyShape;
+import io.cutwatch.checker.match.pattern.KeyShape.Fit;
 import io.cutwatch.checker.match.pattern.Lookup;
 import io.cutwatch.checker.match.pattern.Pattern;
-import io.cutwatch.watch.Names;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +17,6 @@ import org.jspecify.annotations.Nullable;
  * this shows it without making the text of any key.
  */
 public final class Screen implements Known {
-  enum Fit {
-    NO,
-    /** It would, but an order needs a number where the key has none. */
-    BUT_FOR_A_NUMBER,
-    YES
-  }
 
   /** A longer search is left to the join, which can pause. */
   private static final int MAX_VISITS = 32;
@@ -58,32 +50,13 @@ public final class Screen implements Known {
   /** Takes a rise of its flag, and says whether its key can be the trigger's. */
   Fit take(Change rise) {
     Key[] split = families.split(rise.key(), shape.size());
-    if (split == null || !shape.fits(split)) {
+    if (split == null) {
       return Fit.NO;
     }
     parts = split;
     process = rise.process();
-    boolean lacksNumber = false;
-    for (int place = 0; place < parts.length; place++) {
-      int variable = shape.variableAt(place);
-      Key part = parts[place];
-      if (variable != NO_VARIABLE
-          && constraints.limitsText(variable)
-          && !constraints.admits(variable, part.text())) {
-        return Fit.NO;
-      }
-      if (variable != NO_VARIABLE && constraints.isOrdered(variable)) {
-        if (part.number() < 0 && Names.wholeNumber(part.text()) == null) {
-          lacksNumber = true;
-        } else if (!constraints.admits(variable, FamilyTable.numberOf(part))) {
-          return Fit.NO;
-        }
-      }
-    }
-    if (!lacksNumber) {
-      return Fit.YES;
-    }
-    return pattern.applies(trigger, rise.process()) ? Fit.BUT_FOR_A_NUMBER : Fit.NO;
+    Fit fit = shape.fitOf(parts, constraints);
+    return fit != Fit.BUT_FOR_A_NUMBER || pattern.applies(trigger, rise.process()) ? fit : Fit.NO;
   }
 
   /** For a rise that fits, and is the newcomer. False only if it completes no match. */

@@ -6,6 +6,7 @@ import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.keys.KeyIndex;
+import io.cutwatch.checker.match.pattern.KeyShape.Fit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -57,10 +58,10 @@ public final class Screening {
   private void findFitting(Change rise) {
     fitting.clear();
     for (Screen screen : screens) {
-      Screen.Fit fit = screen.flag() == rise.flag() ? screen.take(rise) : Screen.Fit.NO;
-      if (fit == Screen.Fit.YES) {
+      Fit fit = screen.flag() == rise.flag() ? screen.take(rise) : Fit.NO;
+      if (fit == Fit.YES) {
         fitting.add(screen);
-      } else if (fit == Screen.Fit.BUT_FOR_A_NUMBER) {
+      } else if (fit == Fit.BUT_FOR_A_NUMBER) {
         watch.keyGaps().rose(rise.process(), rise.flag(), rise.key().text(), rise.time());
       }
     }

@@ -162,7 +162,7 @@ final class Pairing implements ValueTracks.Holder {
     Atom atom = atoms.get(side);
     if (track == NULL
         && pattern.hasFamilies(atom)
-        && pattern.shapeOf(atom).lacksNumber(change.key(), pattern.constraints())) {
+        && pattern.shapeOf(atom).lacksOnlyANumber(change.key(), pattern.constraints())) {
       // It is in no instance, but may be a gap.
       listener.changed(change.derive(atom.flag(), change.key(), change.hasValue()));
     }

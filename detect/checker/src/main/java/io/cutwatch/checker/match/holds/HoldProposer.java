@@ -21,13 +21,8 @@ import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.match.variables.Outset;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
-import io.cutwatch.watch.FlagName;
-import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
-import io.cutwatch.watch.Names;
-import io.cutwatch.watch.Operand;
 import io.cutwatch.watch.Term;
-import io.cutwatch.watch.Variable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,7 +33,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,26 +133,10 @@ public final class HoldProposer {
       watch.keyGaps().fell(change.process(), change.flag(), change.key(), change.wall());
     } else if (change.raises()
         && change.key().wordCount() > 0
-        && lacksANumber(term, change.key().text())) {
+        && term.key() != null
+        && pattern.shapeOf(atom).lacksOnlyANumber(change.key(), pattern.constraints())) {
       watch.keyGaps().rose(change.process(), change.flag(), change.key().text(), change.time());
     }
-  }
-
-  private boolean lacksANumber(Term term, String key) {
-    List<Operand> shape =
-        term.key() instanceof KeyParts divided
-            ? divided.parts()
-            : Stream.ofNullable(term.key()).toList();
-    List<String> parts = term.key() instanceof KeyParts ? KeyParts.split(key) : List.of(key);
-    return term.isAbout(new FlagName(term.flag(), key))
-        && IntStream.range(0, shape.size())
-            .anyMatch(
-                i ->
-                    shape.get(i) instanceof Variable variable
-                        && pattern
-                            .constraints()
-                            .isOrdered(pattern.variables().indexOf(variable.name()))
-                        && Names.wholeNumber(parts.get(i)) == null);
   }
 
   private boolean isFor(int table, Change change) {
@@ -176,7 +154,7 @@ public final class HoldProposer {
     if (lead.crowded.first() == NULL) {
       return;
     }
-    SweepPosition start = SweepPosition.of(process, time);
+    SweepPosition start = SweepPosition.inCount(process, time);
     boolean forAll = flag == Atom.EXISTS;
     for (Atom atom : others) {
       if (atom.flag() == flag && pattern.admits(atom, process)) {

@@ -181,6 +181,9 @@ public final class KeyIndex {
     newcomer.arrive(rise);
     long group = groupOf(rise);
     group = group == NULL ? groups.create(flag, rise.key()) : group;
+    if (isRepeat(rise, group)) {
+      return NULL;
+    }
     Rivalry rivalry = rivalries.get(flag);
     long track;
     if (rivalry == null || shelvesLowered(group)) {
@@ -197,6 +200,17 @@ public final class KeyIndex {
       }
     }
     return track;
+  }
+
+  /** A further thread's hold repeats the raise, and so does a probe that has forgotten the key. */
+  private boolean isRepeat(Change rise, long group) {
+    int holder = rise.timeline();
+    if (log.select(group) ? log.isHeldBy(holder) : turns.isHeldBy(group, holder)) {
+      return true;
+    }
+    // Under FOR, an open interval expires before its life ends. Then only its track has it.
+    return newcomer.isPast(newcomer.deadlineOfLife(newcomer.point()))
+        && tracks.isUp(groups.track(group, holder));
   }
 
   private long raiseInTurn(Change rise, long group, Rivalry rivalry) {
@@ -263,10 +277,6 @@ public final class KeyIndex {
   }
 
   private long raiseInLog(Change rise, long group, Rivalry rivalry) {
-    // A further thread's hold repeats the raise, and so does a probe that has forgotten the key.
-    if (log.isHeldBy(rise.timeline())) {
-      return NULL;
-    }
     boolean followsWriters = followsAny(rivalry.otherTwins, rise.key());
     log.select(group);
     if (shared.add(group, rise.flag()) || followsWriters) {

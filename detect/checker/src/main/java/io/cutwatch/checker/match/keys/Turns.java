@@ -149,6 +149,10 @@ final class Turns {
     return true;
   }
 
+  boolean isHeldBy(long group, int holder) {
+    return count(group) > 0 && latestHolder(group) == holder && latestEnd(group) == 0;
+  }
+
   private int count(long group) {
     return PackedPoint.timeline(scratch.get(group + COUNT_AND_END));
   }

@@ -12,10 +12,17 @@ import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Variable;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The parts of a term's key. A name or a variable for the whole key is a single part. */
 public final class KeyShape {
+  /** Whether a key can be the term's. */
+  public enum Fit {
+    NO,
+    /** It could, but an order needs a number where the key has none. */
+    BUT_FOR_A_NUMBER,
+    YES
+  }
+
   private final int[] variables;
   private final Key[] constants;
   private final boolean isAllFree;
@@ -86,16 +93,41 @@ public final class KeyShape {
                 each != NO_VARIABLE && (constraints.comparedWith(each) & other.variables()) != 0);
   }
 
-  /**
-   * Whether the key has the right number of parts, but no whole number where an order needs one.
-   */
-  public boolean lacksNumber(Key key, Constraints constraints) {
+  /** Whether the key would be a {@link Fit#YES}, but for a number. */
+  public boolean lacksOnlyANumber(Key key, Constraints constraints) {
     Key[] parts = size() == 1 ? new Key[] {key} : key.parts();
-    return parts.length == size()
-        && IntStream.range(0, size())
-            .filter(
-                place -> variables[place] != NO_VARIABLE && constraints.isOrdered(variables[place]))
-            .anyMatch(place -> Names.wholeNumber(parts[place].text()) == null);
+    return parts.length == size() && fitOf(parts, constraints) == Fit.BUT_FOR_A_NUMBER;
+  }
+
+  /** By all that is asked of each part alone, for a key that has the right number of parts. */
+  public Fit fitOf(Key[] parts, Constraints constraints) {
+    Fit fit = fits(parts) ? Fit.YES : Fit.NO;
+    for (int place = 0; fit != Fit.NO && place < parts.length; place++) {
+      Fit own =
+          variables[place] == NO_VARIABLE
+              ? Fit.YES
+              : fitOf(parts[place], variables[place], constraints);
+      fit = own == Fit.YES ? fit : own;
+    }
+    return fit;
+  }
+
+  private static Fit fitOf(Key part, int variable, Constraints constraints) {
+    if (constraints.limitsText(variable) && !constraints.admits(variable, part.text())) {
+      return Fit.NO;
+    }
+    if (!constraints.isOrdered(variable)) {
+      return Fit.YES;
+    }
+    long number = part.number();
+    if (number < 0) {
+      Long spelled = Names.wholeNumber(part.text());
+      if (spelled == null) {
+        return Fit.BUT_FOR_A_NUMBER;
+      }
+      number = spelled;
+    }
+    return constraints.admits(variable, number) ? Fit.YES : Fit.NO;
   }
 
   /** As bits. */

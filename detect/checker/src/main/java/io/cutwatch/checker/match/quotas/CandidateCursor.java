@@ -51,7 +51,7 @@ final class CandidateCursor {
     done =
         scope.isTooLate(source.demand(), span)
             || scope.forced().stream().anyMatch(each -> each.span().precedes(span, handoffs))
-            || !goal.isNoLater(span);
+            || !goal.isNoLater(part);
     if (done) {
       return null;
     }

@@ -101,7 +101,8 @@ final class CandidateSources {
   /** Without the intervals that ended before this moment. */
   SeekableIntervals from(SweepPosition moment, Source source) {
     SeekableIntervals part = intervals(source);
-    part.moveTo(part.lastChange(time -> SweepPosition.of(source.process, time).isBefore(moment)));
+    part.moveTo(
+        part.lastChange(time -> SweepPosition.inCount(source.process, time).isBefore(moment)));
     return part;
   }
 
@@ -125,7 +126,7 @@ final class CandidateSources {
     }
     part.paceBy(watch.shard().effort());
     return part.findHead()
-        ? SweepPosition.of(part).isBefore(moment)
+        ? SweepPosition.inCount(part).isBefore(moment)
         : part.isPaused() || part.lack() == TrackedIntervals.Lack.KNOWLEDGE;
   }
 
@@ -133,7 +134,7 @@ final class CandidateSources {
   static boolean seek(SeekableIntervals part, SweepPosition moment) {
     part.resume();
     boolean more = part.findHead();
-    while (more && SweepPosition.of(part).isBefore(moment)) {
+    while (more && SweepPosition.inCount(part).isBefore(moment)) {
       more = pass(part);
     }
     return more;

@@ -54,7 +54,24 @@ final class LastStartSearch {
   }
 
   /** The demands' intervals, and the local parts that they make. */
-  record Match(List<Selection.Candidate> chosen, List<SeekableIntervals> parts) {}
+  record Match(List<Selection.Candidate> chosen, List<SeekableIntervals> parts) {
+    /** Whether it has this head, or a later one of the same part or lane. */
+    boolean reaches(Intervals head) {
+      return parts.stream()
+          .filter(own -> own.timeline() == head.timeline())
+          .anyMatch(
+              own ->
+                  own.lane() == head.lane() ? head.start() <= own.start() : isSameHold(own, head));
+    }
+
+    /** A hold has a lane for each term that can count it. */
+    private static boolean isSameHold(Intervals one, Intervals other) {
+      return one.lane() != 0
+          && other.lane() != 0
+          && one.start() == other.start()
+          && one.isEndless() == other.isEndless();
+    }
+  }
 
   /** What the searches of one matcher share. */
   static final class Tools {
@@ -93,11 +110,11 @@ final class LastStartSearch {
           || tools.watch.endedBefore(span.timeline, span.start);
     }
 
-    /** Whether a part of any match to beat lies within the span, or the span precedes one. */
-    boolean isNoLater(Span span) {
+    /** Whether a part of any match to beat lies within the head, or the head precedes one. */
+    boolean isNoLater(Intervals head) {
       return toBeat == null
-          || toBeat.parts.stream().anyMatch(p -> span.isOf(p) && span.start <= p.start())
-          || precedes(span.timeline, span.end, toBeat, tools.watch.shard());
+          || toBeat.reaches(head)
+          || (!head.isOpen() && precedes(head.timeline(), head.end(), toBeat, tools.watch.shard()));
     }
 
     /**
@@ -288,7 +305,7 @@ final class LastStartSearch {
     }
   }
 
-  static boolean precedes(Timeline process, long end, Match match, Shard shard) {
+  private static boolean precedes(Timeline process, long end, Match match, Shard shard) {
     shard.effort().spend(match.parts.size());
     return match.parts.stream()
         .anyMatch(part -> shard.handoffs().follows(part.timeline(), part.start(), process, end));

@@ -100,7 +100,7 @@ public final class QuotaDecider implements Decisions {
   @Override
   public boolean propose(Instance instance, Binding binding) {
     Newcomer newcomer = context.index().newcomer();
-    SweepPosition start = SweepPosition.of(newcomer.process(), newcomer.start());
+    SweepPosition start = SweepPosition.inCount(newcomer.process(), newcomer.start());
     return propose(
         instance,
         binding,
@@ -172,7 +172,7 @@ public final class QuotaDecider implements Decisions {
       long since = outset.timeOf(part);
       part.moveTo(since);
       if (part.findHead()) {
-        SweepPosition own = SweepPosition.of(source.process(), Math.max(since, part.start()));
+        SweepPosition own = SweepPosition.inCount(source.process(), Math.max(since, part.start()));
         first = own.isBefore(first) ? own : first;
       }
     }

@@ -36,7 +36,7 @@ final class Sweep {
             .thenComparingInt(start -> start.source.lane().id());
 
     static Start of(CandidateSources.Source source, Intervals head) {
-      return new Start(SweepPosition.of(head), source);
+      return new Start(SweepPosition.inCount(head), source);
     }
 
     @Override
@@ -155,32 +155,23 @@ final class Sweep {
       seeking = sought;
     } else if (awaitsResumes && part.lack() == TrackedIntervals.Lack.KNOWLEDGE) {
       retryFrom =
-          SweepPosition.earlier(retryFrom, SweepPosition.of(source.process(), source.through()));
+          SweepPosition.earlier(
+              retryFrom, SweepPosition.inCount(source.process(), source.through()));
     }
   }
 
   private void begin(Cursor next) {
     watch.shard().effort().spend(Join.LOOKUP_EFFORT);
     SeekableIntervals part = next.part;
-    boolean tooLate =
-        best != null
-            && best.parts().stream()
-                .noneMatch(
-                    own ->
-                        own.timeline() == part.timeline()
-                            && own.lane() == part.lane()
-                            && part.start() <= own.start())
-            && (part.isOpen()
-                || !LastStartSearch.precedes(part.timeline(), part.end(), best, watch.shard()));
-    if (tooLate || watch.endedBefore(part.timeline(), part.start())) {
+    var goal =
+        new LastStartSearch.Goal(
+            tools, candidateSources, next.start, best, () -> mayPassOver(next.start.moment));
+    if (!goal.isNoLater(part) || watch.endedBefore(part.timeline(), part.start())) {
       cursors.remove();
     } else if (cover.rulesOut(next.start)) {
       pass(next);
     } else {
       searchEffort = 0;
-      var goal =
-          new LastStartSearch.Goal(
-              tools, candidateSources, next.start, best, () -> mayPassOver(next.start.moment));
       lastStartSearch = new LastStartSearch(goal, candidateSources.span(0, part));
     }
   }
