@@ -66,7 +66,9 @@ public final class RosterCheck {
   public static Optional<String> impossibleCount(Condition condition, List<String> processes) {
     for (Term term : condition.terms()) {
       if (term.process() instanceof AtLeast some && some.counted() == AtLeast.Counted.PROCESSES) {
-        long found = processes.stream().filter(some.glob()::matches).limit(some.count()).count();
+        Stream<String> matching = processes.stream().filter(some.glob()::matches);
+        boolean countsNames = term.negated() && condition.findsOutages();
+        long found = (countsNames ? matching.distinct() : matching).limit(some.count()).count();
         if (found < some.count()) {
           return Optional.of(
               term

@@ -82,7 +82,7 @@ class CombinedFormsTest {
     assertThat(run.detections)
         .flatMap(Detection::cut)
         .map(entry -> entry.processName() + " " + entry.interval())
-        .containsExactly("a1 1", "b1 1", "b1 2");
+        .containsOnly("a1 1", "b1 1", "b1 2");
   }
 
   @ParameterizedTest

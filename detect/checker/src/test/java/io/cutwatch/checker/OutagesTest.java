@@ -134,19 +134,45 @@ class OutagesTest {
   }
 
   @Test
-  void aHostThatWasAbandonedIsNotWaitedFor() {
+  void aHostThatWasAbandonedLeavesAGap() {
     ScriptedProbe away = run.openLive("other", "fourth", 0);
     run.sight(KILLED, away);
     run.sight(KILLED + 31 * SECOND, primary, standby, client);
     assertThat(run.detections).as("a namesake may lead there").isEmpty();
 
-    var loss = new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned");
-    List<String> roster = List.of("db-1", "db-2", "client", "other");
-    run.checker.factsChanged(
-        new RunFacts(2, roster, false, List.of(), List.of(), List.of(loss), run.clocks));
-    run.settle();
+    assertGapAfter(new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned"));
+  }
+
+  /** The first is the primary's own history, and the second one that never arrived. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 99})
+  void soDoesLostHistoryOfThatName(long history) {
+    run.sight(KILLED + SECOND, primary, standby, client);
+
+    assertGapAfter(new RunFacts.Loss(history, "db-1", "its host rebooted"));
+  }
+
+  @Test
+  void lostHistoryOfAnotherNameHidesNoOutage() {
+    lose(new RunFacts.Loss(99L, "other", "its host rebooted"));
 
     assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+  }
+
+  private void assertGapAfter(RunFacts.Loss loss) {
+    lose(loss);
+
+    assertThat(run.detections).isEmpty();
+    assertThat(run.checker.progress())
+        .allSatisfy(each -> assertThat(each.gaps()).anyMatch(gap -> gap.reason().contains("an outage depends")));
+  }
+
+  private void lose(RunFacts.Loss loss) {
+    List<String> roster = List.of("db-1", "db-2", "client", "other");
+    var ended = new RunFacts.Listed(primary.id(), "db-1", primary.length(), 0);
+    run.checker.factsChanged(new RunFacts(2, roster, false, List.of(), List.of(ended), List.of(loss), run.clocks));
+    run.ship(primary);
+    run.sight(KILLED + 31 * SECOND, standby, client);
   }
 
   @Test
@@ -308,5 +334,25 @@ class OutagesTest {
     run.ship(all);
     run.settle();
     assertThat(run.conclusions).hasSameSizeAs(CONDITIONS);
+  }
+
+/** Going back through every life for each interval would take days here. */
+  @ParameterizedTest
+  @ValueSource(longs = {2 * SECOND, 100 * SECOND})
+ void manyRestartsAreCheckedToTheEnd(long periodMicros) { var trace = new ScriptedRun(16 << 20, CONDITIONS.get(0));
+    ScriptedProbe first = trace.open("db-1");
+    ScriptedProbe second = trace.open("db-2");
+    for (long wall = 0; wall < 10_000 * periodMicros; wall += periodMicros) {
+      lead(first, wall);
+      for (ScriptedProbe each : List.of(first, second)) {
+        each.setWall(wall + SECOND);
+        each.markAlive();
+        each.setWall(wall + periodMicros);
+        each.restart();
+      }
+    }
+
+    assertThat(trace.conclude(first, second).gaps()).isEmpty();
+    assertThat(trace.detections).isEmpty();
   }
 }

@@ -1,5 +1,7 @@
 package io.cutwatch.verify;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.verify.Parts.FlagId;
 import io.cutwatch.verify.Parts.Need;
@@ -24,16 +26,19 @@ final class Downtime {
 
   private record Question(long history, Set<FlagId> flags) {}
 
-  private static final Comparator<StoredLife> BY_BIRTH =
-      Comparator.<StoredLife>comparingLong(life -> life.bornMicros)
-          .thenComparingLong(life -> life.history)
-          .thenComparingLong(life -> life.birth);
+  /** When another process of an interval's name had its flags, before and after its start. */
+  private static final class Namesake {
+    @Nullable WallTime opened;
+    @Nullable WallTime lastUp;
+    @Nullable WallTime nextUp;
+  }
 
   private final LongFunction<Moments> histories;
   private final Collection<Long> all;
   private final List<StoredInterval> cut;
   private final Map<Question, List<StoredLife>> read = new HashMap<>();
   private final Map<String, List<Long>> byName = new HashMap<>();
+ private final Map<StoredInterval, List<Namesake>> beside = new HashMap<>();
 
   /**
    * A shipper's sightings are in no history, so a live process is taken to have lived until this.
@@ -64,58 +69,71 @@ final class Downtime {
     return byName.getOrDefault(interval.start().process(), List.of(interval.history));
   }
 
+  /** A name has a flag while any living process of that name has it. */
   Start startOf(StoredInterval interval) {
+    Start own = ownStartOf(interval);
+    Start start = own;
+    for (Namesake other : namesakesOf(interval)) {
+      if (other.lastUp != null) {
+        HostClock clock = own.time.clock();
+        long lastUp = clock.latest(other.lastUp, 0);
+        start = new Start(new WallTime(clock, start.opening ? lastUp : Math.max(lastUp, start.time.micros())), false);
+      } else if (start.opening && other.opened != null && other.opened.micros() < start.time.micros()) {
+        start = new Start(other.opened, true);
+      }
+    }
+    return start;
+  }
+
+  private Start ownStartOf(StoredInterval interval) {
     StoredInterval.Start start = interval.start();
     var own = new WallTime(histories.apply(interval.history).clock(), start.wall());
-    if (start.position() == 0 && !hasNamesake(interval)) {
+    if (start.position() == 0) {
       return new Start(own, true);
     }
-    List<StoredLife> lives = livesOfName(interval);
-    StoredLife life = lifeOf(interval, lives);
-    if (life.birth != start.position() && !interval.startsAtDeath()) {
+    List<StoredLife> lives = livesOf(interval.history, flagsOf(interval));
+    int index = indexOfLife(interval, lives);
+    if (lives.get(index).birth != start.position() && !interval.startsAtDeath()) {
       return new Start(own, false);
     }
-    WallTime since = interval.startsAtDeath() ? life.lastUp() : null;
-    while (since == null) {
-      StoredLife later = life;
-      StoredLife before =
-          lives.stream()
-              .filter(other -> BY_BIRTH.compare(other, later) < 0)
-              .max(Comparator.comparingLong(this::seen).thenComparing(BY_BIRTH))
-              .orElse(null);
-      if (before == null || (before.history != life.history && isApart(before, life, interval))) {
-        return new Start(life.born(), before == null);
+    for (int before = interval.startsAtDeath() ? index : index - 1; before >= 0; before--) {
+      WallTime lastUp = lives.get(before).lastUp();
+      if (lastUp != null) {
+        return new Start(lastUp, false);
       }
-      since = before.lastUp();
-      life = before;
     }
-    return new Start(since, false);
+    return new Start(lives.get(0).born(), true);
   }
 
-  /** Whether a namesake may still have lived as the later life began, or counts by itself. */
-  private boolean isApart(StoredLife before, StoredLife later, StoredInterval interval) {
-    return deadBy(before) > before.clock.earliest(later.born(), 0)
-        || (before.history != interval.history
-            && cut.stream().anyMatch(member -> member.history == before.history));
+  /** When each namesake first had one of the interval's flags after its start. */
+  List<WallTime> raisesOfNamesakes(StoredInterval interval) {
+    return namesakesOf(interval).stream().flatMap(other -> Stream.ofNullable(other.nextUp)).toList();
   }
 
-  /** For one that lasted until its process's death: until when that name was surely down. */
+  private List<Namesake> namesakesOf(StoredInterval interval) {
+    return beside.computeIfAbsent(interval, first ->
+        namesakes(interval).stream().filter(id -> id != interval.history).map(id -> readNamesake(id, interval)).toList());
+  }
+
+  private Namesake readNamesake(long history, StoredInterval interval) {
+    Long claimed = interval.entry.startMicros();
+    var other = new Namesake();
+    List<StoredLife> lives = StoredLife.read(histories.apply(history), flagsOf(interval), up -> {
+      if (claimed != null && up.to().micros() <= claimed) {
+        other.lastUp = up.to();
+      } else if (other.nextUp == null) {
+        other.nextUp = up.from();
+      }
+    });
+    other.opened = lives.isEmpty() ? null : lives.get(0).born();
+    return other;
+  }
+
+  /** For one that lasted until its process's death: until when that process was down. */
   long downUntil(StoredInterval interval) {
-    List<StoredLife> lives = livesOfName(interval);
-    StoredLife own = lifeOf(interval, lives);
-    long until = Clocks.FOREVER - 1;
-    for (StoredLife other : lives) {
-      var end = new WallTime(other.clock, deadBy(other));
-      long tie = BY_BIRTH.compare(other, own) > 0 ? 1 : 0;
-      boolean outlives =
-          other.history == own.history
-              ? other.birth > own.birth
-              : own.clock.latest(end, tie) > own.seenMicros;
-      long born =
-          other.history == own.history ? other.bornMicros : own.clock.earliest(other.born(), 0);
-      until = outlives ? Math.min(until, born) : until;
-    }
-    return Math.max(until, own.seenMicros);
+    List<StoredLife> lives = livesOf(interval.history, flagsOf(interval));
+    int next = indexOfLife(interval, lives) + 1;
+    return next < lives.size() ? lives.get(next).bornMicros : Clocks.FOREVER - 1;
   }
 
   /**
@@ -164,20 +182,20 @@ final class Downtime {
     return Math.max(life.deadByMicros, seen(life));
   }
 
-  private static StoredLife lifeOf(StoredInterval interval, List<StoredLife> lives) {
-    return lives.stream()
-        .filter(life -> life.history == interval.history && life.birth <= interval.entry.from())
-        .max(BY_BIRTH)
-        .orElseThrow(() -> Objection.refuted(interval.entry.process() + " had yet to live"));
+  private static int indexOfLife(StoredInterval interval, List<StoredLife> lives) {
+    long born = lives.stream().filter(life -> life.birth <= interval.entry.from()).count();
+    if (born == 0) {
+      throw Objection.refuted(interval.entry.process() + " had yet to live");
+    }
+    return (int) born - 1;
   }
 
-  private List<StoredLife> livesOfName(StoredInterval interval) {
-    Set<FlagId> flags = interval.part.stream().map(Need::flag).collect(Collectors.toSet());
-    return namesakes(interval).stream().flatMap(id -> livesOf(id, flags).stream()).toList();
+  private static Set<FlagId> flagsOf(StoredInterval interval) {
+    return interval.part.stream().map(Need::flag).collect(Collectors.toSet());
   }
 
   private List<StoredLife> livesOf(long history, Set<FlagId> flags) {
     return read.computeIfAbsent(
-        new Question(history, flags), first -> StoredLife.read(histories.apply(history), flags));
+        new Question(history, flags), first -> StoredLife.read(histories.apply(history), flags, any -> {}));
   }
 }

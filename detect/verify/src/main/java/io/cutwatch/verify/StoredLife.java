@@ -1,5 +1,7 @@
 package io.cutwatch.verify;
 
+import io.cutwatch.model.Clocks;
+import java.util.function.Consumer;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.LOWER;
 import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One life in a stored history, and when it last had any of some flags up. */
 final class StoredLife {
+  /** A stretch in which one of the flags was up, or may have been. */
+  record Up(WallTime from, WallTime to) {}
+
   final long history;
   final HostClock clock;
 
@@ -37,6 +42,7 @@ final class StoredLife {
   private final Set<FlagId> raised = new HashSet<>();
   private final GaugeState gauges;
   private boolean unknown;
+ private @Nullable Long upSinceMicros;
   private @Nullable Long lastFallMicros;
 
   private StoredLife(long history, HostClock clock, HistoryDecoder record, Set<FlagId> flags) {
@@ -50,7 +56,7 @@ final class StoredLife {
   }
 
   /** All of the history's, oldest first. A life that inherits begins once it has. */
-  static List<StoredLife> read(Moments history, Set<FlagId> flags) {
+  static List<StoredLife> read(Moments history, Set<FlagId> flags, Consumer<Up> stretches) {
     List<StoredLife> lives = new ArrayList<>();
     var cursor = new HistoryCursor(history.tape, null);
     HistoryDecoder record = cursor.record;
@@ -59,6 +65,7 @@ final class StoredLife {
       int type = cursor.type();
       if (life != null) {
         life.take(cursor, flags);
+ life.noteStretch(type == RESTART, stretches);
       }
       boolean begins =
           first
@@ -73,7 +80,23 @@ final class StoredLife {
         life = null;
       }
     }
+    if (life != null) { life.noteStretch(true, stretches); }
     return lives;
+  }
+
+  private void noteStretch(boolean isAllRead, Consumer<Up> stretches) {
+    if (upSinceMicros == null && mayBeUp()) {
+      upSinceMicros = seenMicros;
+    }
+    if (upSinceMicros != null && (isAllRead || !mayBeUp())) {
+      long to = isAllRead && !over ? Clocks.FOREVER : deadByMicros;
+      stretches.accept(new Up(new WallTime(clock, upSinceMicros), new WallTime(clock, to)));
+      upSinceMicros = null;
+    }
+  }
+
+  private boolean mayBeUp() {
+    return unknown || !raised.isEmpty();
   }
 
   private void take(HistoryCursor cursor, Set<FlagId> flags) {
@@ -122,7 +145,7 @@ final class StoredLife {
 
   /** The last time at which one of the flags may have been up, or null if none ever was. */
   @Nullable WallTime lastUp() {
-    if (unknown || !raised.isEmpty()) {
+    if (mayBeUp()) {
       return new WallTime(clock, deadByMicros);
     }
     return lastFallMicros == null ? null : new WallTime(clock, lastFallMicros);

@@ -96,14 +96,18 @@ final class WallTimes {
       String own = "the interval of " + process;
       StoredInterval.End end = interval.end();
       try {
+        List<WallTime> raises = List.of();
         if (downtime != null && interval.holdsWhileDown) {
           end = withDowntime(interval, downtime, sinceMicros);
+          raises = downtime.raisesOfNamesakes(interval);
         }
         if (armed != null) {
           require(interval, end, armed, own + " ends before the watch applies");
+          requireNoneBefore(armed, raises, process);
         }
         if (lasting != null) {
           require(interval, end, start.plus(lasting + blackout), own + " ends too soon for FOR");
+          requireNoneBefore(start.plus(lasting + blackout), raises, process);
         }
         if (start.anyWillDo) {
           return Optional.empty();
@@ -202,6 +206,15 @@ final class WallTimes {
     boolean down =
         end.death() != null && (sinceMicros == null || downtime.runLastsUntil(sinceMicros));
     return down ? end.lasting(downtime.downUntil(interval)) : end;
+  }
+
+  private static void requireNoneBefore(Deadline needed, List<WallTime> raises, String process) {
+    for (WallTime raise : raises) {
+      if (!needed.isSurelyReachedBy(List.of(raise))) {
+        String reason = "the outage of " + process + " ends too soon, by another process of that name";
+        throw raise.clock().checked() ? Objection.unproven(reason) : Objection.refuted(reason);
+      }
+    }
   }
 
   private void require(

@@ -1,5 +1,7 @@
 package io.cutwatch.oracle;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -12,7 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The lives in a scenario, and what FOR makes of the time in which a name has none. */
+/** The lives in a scenario, and what FOR makes of the time in which no living process of a name has a flag. */
 final class Downtime {
   /** When a life is taken to end, of the last time that it was seen and its restart or end step. */
   enum Deaths {
@@ -88,8 +90,37 @@ final class Downtime {
     return watch.forMicros() != null && !watch.whileAlive() && part.stream().noneMatch(Fact::value);
   }
 
-  /** The intervals of a part of NOT terms, in an instance over these processes. */
-  List<Interval> intervals(Set<Fact> part, Set<String> processes) {
+  /**
+   * The intervals of a part of NOT terms that stand for a stretch in which its name has none of the
+   * flags: those of the process that had one last or, before any had, that opened first.
+   */
+  List<Interval> intervals(Set<Fact> part) {
+    String process = part.iterator().next().process();
+    List<Life> ofName = lives.stream().filter(life -> nameOf.apply(life.process).equals(nameOf.apply(process))).toList();
+    List<Uptime.Stretch> othersUp = ofName.stream().filter(life -> !life.process.equals(process)).flatMap(life -> upIn(life, part)).toList();
+    List<Interval> standing = new ArrayList<>();
+    for (Interval own : ownIntervals(part)) {
+      Long start = own.startMicros();
+      long raised = othersUp.stream().filter(up -> start == null || up.toMicros() >= start).mapToLong(Uptime.Stretch::fromMicros).min().orElse(NEVER);
+      if (start == null ? ofName.get(0).process.equals(process) : raised >= start) {
+        long end = Math.min(raised, requireNonNull(own.aliveMicros()));
+        standing.add(own.lasting(start, end, requireNonNull(own.openedMicros()), uptime));
+      }
+    }
+    return standing;
+  }
+
+  /** The stretches of a life in which one of the part's flags was up. */
+  private Stream<Uptime.Stretch> upIn(Life life, Set<Fact> part) {
+    return part.stream()
+        .flatMap(fact -> execution.intervals(Set.of(new Fact(life.process, fact.flag(), true))).stream())
+        .filter(life::has)
+        .map(up -> new Uptime.Stretch(requireNonNullElse(up.startMicros(), LONG_AGO),
+            up.endedByItself() ? requireNonNullElse(up.endMicros(), LONG_AGO) : death(life)));
+  }
+
+  /** As if the process had no namesake. */
+  private List<Interval> ownIntervals(Set<Fact> part) {
     String process = part.iterator().next().process();
     List<Life> own = lives.stream().filter(life -> life.process.equals(process)).toList();
     List<Interval> all = new ArrayList<>();
@@ -97,7 +128,7 @@ final class Downtime {
       for (Interval interval : execution.intervals(part).stream().filter(life::has).toList()) {
         long alive = requireNonNullElse(interval.aliveMicros(), LONG_AGO);
         long end = interval.endedByItself() ? alive : downUntil(life);
-        all.add(extended(interval, since(interval, life, part, processes), end));
+        all.add(extended(interval, since(interval, life, part), end));
       }
     }
     Life last = own.get(own.size() - 1);
@@ -128,30 +159,16 @@ final class Downtime {
     return interval.lasting(since.opening ? null : since.micros, endMicros, since.micros, uptime);
   }
 
-  private Since since(Interval interval, Life life, Set<Fact> part, Set<String> processes) {
+  private Since since(Interval interval, Life life, Set<Fact> part) {
     if (interval.startStep() != life.firstStep) {
       return new Since(requireNonNullElse(interval.startMicros(), LONG_AGO), false);
     }
-    String process = part.iterator().next().process();
-    Life before =
-        namesakes(life).stream()
-            .filter(other -> lives.indexOf(other) < lives.indexOf(life))
-            .max(Comparator.comparingLong(Life::seen).thenComparingInt(lives::indexOf))
-            .orElse(null);
+    Life before = lives.stream().filter(other -> other.lastStep == life.firstStep).findAny().orElse(null);
     if (before == null) {
       return new Since(life.born, true);
     }
-    boolean countsByItself = !before.process.equals(process) && processes.contains(before.process);
-    boolean ranBesideOwn =
-        !before.process.equals(process)
-            && lives.subList(0, lives.indexOf(life)).stream()
-                .anyMatch(own -> own.process.equals(process) && before.born <= own.seen);
-    if (ranBesideOwn
-        || (!before.process.equals(life.process) && (before.seen > life.born || countsByItself))) {
-      return new Since(life.born, false);
-    }
     Interval last = lastIn(before, part);
-    return last == null ? new Since(death(before), false) : since(last, before, part, processes);
+    return last == null ? new Since(death(before), false) : since(last, before, part);
   }
 
   /** The interval in which the same terms held as that life ended, if they did. */
@@ -170,22 +187,18 @@ final class Downtime {
     return deaths == Deaths.IN_FAVOUR ? life.seen : life.found;
   }
 
-  /** When the name next lives, or the life's own end if a namesake outlives it. */
+  /** When the process next lives. */
   private long downUntil(Life life) {
     if (life.lastStep == Integer.MAX_VALUE) {
       return life.seen;
     }
-    return namesakes(life).stream()
-        .filter(other -> other.seen > life.seen || other.firstStep == life.lastStep)
+    return lives.stream().filter(other -> other.firstStep == life.lastStep)
         .mapToLong(other -> Math.max(other.born, life.seen))
         .min()
         .orElse(NEVER);
   }
 
-  private List<Life> namesakes(Life life) {
-    String name = nameOf.apply(life.process);
-    return lives.stream().filter(other -> nameOf.apply(other.process).equals(name)).toList();
-  }
+  
 
   private long aliveUntil(Life life) {
     return deaths == Deaths.IN_FAVOUR ? life.found : life.seen;

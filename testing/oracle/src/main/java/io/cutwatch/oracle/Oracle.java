@@ -90,8 +90,7 @@ public final class Oracle {
                   watch,
                   part,
                   interval -> duration.of(interval, processes),
-                  downtime,
-                  processes);
+                  downtime);
       if (watch.hasHolds()) {
         answers.put(
             watch.name(),
@@ -134,11 +133,10 @@ public final class Oracle {
       Watch watch,
       Set<Fact> part,
       UnaryOperator<Interval> duration,
-      Downtime downtime,
-      Set<String> processes) {
+      Downtime downtime) {
     Stream<Interval> all =
         Downtime.applies(watch, part)
-            ? downtime.intervals(part, processes).stream()
+            ? downtime.intervals(part).stream()
                 .filter(any -> downtime.runLastsUntil(watch.sinceMicros()))
             : execution.intervals(part).stream().map(duration);
     return all.filter(interval -> interval.countsFor(watch)).toList();

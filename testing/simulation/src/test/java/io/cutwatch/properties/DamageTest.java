@@ -203,7 +203,7 @@ class DamageTest {
                         match ->
                             nothingIsToCome
                                 || !(watch.comparesProcesses()
-                                    || UnheardLives.mayChange(scenario, answer, match))))
+                                    || UnheardLives.mayChange(match))))
             .as("missed matches of %s that no fault touches", watch.name())
             .isEmpty();
       }

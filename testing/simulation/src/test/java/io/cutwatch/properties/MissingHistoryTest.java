@@ -96,7 +96,7 @@ class MissingHistoryTest {
                 .allMatch(
                     match ->
                         Runs.needsMoreOfALife(scenario, answer, match)
-                            || (!finished && UnheardLives.mayChange(scenario, answer, match)));
+                            || (!finished && UnheardLives.mayChange(match)));
           }
         });
   }
@@ -170,7 +170,7 @@ class MissingHistoryTest {
                 if (cut.stream().allMatch(interval -> visible.lastsUntil(interval, dangling))
                     && !answer.watch().comparesProcesses()
                     && !Runs.needsMoreOfALife(scenario, answer, match)
-                    && !UnheardLives.mayChange(scenario, answer, match)) {
+                    && !UnheardLives.mayChange(match)) {
                   assertThat(missed).as("missed by %s", watch).doesNotContain(match.instance());
                   matchesAfterMissingRecords.addAndGet(dangling > 0 ? 1 : 0);
                 }

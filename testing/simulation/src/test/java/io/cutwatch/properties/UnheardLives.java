@@ -19,29 +19,13 @@ import java.util.stream.Stream;
  * life and without it, but the right detection is not.
  */
 final class UnheardLives {
-  private static final long NEVER = Long.MAX_VALUE / 4;
+  
 
   private UnheardLives() {}
 
-  /** Whether such a life could undo the match, move one of its starts, or give an earlier match. */
-  static boolean mayChange(Scenario scenario, Answer answer, Match match) {
-    List<Interval> cut = List.copyOf(match.cut().values());
-    if (cut.stream().noneMatch(UnheardLives::holdsWhileDown)) {
-      return false;
-    }
-    long needed = neededUntil(cut, answer.watch());
-    if (cut.stream()
-        .anyMatch(each -> beginsAtALifesEdge(each, scenario) || needsDowntime(each, needed))) {
-      return true;
-    }
-    List<List<Interval>> longest =
-        cut.stream()
-            .map(each -> answer.candidates(match, each.process()))
-            .map(all -> all.stream().map(each -> atItsLongest(each, scenario)).toList())
-            .toList();
-    List<Interval> earliest =
-        new ClockSearch(answer.execution()).earliest(longest, answer.watch()).orElseThrow();
-    return !numbers(earliest).equals(numbers(cut));
+  /** Whether such a life could undo the match, by having a flag that its name must lack. */
+  static boolean mayChange(Match match) {
+    return match.cut().values().stream().anyMatch(UnheardLives::holdsWhileDown);
   }
 
   /** Whether all of the cut may be down, and no life in it lasts through the time that counts. */
@@ -80,42 +64,5 @@ final class UnheardLives {
     return interval.uptime() != null;
   }
 
-  /** At an opening, a restart or a death, and not by a change of a flag. */
-  private static boolean beginsAtALifesEdge(Interval interval, Scenario scenario) {
-    return holdsWhileDown(interval)
-        && (interval.startStep() < 0
-            || !(scenario.steps().get(interval.startStep()).op() instanceof Step.SetFlag));
-  }
-
-  private static boolean outlastsItsLife(Interval interval) {
-    return holdsWhileDown(interval) && !interval.endedByItself() && interval.life().over();
-  }
-
-  private static boolean needsDowntime(Interval interval, long neededMicros) {
-    Long alive = interval.life().aliveMicros();
-    return outlastsItsLife(interval) && (alive == null || alive < neededMicros);
-  }
-
-  private static Interval atItsLongest(Interval interval, Scenario scenario) {
-    boolean maybeSooner = beginsAtALifesEdge(interval, scenario);
-    Long alive = outlastsItsLife(interval) ? Long.valueOf(NEVER) : interval.aliveMicros();
-    return new Interval(
-        interval.process(),
-        interval.number(),
-        interval.from(),
-        interval.until(),
-        interval.startStep(),
-        interval.endStep(),
-        maybeSooner ? null : interval.startMicros(),
-        interval.endMicros(),
-        alive,
-        interval.endedByItself(),
-        interval.life(),
-        maybeSooner ? null : interval.openedMicros(),
-        null);
-  }
-
-  private static List<Integer> numbers(List<Interval> cut) {
-    return cut.stream().map(Interval::number).toList();
-  }
+  
 }

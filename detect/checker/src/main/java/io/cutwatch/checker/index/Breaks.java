@@ -185,6 +185,16 @@ public final class Breaks {
     return firstHole;
   }
 
+  /** The time of the last GAP at or before this time, or 0. */
+  public long lastHole(long time) {
+    return time < firstHole ? 0 : holes.time(holes.countBy(time) - 1);
+  }
+
+  public long nextHole(long time) {
+    long count = holes.countBy(time);
+    return count == holes.size() ? NEVER : holes.time(count);
+  }
+
   public long holeCount() {
     return holes.size();
   }

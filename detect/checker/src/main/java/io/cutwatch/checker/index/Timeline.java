@@ -313,7 +313,12 @@ public final class Timeline extends IndexedRecords {
     if (!ended) {
       return lastAliveWall();
     }
-    return isWholeAsListed() ? Clocks.FOREVER - 1 : Math.max(deadBy, readProgress().lastSighting());
+    return isWholeAsListed() ? Clocks.FOREVER - 1 : lastSeenDownWall();
+  }
+
+  /** For one that {@link #hasEnded}. */
+  public long lastSeenDownWall() {
+    return Math.max(deadBy, readProgress().lastSighting());
   }
 
   public long unstamped() {

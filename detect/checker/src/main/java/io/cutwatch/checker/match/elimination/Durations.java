@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.elimination;
 
+import java.util.function.Function;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Life;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * clocks differ and whenever a process died unseen, and fails only if it does so in every case.
  */
 final class Durations {
+/** For each part: a few searches for times and lives. */
+private static final int OUTAGE_EFFORT = 100;
+
   /** How the wall clock stands with the end of a head, or of a life. */
   private enum State {
     /** It may yet be seen to last longer. */
@@ -50,8 +54,7 @@ final class Durations {
   private final LatestStart start;
   private final Distance toNode;
 
-  /** A history that may yet move the start of an outage. */
-  private @Nullable Timeline unheard;
+  
 
   private final Set<Timeline> asked = new HashSet<>();
 
@@ -62,6 +65,7 @@ final class Durations {
     outages = watch.outages();
     clocks = watch.run().clocks();
     toNode = WallLimits.distanceToNode(parts);
+watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * parts.size() : 0);
     parts.forEach(part -> starts.put(part, startOf(part)));
     List<Start> all = new ArrayList<>(starts.values());
     Long blind = limits.findsOutages() ? limits.origin().unknownFallsUntil() : null;
@@ -74,10 +78,7 @@ final class Durations {
   /** A part with no head will start no sooner than its process opened. */
   private Start startOf(Intervals part) {
     boolean found = part.findHead();
-    if (found && outages.mayStartSooner(part)) {
-      unheard = unheard == null ? outages.unheardAtStart(part) : unheard;
-      return outages.startOf(part, parts);
-    }
+    if (found && outages.holdsWhileDown(part)) { return outages.startOf(part); }
     long time = found ? part.start() : 0;
     var reading = new Reading(part.timeline(), part.timeline().wallAt(time));
     return new Start(reading, reading, time == 0, null);
@@ -107,9 +108,7 @@ final class Durations {
         return all;
       }
     }
-    boolean mayPass =
-        all.stream().allMatch(each -> each.answer() == Answer.YES || each.answer() == Answer.LOST);
-    if (mayPass && parts.stream().allMatch(outages::holdsWhileDown)) {
+    if (all.stream().allMatch(Durations::mayPass) && parts.stream().allMatch(outages::holdsWhileDown)) {
       leaveOutBlackout(all);
     }
     return all;
@@ -146,9 +145,7 @@ final class Durations {
         lasted = lasted.and(outages.runLastsUntil(armed));
       }
     }
-    if (unheard != null) {
-      return lasted.and(Lasted.awaiting(unheard));
-    }
+    
     if (limits.hasFor() || (limits.hasSlack() && !start.isOpening())) {
       lasted = lasted.and(lastsUntil(head, start.plus(-limits.slackMicros()), null));
     }
@@ -176,24 +173,38 @@ final class Durations {
 
   private Lasted lastsUntil(Intervals head, Moment needed, @Nullable Gap otherDeath) {
     Stretch stretch = stretchOf(head);
-    Timeline process = head.timeline();
-    if (stretch.seenMicros >= needed.latestOn(process) || !outages.outlastsItsLife(head)) {
+    if (!outages.holdsWhileDown(head)) {
       return reaches(stretch, needed, otherDeath);
     }
-    Outages.End end = outages.endOf(head);
-    if (end.latestMicros() < needed.earliestOn(process)) {
+    Lasted lasted = outages.outlastsItsLife(head)
+        ? isReachedAt(head.timeline(), Outages.ownEndOf(head), needed, otherDeath)
+        : reaches(stretch, needed, otherDeath);
+    if (!lasted.equals(Lasted.NO)) {
+      lasted = lasted.and(lastsAmongNamesakes(head, needed, otherDeath));
+    }
+    return mayPass(lasted) ? lasted.and(outages.isNameKnownUntil(head, needed)) : lasted;
+  }
+
+  private static boolean mayPass(Lasted lasted) {
+    return lasted.answer() == Answer.YES || lasted.answer() == Answer.LOST;
+  }
+
+  /** If an unseen death began the head, a namesake's raise may lie on either side of that. */
+  private Lasted lastsAmongNamesakes(Intervals head, Moment needed, @Nullable Gap otherDeath) {
+    Function<Function<Start, Reading>, Lasted> from = bound ->
+        outages.raisesAfter(head, bound).stream()
+            .map(raise -> isReachedAt(raise.process(), raise.micros(), needed, otherDeath))
+            .reduce(Lasted.YES, Lasted::and);
+    Lasted lasted = from.apply(Start::latest);
+    return lasted.equals(Lasted.NO) && mayPass(from.apply(Start::earliest))
+        ? Lasted.unknown(outages.startOf(head).death()) : lasted;
+  }
+
+  private Lasted isReachedAt(Timeline clock, long endMicros, Moment needed, @Nullable Gap otherDeath) {
+    if (endMicros < needed.earliestOn(clock)) {
       return Lasted.NO;
     }
-    Timeline late =
-        outages.unheardBy(process, Math.min(end.latestMicros(), needed.latestOn(process)));
-    if (late != null) {
-      return Lasted.awaiting(late);
-    }
-    if (end.earliestMicros() >= needed.latestOn(process)) {
-      return Lasted.YES;
-    }
-    Gap death = end.earliestMicros() < end.latestMicros() ? end.death() : null;
-    return unknown(process, end.earliestMicros(), needed, death == null ? otherDeath : death);
+    return endMicros >= needed.latestOn(clock) ? Lasted.YES : unknown(clock, endMicros, needed, otherDeath);
   }
 
   private static Stretch stretchOf(Intervals head) {

@@ -345,6 +345,10 @@ public final class Elimination {
         }
       } else if (each.tooSoon() == Answer.YES && head.timeline().hasEnded()) {
         diedTooSoon = head;
+      } else if (each.tooSoon() == Answer.YES && watch.outages().holdsWhileDown(head)) {
+        // A namesake ended it. No other of this process starts before now, so older heads can go.
+        changed |= head.aliveWall() > latestStartWall;
+        latestStartWall = Math.max(latestStartWall, head.aliveWall());
       }
     }
     hopeless.forEach(Intervals::drop);

@@ -36,14 +36,19 @@ public interface Intervals {
   }
 
   /**
-   * When a flag of the part last fell in one life, of this process or of a namesake. That is {@code
-   * end} if one was up as the life ended, and no later than {@code birth} if none was ever up.
+   * For a part of NOT terms: when one of its flags last fell before the head, or 0 if none was ever
+   * up. If one was up at the death that starts the head, that is after the history's last time.
    */
-  long lastFall(Timeline process, long birth, long end);
+  long lastFall();
 
-  /** Whether {@link #lastFall} knows all that has been read of the namesake. */
-  default boolean isIndexed(Timeline namesake) {
-    return true;
+  /**
+   * For the same: the first time, from this one, just after which a namesake has one of those flags
+   * up. It is {@code Breaks.NEVER} if there is none by {@link #throughOn}.
+   */
+  long firstUpOn(Timeline namesake, long time);
+
+  default long throughOn(Timeline namesake) {
+    return namesake.known();
   }
 
   /** The time of the head's ending event; if it is open, the least that this can be. */

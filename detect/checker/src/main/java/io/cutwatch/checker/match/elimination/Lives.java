@@ -1,5 +1,9 @@
 package io.cutwatch.checker.match.elimination;
 
+import io.cutwatch.model.RunFacts;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.AbstractList;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.RunIndex;
@@ -67,11 +71,10 @@ final class Lives {
     this.run = run;
   }
 
-  /** Oldest first. */
+  /** Oldest first. Its cost does not grow with the lives that it has found before. */
   List<Lived> of(Timeline process) {
     Breaks breaks = process.breaks();
     List<Lived> over = former.getOrDefault(process, List.of());
-    List<Lived> all = new ArrayList<>(over);
     long birth = over.isEmpty() ? 0 : over.get(over.size() - 1).life.end();
     while (birth <= process.known()) {
       if (breaks.isUnborn(birth)) {
@@ -79,17 +82,55 @@ final class Lives {
         continue;
       }
       var lived = new Lived(process, birth, process.wallAt(birth), process.lifeAfter(birth));
-      all.add(lived);
       birth = lived.life.end();
-      if (birth <= process.known()) {
-        former.computeIfAbsent(process, first -> new ArrayList<>()).add(lived);
+      if (birth > process.known()) {
+        return plus(over, lived);
       }
+      over = former.computeIfAbsent(process, first -> new ArrayList<>());
+      over.add(lived);
     }
-    return all;
+    return over;
   }
 
-  Stream<Lived> named(String name) {
-    return run.named(name).stream().flatMap(process -> of(process).stream());
+  private static List<Lived> plus(List<Lived> over, Lived last) {
+    int count = over.size();
+    return new AbstractList<>() {
+      @Override
+      public Lived get(int index) {
+        return index == count ? last : over.get(index);
+      }
+
+      @Override
+      public int size() {
+        return count + 1;
+      }
+    };
+  }
+
+  /** The last life that began by this time. */
+  @Nullable Lived at(Timeline process, long time) {
+    List<Lived> all = of(process);
+    int born = all.size() - from(all, lived -> lived.birth > time).size();
+    return born == 0 ? null : all.get(born - 1);
+  }
+
+  /** Of one history's lives, those that pass a test which every later life passes too. */
+  static List<Lived> from(List<Lived> lives, Predicate<Lived> isLateEnough) {
+    int low = 0;
+    int high = lives.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isLateEnough.test(lives.get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return lives.subList(low, lives.size());
+  }
+
+  List<List<Lived>> byHistory() {
+    return run.opened().stream().map(this::of).filter(some -> !some.isEmpty()).toList();
   }
 
   Stream<Lived> all() {
@@ -116,6 +157,23 @@ final class Lives {
     }
     awaitsHosts = !run.attendance().isCompleteBy(wallMicros, needed);
     return awaitsHosts ? least : null;
+  }
+
+  /**
+   * Whether lost history may hide a life of this name that began by this time. A lost host names
+   * none of its processes, so it counts for any name that had to come back somewhere.
+   */
+  boolean mayBeLostBy(String name, long wallMicros, boolean wasDown) {
+    return (wasDown && run.hasLostAHost())
+        || run.facts().losses().stream().anyMatch(loss -> mayHideALife(loss, name, wallMicros));
+  }
+
+  private boolean mayHideALife(RunFacts.Loss loss, String name, long wallMicros) {
+    return run.named(name).stream()
+        .filter(process -> Objects.equals(loss.history(), process.history()))
+        .findAny()
+        .map(process -> process.hasEnded() && process.lastSeenDownWall() < wallMicros)
+        .orElse(loss.process().equals(name));
   }
 
   /** A host that the last question found silent, or nothing. */

@@ -1,5 +1,14 @@
 package io.cutwatch.checker.match.elimination;
 
+import io.cutwatch.model.Clocks.Distance;
+import io.cutwatch.checker.match.elimination.Namesakes.Raise;
+import io.cutwatch.checker.index.Effort;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Function;
+import java.util.Collection;
+import java.util.Objects;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.RunIndex;
@@ -19,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Under FOR, a process that is down has no flag raised, so a part of NOT terms alone holds there.
  * Its intervals keep their numbers and their places among the events. But on the wall clock, one
- * that begins a life goes back to when a process of that name last had a flag up, and one that ends
- * a life lasts until the name lives again.
+ * that begins a life goes back to when its process last had a flag up, and one that ends a life
+ * lasts until the restart. {@link Namesakes} can cut either short.
  */
 public final class Outages {
   /** Far off, but before a moment that is never surely reached. */
@@ -29,21 +38,20 @@ public final class Outages {
   private static final String LIVED_IN_BLACKOUT =
       "it lived while no other process did, and was not known when that time was trimmed";
 
-  /**
-   * When a name came to life again, on the clock of the process that had died.
-   *
-   * @param death the gap for a death on whose unknown time that depends
-   */
-  record End(long earliestMicros, long latestMicros, @Nullable Gap death) {}
+  
 
-  private final RunIndex run;
+private final RunIndex run;
+  private final Effort effort;
   private final WallLimits limits;
   private final Lives lives;
+ private final Namesakes namesakes;
 
-  Outages(RunIndex run, WallLimits limits) {
-    this.run = run;
+  Outages(Shard shard, WallLimits limits) {
+    run = shard.run();
+    effort = shard.effort();
     this.limits = limits;
     lives = new Lives(run);
+    namesakes = new Namesakes(shard, limits.origin(), lives);
   }
 
   public boolean holdsWhileDown(List<Literal> part) {
@@ -63,12 +71,7 @@ public final class Outages {
         && !lives.of(process).isEmpty();
   }
 
-  /**
-   * Whether the head may have begun, on the wall clock, at another time than its starting event.
-   */
-  boolean mayStartSooner(Intervals head) {
-    return holdsWhileDown(head) && (head.startsAtDeath() || beginsALife(head));
-  }
+  
 
   private static boolean beginsALife(Intervals head) {
     Breaks breaks = head.timeline().breaks();
@@ -87,20 +90,7 @@ public final class Outages {
             : process.breaks().isRestart(head.end()));
   }
 
-  /** A history that may yet show another life of the head's name before it. */
-  @Nullable Timeline unheardAtStart(Intervals head) {
-    if (head.startsAtDeath() && !head.timeline().breaks().isUnborn(head.start())) {
-      return null;
-    }
-    long born = head.timeline().wallAt(head.start());
-    for (Timeline namesake : run.named(head.timeline().process())) {
-      boolean behind = !head.isIndexed(namesake) && namesake.wallAt(0) <= born;
-      if (namesake != head.timeline() && behind) {
-        return namesake;
-      }
-    }
-    return unheardBy(head.timeline(), born);
-  }
+  
 
   /**
    * A history whose host may yet show that the process's name lived by this time. Which histories
@@ -135,120 +125,88 @@ public final class Outages {
     return lives.waitingFor();
   }
 
-  /** For a head that {@link #mayStartSooner}. A namesake in the same cut counts by itself. */
-  Start startOf(Intervals head, List<? extends Intervals> cut) {
-    List<Lived> ofName =
-        lives.named(head.timeline().process()).sorted(Lived.BY_DEATH.reversed()).toList();
-    Lived life = lifeOf(head);
-    Start start = head.startsAtDeath() ? lastUpIn(life, head) : null;
-    // Where it is too close to call whether two lives overlapped, it may begin with the later.
-    Start unsure = null;
-    while (start == null) {
-      Lived before = predecessor(life, ofName);
-      if (before == null) {
-        start = new Start(life.born(), life.born(), true, null);
-      } else if (ranBeside(before, life, head)
-          || (before.process() != life.process() && isSeparate(before, life, head, cut))) {
-        start = Start.at(life.born());
-      } else {
-        if (unsure == null && before.process() != life.process() && mayOverlap(before, life)) {
-          unsure = new Start(life.born(), life.born(), false, before.unseenDeath());
-        }
-        start = lastUpIn(before, head);
-        life = before;
-      }
+  /** For a head that {@link #holdsWhileDown}, as are the next four. */
+  Start startOf(Intervals head) {
+    return namesakes.widen(ownStartOf(head), head);
+  }
+
+  /** When its own process last had a flag of the part up, or may have. */
+  private Start ownStartOf(Intervals head) {
+    Timeline process = head.timeline();
+    if (!head.startsAtDeath() && !beginsALife(head)) {
+      return Start.at(new Reading(process, process.wallAt(head.start())));
     }
-    return unsure == null
-        ? start
-        : new Start(start.earliest(), unsure.latest(), false, unsure.death());
-  }
-
-  /** The last life that began by the head's start. */
-  private Lived lifeOf(Intervals head) {
-    return lives.of(head.timeline()).stream()
-        .filter(lived -> lived.birth() <= head.start())
-        .reduce((earlier, later) -> later)
-        .orElseThrow();
-  }
-
-  /** Of the lives that began before this one, the last to end. */
-  private static @Nullable Lived predecessor(Lived life, List<Lived> lastToEndFirst) {
-    return lastToEndFirst.stream()
-        .filter(other -> Lived.BY_BIRTH.compare(other, life) < 0)
-        .findFirst()
-        .orElse(null);
-  }
-
-  /**
-   * Whether a namesake lived beside an earlier life of the head's own. Going back through it could
-   * put this head's start before that of an earlier one, and starts must rise along a history.
-   */
-  private boolean ranBeside(Lived namesake, Lived later, Intervals head) {
-    return namesake.process() != head.timeline()
-        && lives.of(head.timeline()).stream()
-            .filter(own -> Lived.BY_BIRTH.compare(own, later) < 0)
-            .anyMatch(own -> namesake.bornMicros() <= own.life().aliveMicros());
-  }
-
-  private boolean isSeparate(
-      Lived before, Lived life, Intervals head, List<? extends Intervals> cut) {
-    Timeline other = before.process();
-    return before.life().aliveMicros() > life.born().latestOn(other, 0, run.clocks())
-        || (other != head.timeline() && cut.stream().anyMatch(part -> part.timeline() == other));
-  }
-
-  private boolean mayOverlap(Lived before, Lived life) {
-    return before.deadBy().micros() > life.born().earliestOn(before.process(), 0, run.clocks());
-  }
-
-  /** When a flag of the part was last up in that life, or may have been. Null if never. */
-  private @Nullable Start lastUpIn(Lived lived, Intervals head) {
-    Timeline process = lived.process();
     Breaks breaks = process.breaks();
+    long fall = head.lastFall();
+    long hole = breaks.lastHole(head.start());
+    Lived lived = fall == 0 && hole == 0 ? null : lives.at(process, Math.max(fall - 1, hole));
+    if (lived == null) {
+      Reading opened = lives.of(process).get(0).born();
+      return new Start(opened, opened, true, null);
+    }
     long end = lived.life().end();
-    long fall = head.lastFall(process, lived.birth(), end);
-    // A base keeps only the last changes of a flag, which may be those of a later life.
-    boolean forgotten = process != head.timeline() && end <= limits.origin().floor(process);
-    if (fall == end
-        || forgotten
-        || breaks.isInGap(end - 1)
-        || head.literals().stream().anyMatch(term -> term.on(process).isHiddenAt(end - 1))) {
-      Reading seen = lived.lastSeen();
-      return new Start(seen, lived.deadBy(), false, lived.unseenDeath());
+    if (fall >= end || breaks.isInGap(end - 1) || head.literals().stream().anyMatch(term -> term.isHiddenAt(end - 1))) {
+      return new Start(lived.lastSeen(), lived.deadBy(), false, lived.unseenDeath());
     }
     long since = Math.max(fall, breaks.lastSplit(end - 1));
-    return since > lived.birth() ? Start.at(new Reading(process, process.wallAt(since))) : null;
+    return Start.at(new Reading(process, process.wallAt(since)));
   }
 
-  /** For a head that {@link #outlastsItsLife}. */
-  End endOf(Intervals head) {
-    Timeline process = head.timeline();
-    Lived own = lifeOf(head);
-    Life life = own.life();
-    Clocks clocks = run.clocks();
-    long earliest = head.isOpen() ? NO_END : process.wallAt(head.end());
-    long latest = earliest;
-    Gap death = own.unseenDeath();
-    for (Lived other : lives.named(process.process()).toList()) {
-      if (other.process() == process) {
-        continue;
-      }
-      // Of two that die at once, only one is down afterwards.
-      long tie = Lived.BY_BIRTH.compare(other, own) > 0 ? 1 : 0;
-      if (other.deadBy().latestOn(process, tie, clocks) > life.aliveMicros()) {
-        earliest = Math.min(earliest, other.born().earliestOn(process, 0, clocks));
-        death = death == null ? other.unseenDeath() : death;
-      }
-      if (other.lastSeen().earliestOn(process, tie, clocks) > life.deadByMicros()) {
-        latest = Math.min(latest, other.born().latestOn(process, 0, clocks));
-      }
+  /** The raises of namesakes that end the head, if it began at this bound of its start. */
+  List<Raise> raisesAfter(Intervals head, Function<Start, Reading> bound) {
+    if (run.named(head.timeline().process()).size() == 1) {
+      return List.of();
     }
-    return new End(
-        Math.max(earliest, life.aliveMicros()), Math.max(latest, life.deadByMicros()), death);
+    Start start = ownStartOf(head);
+    return start.opening() ? namesakes.raisesEver(head) : namesakes.raisesAfter(head, bound.apply(start).micros());
+  }
+
+  /** Whether no process of its name, on any host, can yet show a raise before this moment. */
+  Lasted isNameKnownUntil(Intervals head, Moment needed) {
+    Timeline process = head.timeline();
+    Lasted known = namesakes.areKnownUntil(head, needed, ownEndOf(head));
+    long until = Math.min(ownEndOf(head), needed.latestOn(process));
+    if (!process.isScripted() && lives.mayBeLostBy(process.process(), until, head.aliveWall() < until)) {
+      known = known.and(Lasted.unknown(WallGaps.ofLostLife(process)));
+    }
+    Timeline late = unheardBy(process, until);
+    return late == null ? known : known.and(Lasted.awaiting(late));
+  }
+
+  /** The wall time of the event that ends it, even if its process was down before that. */
+  static long ownEndOf(Intervals head) {
+    return head.isOpen() ? NO_END : head.timeline().wallAt(head.end());
+  }
+
+  /** As {@link WallLimits#wallAt} for any head's start, but it knows how far an outage goes back. */
+  public long leastStartWall(Intervals head) {
+    Start start = holdsWhileDown(head) ? ownStartOf(head) : null;
+    return start == null || start.opening() ? limits.wallAt(head.timeline(), head.start()) : start.earliest().micros();
+  }
+
+  /** As {@link WallLimits#deadline}, by the namesakes of any head that is a whole part. */
+  public long deadlineOf(Intervals head) {
+    return holdsWhileDown(head) ? Math.max(deadlineOf(head, Start::earliest), deadlineOf(head, Start::latest)) : WallLimits.UNLIMITED;
+  }
+
+  private long deadlineOf(Intervals head, Function<Start, Reading> bound) {
+    return raisesAfter(head, bound).stream()
+        .mapToLong(raise -> raise.isVoiding() ? Long.MIN_VALUE : run.clocks().latest(raise.micros(), limits.slackMicros(), Distance.APART))
+        .reduce(WallLimits.UNLIMITED, Math::min);
+  }
+
+  /** Gives each namesake whose raise ends the head, with the time of that raise. */
+  public void forEachEndingRaise(Intervals head, ObjLongConsumer<Timeline> action) {
+    endingRaises(head).filter(raise -> !raise.isVoiding()).forEach(raise -> action.accept(raise.process(), raise.time()));
+  }
+
+  private Stream<Raise> endingRaises(Intervals head) {
+    return holdsWhileDown(head) ? raisesAfter(head, Start::latest).stream() : Stream.empty();
   }
 
   Blackout blackout(LatestStart start, long countedMicros) {
-    return Blackout.after(start, countedMicros, lives.all().toList(), run.clocks());
+    effort.spend(run.opened().size());
+    return Blackout.after(start, countedMicros, lives.byHistory(), run.clocks());
   }
 
   /** A gap for each process that turned out to have lived in a blackout, once that was trimmed. */
@@ -265,14 +223,14 @@ public final class Outages {
             lived -> (origin.foresaw(lived.process(), lived.birth()) ? known : unknown).add(lived));
     long first = known.stream().mapToLong(Lived::bornMicros).min().orElse(Clocks.FOREVER);
     long last = origin.base().latestWall();
+Collection<List<Lived>> byHistory = known.stream().collect(Collectors.groupingBy(Lived::process)).values();
     return unknown.stream()
         .filter(lived -> !lived.process().isScripted() && lived.bornMicros() < last)
         .filter(
             lived ->
                 Blackout.liesBetween(
                     Math.max(first, lived.bornMicros()),
-                    Math.min(last, lived.deadBy().micros()),
-                    known))
+                    Math.min(last, lived.deadBy().micros()), byHistory))
         .map(lived -> origin.base().trimmed(lived.process().process(), LIVED_IN_BLACKOUT))
         .distinct()
         .limit(WatchContext.MAX_GAPS_NAMED)
@@ -288,34 +246,37 @@ public final class Outages {
     if (late != null) {
       return Lasted.awaiting(late);
     }
-    return lives
-        .all()
-        .filter(lived -> lived.deadBy().micros() >= needed.earliestOn(lived.process()))
+    return lives.byHistory().stream().map(own -> own.get(own.size() - 1)).filter(lived -> lived.deadBy().micros() >= needed.earliestOn(lived.process()))
         .max(Lived.BY_DEATH)
         .map(lived -> Lasted.unknown(lived.unseenDeath()))
         .orElse(Lasted.NO);
   }
 
   /** For a detection: when the head began, or {@code NO_WALL} if it held from the start. */
-  public long startMicros(Intervals head, List<? extends Intervals> cut) {
+  public long startMicros(Intervals head) {
     boolean untraceable = limits.origin().unknownFallsUntil() != null && !head.startsAtDeath();
-    if (untraceable || !mayStartSooner(head)) {
+    if (untraceable || !holdsWhileDown(head)) {
       return head.start() == 0 ? HistoryFormat.NO_WALL : head.startWall();
     }
-    Start start = startOf(head, cut);
+    Start start = ownStartOf(head);
     return start.opening() ? HistoryFormat.NO_WALL : start.latest().micros();
+  }
+
+  /** For a detection: when a namesake ended any head, or a time that is far off. */
+  public long nameRaisedMicros(Intervals head) {
+    return endingRaises(head).mapToLong(Raise::micros).reduce(NO_END, Math::min);
   }
 
   /** For a detection: until when a head that {@link #outlastsItsLife} is known to hold. */
   public long endMicros(Intervals head, List<? extends Intervals> cut) {
-    long end = endOf(head).earliestMicros();
+    long end = Math.min(ownEndOf(head), nameRaisedMicros(head));
     if (end != NO_END) {
       return end;
     }
     LongStream deaths =
         cut.stream()
             .filter(Intervals::startsAtDeath)
-            .mapToLong(dead -> lifeOf(dead).life().deadByMicros());
+            .mapToLong(dead -> Objects.requireNonNull(lives.at(dead.timeline(), dead.start())).life().deadByMicros());
     return LongStream.concat(deaths, run.opened().stream().mapToLong(Timeline::lastAliveWall))
         .max()
         .orElseThrow();

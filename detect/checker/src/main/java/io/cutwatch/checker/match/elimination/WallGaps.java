@@ -22,6 +22,7 @@ public final class WallGaps {
   private static final int MAX_GAPS_NAMED = 64;
   static final long NO_TIME = Long.MIN_VALUE;
   private static final String DIED_UNSEEN = "it died unseen, and a match depends on when";
+ private static final String LOST_LIFE = "an outage depends on whether it lived in history that is lost";
 
   /** A history has one gap for each death, and for each way in which the clocks left it open. */
   private record Cause(Timeline process, String reason, String of, @Nullable Long toMicros) {
@@ -47,7 +48,11 @@ public final class WallGaps {
   }
 
   static boolean isOne(Gap gap) {
-    return gap.blamesClocks() || gap.reason().equals(DIED_UNSEEN);
+    return gap.blamesClocks() || gap.reason().equals(DIED_UNSEEN) || gap.reason().equals(LOST_LIFE);
+  }
+
+  static Gap ofLostLife(Timeline process) {
+    return new Gap(process.process(), LOST_LIFE, true, HistoryIds.format(process.history()), null, null);
   }
 
   static Gap ofDeath(Timeline process, Death death) {

@@ -80,7 +80,7 @@ public final class WatchContext {
     detected = new HashIndex(shard.scratch());
     scouted = new HashIndex(shard.scratch());
     wallGaps = new WallGaps(run);
-    outages = new Outages(run, limits);
+    outages = new Outages(shard, limits);
     doubtGaps = new DoubtGaps(this);
     skipped = origin().hadSkipped();
   }

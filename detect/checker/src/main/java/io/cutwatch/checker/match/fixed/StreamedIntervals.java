@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.fixed;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
@@ -48,7 +50,7 @@ public final class StreamedIntervals implements Intervals {
   /** When the last of the part's flags fell, by itself or at a split. */
   private long lastFall;
 
-  private final Falls falls;
+  private final Map<Timeline, NamesakeFlags> namesakes = new HashMap<>(0);
 
   /**
    * When the cursor was last at the end: the time, the position, and how many changes of the part's
@@ -71,7 +73,7 @@ public final class StreamedIntervals implements Intervals {
     int[] flags = part.stream().mapToInt(Literal::flag).toArray();
     cursor = new EventCursor(timeline, 0, FlagFilter.of(flags));
     raised = new boolean[literals.length];
-    falls = new Falls(part);
+    
     inGap = timeline.breaks().isForked();
     startIfHolding(0);
   }
@@ -215,9 +217,13 @@ public final class StreamedIntervals implements Intervals {
   }
 
   @Override
-  public long lastFall(Timeline process, long birth, long lifeEnd) {
-    long own = startsAtDeath() && isAnyRaised() ? death + 1 : lastFall;
-    return process == timeline && own <= lifeEnd ? own : falls.lastIn(process, birth, lifeEnd);
+  public long lastFall() {
+    return startsAtDeath() && isAnyRaised() ? death + 1 : lastFall;
+  }
+
+  @Override
+  public long firstUpOn(Timeline namesake, long time) {
+    return namesakes.computeIfAbsent(namesake, first -> new NamesakeFlags(literals(), namesake, watch)).firstUp(time);
   }
 
   @Override

@@ -228,14 +228,13 @@ final class ValuedIntervals implements Intervals {
   }
 
   @Override
-  public long lastFall(Timeline process, long birth, long lifeEnd) {
-    return flags.lastFall(process, birth, lifeEnd);
-  }
+  public long lastFall() { return flags.lastFall(); }
 
   @Override
-  public boolean isIndexed(Timeline namesake) {
-    return flags.isIndexed(namesake);
-  }
+  public long firstUpOn(Timeline namesake, long time) { return flags.firstUpOn(namesake, time); }
+
+  @Override
+  public long throughOn(Timeline namesake) { return flags.throughOn(namesake); }
 
   @Override
   public long end() {

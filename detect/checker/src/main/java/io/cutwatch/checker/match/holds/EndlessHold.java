@@ -84,9 +84,10 @@ final class EndlessHold implements SeekableIntervals {
   }
 
   @Override
-  public long lastFall(Timeline other, long birth, long end) {
-    return end;
-  }
+  public long lastFall() { return 0; }
+
+  @Override
+  public long firstUpOn(Timeline namesake, long time) { return time; }
 
   @Override
   public long end() {

@@ -37,9 +37,13 @@ public final class Newcomer {
   }
 
   public void arrive(Timeline timeline, long time) {
+    arrive(timeline, time, limits.wallAt(timeline, time));
+  }
+
+  public void arrive(Timeline timeline, long time, long leastWall) {
     process = timeline.number();
     start = time;
-    wall = limits.wallAt(timeline, time);
+    wall = leastWall;
   }
 
   public void arrive(Change change) {

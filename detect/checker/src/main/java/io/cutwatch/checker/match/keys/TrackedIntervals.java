@@ -206,21 +206,34 @@ public class TrackedIntervals implements SeekableIntervals {
   }
 
   @Override
-  public long lastFall(Timeline process, long birth, long lifeEnd) {
+  public long lastFall() {
     long last = 0;
-    for (Literal literal : literals) {
-      long track = index.track(process, literal.flag(), literal.key());
-      long passed = tracks.countWhile(track, toggled -> toggled < lifeEnd);
+    for (long track : trackOf) {
+      long passed = tracks.countWhile(track, toggled -> toggled <= start);
       if (passed > 0) {
-        last = Math.max(last, passed % 2 == 1 ? lifeEnd : tracks.time(track, passed - 1));
+        last = Math.max(last, passed % 2 == 1 ? start + 1 : tracks.time(track, passed - 1));
       }
     }
     return last;
   }
 
   @Override
-  public boolean isIndexed(Timeline namesake) {
-    return index.through(namesake) == namesake.known();
+  public long firstUpOn(Timeline namesake, long time) {
+    long first = Breaks.NEVER;
+    for (Literal literal : literals) {
+      long track = index.track(namesake, literal.flag(), literal.key());
+      long passed = tracks.countWhile(track, toggled -> toggled <= time);
+      if (passed % 2 == 1) {
+        return time;
+      }
+      first = passed < tracks.count(track) ? Math.min(first, tracks.time(track, passed)) : first;
+    }
+    return first;
+  }
+
+  @Override
+  public long throughOn(Timeline namesake) {
+    return index.through(namesake);
   }
 
   @Override

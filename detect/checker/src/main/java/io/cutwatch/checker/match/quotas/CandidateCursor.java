@@ -25,7 +25,7 @@ final class CandidateCursor {
     part.paceBy(goal.tools().watch.shard().effort());
     Newcomer member = goal.tools().member;
     for (Candidate each : scope.forced()) {
-      member.arrive(each.span().timeline, each.span().start);
+      member.arrive(each.span().timeline, each.span().start, each.span().startWall);
       part.moveTo(Math.max(part.from(), part.lastExcluded(member)));
     }
   }
@@ -57,7 +57,7 @@ final class CandidateCursor {
     }
     CandidateSources.pass(part);
     boolean fits =
-        !goal.isOutOfScope(span)
+        span.startWall <= span.deadline && !goal.isOutOfScope(span)
             && !scope.isTooEarly(source.demand(), span)
             && scope.forced().stream().allMatch(each -> span.mayOverlap(each.span(), handoffs));
     return fits ? new Candidate(source.demand(), span) : null;

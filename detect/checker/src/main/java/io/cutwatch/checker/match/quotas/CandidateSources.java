@@ -154,12 +154,12 @@ final class CandidateSources {
     Timeline process = head.timeline();
     WallLimits limits = watch.limits();
     long end = head.isOpen() ? Span.OPEN : head.end();
-    long deadline =
-        head.isEndless()
-            ? WallLimits.UNLIMITED
-            : limits.deadline(
-                process, end, head.through(), head.lane() != 0 || !shared.get(process.number()));
-    return new Span(number, head, end, limits.wallAt(process, head.start()), deadline);
+    boolean wholePart = head.lane() != 0 || !shared.get(process.number());
+    long deadline = head.isEndless() ? WallLimits.UNLIMITED : limits.deadline(process, end, head.through(), wholePart);
+    if (wholePart) {
+      deadline = Math.min(deadline, watch.outages().deadlineOf(head));
+    }
+    return new Span(number, head, end, watch.outages().leastStartWall(head), deadline);
   }
 
   /**

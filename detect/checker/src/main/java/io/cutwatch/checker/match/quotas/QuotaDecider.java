@@ -91,7 +91,7 @@ public final class QuotaDecider implements Decisions {
     retries = new RetryQueues(watch.shard());
     share = new Share(watch, pattern);
     this.outset = outset;
-    demands = new Demands(watch.run(), holds);
+    demands = new Demands(watch.run(), holds, watch.limits().findsOutages());
     tools = new LastStartSearch.Tools(context);
     counts = pattern.looseAtoms().stream().anyMatch(a -> pattern.termOf(a).counts());
     positive = pattern.allAtoms().noneMatch(Atom::negated);

@@ -240,7 +240,7 @@ public final class Proof {
         bound,
         head.isOpen(),
         !head.isEndless() && hadExited(head),
-        Gaps.wall(head.isEndless() ? head.startWall() : outages.startMicros(head, heads)),
+        Gaps.wall(head.isEndless() ? head.startWall() : outages.startMicros(head)),
         head.isEndless() ? null : Gaps.wall(endWall(head)),
         started ? timeline.noteAt(head.start()) : null,
         timeline.unstamped(),
@@ -254,8 +254,7 @@ public final class Proof {
     }
     Death death = head.death();
     return death == null
-        ? head.aliveWall()
-        : KnownLifetime.of(head.timeline(), head.end(), death.lastSeenMicros(), heads, cones)
+        ? Math.min(head.aliveWall(), outages.nameRaisedMicros(head)) : KnownLifetime.of(head.timeline(), head.end(), death.lastSeenMicros(), heads, cones)
             .aliveMicros(death);
   }
 

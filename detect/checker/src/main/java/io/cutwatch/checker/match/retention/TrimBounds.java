@@ -136,6 +136,11 @@ public final class TrimBounds {
     if (parts.stream().allMatch(hasHead) && lifetimes.needReceives(parts)) {
       keepAll("it has yet to judge what a process heard before it died");
     }
+    if (parts.stream().allMatch(hasHead) && exhausted.isEmpty()) {
+      for (T part : parts) {
+        context.outages().forEachEndingRaise(part, (namesake, time) -> keepFor(other, namesake, time - 1));
+      }
+    }
     for (T part : parts) {
       boolean closed = hasHead.test(part) && !part.isOpen();
       keepFor(closed ? other : null, part.timeline(), closed ? part.end() - 1 : part.through());
