@@ -65,8 +65,8 @@ final class Playback {
       // What a probe hears in a gap is not recorded, so leave it first if that is sound.
       leaveGapIfKnown(host);
       event.senders.forEach(sender -> script.receive(sender.message));
-      change(host, event, effects);
-      leaveGapIfKnown(host);
+      try { change(host, event, effects); } catch (BadInputException e) { throw event.refusal(e.getMessage()); }
+ leaveGapIfKnown(host);
       send(event);
     }
   }
@@ -97,12 +97,13 @@ final class Playback {
     if (!host.flags.areTrustworthy()) {
       beginGap(host);
     }
-    try {
-      for (Change change : host.order.sort(List.copyOf(changes))) {
-        script.set(change.flag(), change.value(), origin(event) + effects.text());
+    for (Change change : host.order.sort(List.copyOf(changes))) {
+      String note = origin(event) + effects.text();
+      if (change.repeats()) {
+        script.mark(change.flag(), note);
+      } else {
+        script.set(change.flag(), change.value(), note);
       }
-    } catch (BadInputException e) {
-      throw event.refusal(e.getMessage());
     }
     if (hasGap) {
       beginGap(host); // An empty one hides no receive, so later matches stay provable.

@@ -32,7 +32,19 @@ public final class Script {
   }
 
   public void set(FlagName flag, boolean value, @Nullable String note) {
-    add(value ? Op.RAISE : Op.LOWER, flags.computeIfAbsent(flag, added -> flags.size()), note);
+    add(value ? Op.RAISE : Op.LOWER, numberOf(flag), note);
+  }
+
+  /** A hold that ends at once. */
+  public void mark(FlagName flag, @Nullable String note) {
+    add(Op.BEGIN_HOLD, numberOf(flag), note);
+    steps.addValue(0);
+    add(Op.END_HOLD, numberOf(flag), null);
+    steps.addValue(0);
+  }
+
+  private int numberOf(FlagName flag) {
+    return flags.computeIfAbsent(flag, added -> flags.size());
   }
 
   /** Returns the number by which any process may receive the message. */
