@@ -22,8 +22,17 @@ import org.jspecify.annotations.Nullable;
  * Follows one hold through a history: the one that an entry of a cut says began at its position.
  */
 final class HoldState extends PartState {
-  /** {@code overAllKeys}: its number counts the holds of the flag's other keys too. */
-  record Claim(FlagId flag, boolean overAllKeys, CutEntry entry) {}
+  /**
+   * A detection does not say which term an entry is for, so it may have either of two numbers.
+   *
+   * @param overAllKeys its number may count the holds of the flag's other keys too
+   * @param byKey it may count only those of its own key
+   */
+  record Claim(FlagId flag, boolean overAllKeys, boolean byKey, CutEntry entry) {
+    Claim or(Claim other) {
+      return new Claim(flag, overAllKeys || other.overAllKeys, byKey || other.byKey, entry);
+    }
+  }
 
   private record Hold(FlagId flag, long numberInHistory) {}
 
@@ -35,6 +44,7 @@ final class HoldState extends PartState {
 
   private boolean inGap;
   private long begun;
+ private long begunOfKey;
   private @Nullable Hold followed;
   private long number;
 
@@ -62,7 +72,7 @@ final class HoldState extends PartState {
             && (overAllKeys
                 ? flag.key() != null
                 : Objects.equals(flag.key(), Parts.keyOf(term, detection)))) {
-          claims.putIfAbsent(entry, new Claim(flag, overAllKeys, entry));
+          claims.merge(entry, new Claim(flag, overAllKeys, !overAllKeys, entry), Claim::or);
           found.add(List.of(entry.history(), entry.interval(), entry.from()));
         }
       }
@@ -102,11 +112,16 @@ final class HoldState extends PartState {
 
   private void begin(Hold hold, long position) {
     begun++;
-    if (hold.flag.equals(claim.flag) && inGap) {
-      statedAgain.put(begun, hold);
-    } else if (hold.flag.equals(claim.flag) && position == startedAt()) {
+    if (!hold.flag.equals(claim.flag)) {
+      return;
+    }
+    begunOfKey++;
+    long counted = claim.byKey && begunOfKey == claim.entry.interval() ? begunOfKey : begun;
+    if (inGap) {
+      statedAgain.put(counted, hold);
+    } else if (position == startedAt()) {
       followed = hold;
-      number = begun;
+      number = counted;
     }
   }
 
