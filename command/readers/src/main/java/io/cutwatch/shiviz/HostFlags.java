@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 final class HostFlags {
   private final String host;
   private final List<Term> negated;
- private final List<Term> countingHolds;
+  private final List<Term> countingHolds;
   private final Map<CompiledFlag, Set<FlagName>> trueFlags = new LinkedHashMap<>();
   private final Set<Term> negatedAndUnknown = new HashSet<>();
 
@@ -34,7 +34,7 @@ final class HostFlags {
             .filter(term -> term.appliesTo(host))
             .toList();
     negated = terms.stream().filter(Term::negated).toList();
- countingHolds = terms.stream().filter(Term::countsHolds).toList();
+    countingHolds = terms.stream().filter(Term::countsHolds).toList();
     for (CompiledFlag flag : flags) {
       if (terms.stream().anyMatch(term -> term.flag().equals(flag.rule().name()))) {
         trueFlags.put(flag, new LinkedHashSet<>());
@@ -68,7 +68,8 @@ final class HostFlags {
     Set<FlagName> holding = Objects.requireNonNull(trueFlags.get(stray.flag()));
     List<FlagName> unknown =
         Stream.concat(
-                effect.raised().stream().filter(name -> !holding.contains(name) || countsRepeats(stray.flag(), name)),
+                effect.raised().stream()
+                    .filter(name -> !holding.contains(name) || countsRepeats(stray.flag(), name)),
                 (effect.lowersTheRest() ? holding : effect.lowered())
                     .stream().filter(holding::contains))
             .toList();
@@ -121,7 +122,9 @@ final class HostFlags {
           for (FlagName name : effect.raised()) {
             if (holding.add(name)) {
               changes.add(new Change(name, true));
-            } else if (countsRepeats(flag, name)) { changes.add(repeatOf(name)); }
+            } else if (countsRepeats(flag, name)) {
+              changes.add(repeatOf(name));
+            }
           }
           negatedAndUnknown.removeIf(
               term -> term.flag().equals(flag.rule().name()) && settles(effect, term));
@@ -131,13 +134,19 @@ final class HostFlags {
 
   /** Under {@code while}, a further match says only that the flag is still true. */
   private boolean countsRepeats(CompiledFlag flag, FlagName name) {
-    return flag.rule().lower() != null && countingHolds.stream().anyMatch(term -> term.isAbout(name));
+    return flag.rule().lower() != null
+        && countingHolds.stream().anyMatch(term -> term.isAbout(name));
   }
 
   private Change repeatOf(FlagName name) {
     for (Term term : countingHolds) {
       if (term.isAbout(name) && !term.isTwice()) {
-        throw new BadInputException("this event raises " + name + " again, and a log does not say which hold a `lower` ends, so " + term + " cannot be checked; give each holder its own key, or count hosts by leaving out HOLDS");
+        throw new BadInputException(
+            "this event raises "
+                + name
+                + " again, and a log does not say which hold a `lower` ends, so "
+                + term
+                + " cannot be checked; give each holder its own key, or count hosts by leaving out HOLDS");
       }
     }
     return new Change(name, true, true);

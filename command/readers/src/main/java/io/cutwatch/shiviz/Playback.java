@@ -65,8 +65,12 @@ final class Playback {
       // What a probe hears in a gap is not recorded, so leave it first if that is sound.
       leaveGapIfKnown(host);
       event.senders.forEach(sender -> script.receive(sender.message));
-      try { change(host, event, effects); } catch (BadInputException e) { throw event.refusal(e.getMessage()); }
- leaveGapIfKnown(host);
+      try {
+        change(host, event, effects);
+      } catch (BadInputException e) {
+        throw event.refusal(e.getMessage());
+      }
+      leaveGapIfKnown(host);
       send(event);
     }
   }

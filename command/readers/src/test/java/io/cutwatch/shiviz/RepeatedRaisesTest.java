@@ -16,7 +16,9 @@ class RepeatedRaisesTest {
   @Test
   void eachRaiseCountsForTwice() {
     assertThat(check(ONCE, "raise", TWICE).verdict()).isEqualTo("never-held");
-    assertThat(check(AGAIN, "raise", TWICE).detections).flatMap(found -> found.cut()).map(CutEntry::note)
+    assertThat(check(AGAIN, "raise", TWICE).detections)
+        .flatMap(found -> found.cut())
+        .map(CutEntry::note)
         .containsExactly("line 1: settled p1", "line 5: settled p1");
   }
 
@@ -35,10 +37,16 @@ class RepeatedRaisesTest {
     String holds = "AT LEAST 2 HOLDS settled[$p]@*";
 
     assertThat(check(ONCE, "raise", holds).verdict()).isEqualTo("never-held");
-    assertThatThrownBy(() -> check(AGAIN, "raise", holds)).isInstanceOf(BadInputException.class).hasMessageContainingAll("log:5", "raises settled[p1] again");
+    assertThatThrownBy(() -> check(AGAIN, "raise", holds))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("log:5", "raises settled[p1] again");
   }
 
   private static Checked check(String log, String field, String condition) {
-    return Checked.of(log, Checked.format(null, null, null, null), "settled: {" + field + ": 'settled (?<key>\\S+)'}", condition);
+    return Checked.of(
+        log,
+        Checked.format(null, null, null, null),
+        "settled: {" + field + ": 'settled (?<key>\\S+)'}",
+        condition);
   }
 }

@@ -37,4 +37,9 @@ public record Detection(
       List<Gap> afterGaps) {
     this(watch, instance, bindings, cut, join, overlappedOnWallClock, null, null, afterGaps);
   }
+
+  public Detection withOverlap() {
+    return new Detection(
+        watch, instance, bindings, cut, join, true, allAlive, exitsCounted, afterGaps);
+  }
 }

@@ -47,7 +47,8 @@ class NamesakeOutagesTest {
   void norAreMoreOfThemThanHaveInstancesOfTheirOwn(String condition) {
     begin(condition);
 
-    assertThat(finish(Stream.generate(() -> namesake(10)).limit(70).toArray(ScriptedProbe[]::new))).isEmpty();
+    assertThat(finish(Stream.generate(() -> namesake(10)).limit(70).toArray(ScriptedProbe[]::new)))
+        .isEmpty();
     assertThat(run.detections).isEmpty();
   }
 
@@ -139,7 +140,11 @@ class NamesakeOutagesTest {
   void soACountAboveTheNamesDoesNotPass() {
     begin("AT LEAST 3 NOT primary@db-* FOR 5s");
 
-    assertThat(finish(namesake(10))).map(Gap::reason).singleElement().asString().contains("can never hold");
+    assertThat(finish(namesake(10)))
+        .map(Gap::reason)
+        .singleElement()
+        .asString()
+        .contains("can never hold");
   }
 
   private void begin(String condition) {
@@ -164,7 +169,9 @@ class NamesakeOutagesTest {
   }
 
   private List<Gap> finish(ScriptedProbe... more) {
-    ScriptedProbe[] all = Stream.concat(Stream.of(first, other, driver), Stream.of(more)).toArray(ScriptedProbe[]::new);
+    ScriptedProbe[] all =
+        Stream.concat(Stream.of(first, other, driver), Stream.of(more))
+            .toArray(ScriptedProbe[]::new);
     Stream.of(all).forEach(process -> process.setWall(100 * SECOND));
     return run.conclude(all).gaps();
   }

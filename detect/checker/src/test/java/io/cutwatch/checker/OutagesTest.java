@@ -164,13 +164,17 @@ class OutagesTest {
 
     assertThat(run.detections).isEmpty();
     assertThat(run.checker.progress())
-        .allSatisfy(each -> assertThat(each.gaps()).anyMatch(gap -> gap.reason().contains("an outage depends")));
+        .allSatisfy(
+            each ->
+                assertThat(each.gaps())
+                    .anyMatch(gap -> gap.reason().contains("an outage depends")));
   }
 
   private void lose(RunFacts.Loss loss) {
     List<String> roster = List.of("db-1", "db-2", "client", "other");
     var ended = new RunFacts.Listed(primary.id(), "db-1", primary.length(), 0);
-    run.checker.factsChanged(new RunFacts(2, roster, false, List.of(), List.of(ended), List.of(loss), run.clocks));
+    run.checker.factsChanged(
+        new RunFacts(2, roster, false, List.of(), List.of(ended), List.of(loss), run.clocks));
     run.ship(primary);
     run.sight(KILLED + 31 * SECOND, standby, client);
   }
@@ -336,10 +340,11 @@ class OutagesTest {
     assertThat(run.conclusions).hasSameSizeAs(CONDITIONS);
   }
 
-/** Going back through every life for each interval would take days here. */
+  /** Going back through every life for each interval would take days here. */
   @ParameterizedTest
   @ValueSource(longs = {2 * SECOND, 100 * SECOND})
- void manyRestartsAreCheckedToTheEnd(long periodMicros) { var trace = new ScriptedRun(16 << 20, CONDITIONS.get(0));
+  void manyRestartsAreCheckedToTheEnd(long periodMicros) {
+    var trace = new ScriptedRun(16 << 20, CONDITIONS.get(0));
     ScriptedProbe first = trace.open("db-1");
     ScriptedProbe second = trace.open("db-2");
     for (long wall = 0; wall < 10_000 * periodMicros; wall += periodMicros) {
@@ -354,5 +359,19 @@ class OutagesTest {
 
     assertThat(trace.conclude(first, second).gaps()).isEmpty();
     assertThat(trace.detections).isEmpty();
+  }
+
+  @Test
+  void oneThatRunsFromTheStartAcrossARestartOverlapped() {
+    var trace = new ScriptedRun("NOT primary@db FOR 30s");
+    ScriptedProbe db = trace.open("db");
+    db.probe().flag("primary");
+    db.setWall(20 * SECOND);
+    db.markAlive();
+    db.restart();
+    db.setWall(KILLED);
+
+    assertThat(trace.conclude(db).gaps()).isEmpty();
+    assertThat(trace.detections).map(Detection::overlappedOnWallClock).containsExactly(true);
   }
 }

@@ -1,7 +1,5 @@
 package io.cutwatch.verify;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.verify.Parts.FlagId;
 import io.cutwatch.verify.Parts.Need;
@@ -15,6 +13,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the intervals of one cut reach into the time in which their processes were down. It gives
@@ -38,7 +38,7 @@ final class Downtime {
   private final List<StoredInterval> cut;
   private final Map<Question, List<StoredLife>> read = new HashMap<>();
   private final Map<String, List<Long>> byName = new HashMap<>();
- private final Map<StoredInterval, List<Namesake>> beside = new HashMap<>();
+  private final Map<StoredInterval, List<Namesake>> beside = new HashMap<>();
 
   /**
    * A shipper's sightings are in no history, so a live process is taken to have lived until this.
@@ -77,8 +77,13 @@ final class Downtime {
       if (other.lastUp != null) {
         HostClock clock = own.time.clock();
         long lastUp = clock.latest(other.lastUp, 0);
-        start = new Start(new WallTime(clock, start.opening ? lastUp : Math.max(lastUp, start.time.micros())), false);
-      } else if (start.opening && other.opened != null && other.opened.micros() < start.time.micros()) {
+        start =
+            new Start(
+                new WallTime(clock, start.opening ? lastUp : Math.max(lastUp, start.time.micros())),
+                false);
+      } else if (start.opening
+          && other.opened != null
+          && other.opened.micros() < start.time.micros()) {
         start = new Start(other.opened, true);
       }
     }
@@ -107,24 +112,35 @@ final class Downtime {
 
   /** When each namesake first had one of the interval's flags after its start. */
   List<WallTime> raisesOfNamesakes(StoredInterval interval) {
-    return namesakesOf(interval).stream().flatMap(other -> Stream.ofNullable(other.nextUp)).toList();
+    return namesakesOf(interval).stream()
+        .flatMap(other -> Stream.ofNullable(other.nextUp))
+        .toList();
   }
 
   private List<Namesake> namesakesOf(StoredInterval interval) {
-    return beside.computeIfAbsent(interval, first ->
-        namesakes(interval).stream().filter(id -> id != interval.history).map(id -> readNamesake(id, interval)).toList());
+    return beside.computeIfAbsent(
+        interval,
+        first ->
+            namesakes(interval).stream()
+                .filter(id -> id != interval.history)
+                .map(id -> readNamesake(id, interval))
+                .toList());
   }
 
   private Namesake readNamesake(long history, StoredInterval interval) {
     Long claimed = interval.entry.startMicros();
     var other = new Namesake();
-    List<StoredLife> lives = StoredLife.read(histories.apply(history), flagsOf(interval), up -> {
-      if (claimed != null && up.to().micros() <= claimed) {
-        other.lastUp = up.to();
-      } else if (other.nextUp == null) {
-        other.nextUp = up.from();
-      }
-    });
+    List<StoredLife> lives =
+        StoredLife.read(
+            histories.apply(history),
+            flagsOf(interval),
+            up -> {
+              if (claimed != null && up.to().micros() <= claimed) {
+                other.lastUp = up.to();
+              } else if (other.nextUp == null) {
+                other.nextUp = up.from();
+              }
+            });
     other.opened = lives.isEmpty() ? null : lives.get(0).born();
     return other;
   }
@@ -178,9 +194,7 @@ final class Downtime {
         : Math.max(life.seenMicros, claimedMicros);
   }
 
-  private long deadBy(StoredLife life) {
-    return Math.max(life.deadByMicros, seen(life));
-  }
+  
 
   private static int indexOfLife(StoredInterval interval, List<StoredLife> lives) {
     long born = lives.stream().filter(life -> life.birth <= interval.entry.from()).count();
@@ -196,6 +210,7 @@ final class Downtime {
 
   private List<StoredLife> livesOf(long history, Set<FlagId> flags) {
     return read.computeIfAbsent(
-        new Question(history, flags), first -> StoredLife.read(histories.apply(history), flags, any -> {}));
+        new Question(history, flags),
+        first -> StoredLife.read(histories.apply(history), flags, any -> {}));
   }
 }

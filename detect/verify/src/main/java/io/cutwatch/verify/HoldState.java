@@ -44,7 +44,7 @@ final class HoldState extends PartState {
 
   private boolean inGap;
   private long begun;
- private long begunOfKey;
+  private long begunOfKey;
   private @Nullable Hold followed;
   private long number;
 

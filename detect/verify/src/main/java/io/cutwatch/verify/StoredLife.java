@@ -1,7 +1,5 @@
 package io.cutwatch.verify;
 
-import io.cutwatch.model.Clocks;
-import java.util.function.Consumer;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.LOWER;
 import static io.cutwatch.history.HistoryFormat.LOWER_KEY;
@@ -16,11 +14,13 @@ import static io.cutwatch.history.HistoryFormat.RESUME;
 import static io.cutwatch.history.HistoryFormat.RESUME_KEYS_MISSING;
 
 import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.verify.Parts.FlagId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One life in a stored history, and when it last had any of some flags up. */
@@ -42,7 +42,7 @@ final class StoredLife {
   private final Set<FlagId> raised = new HashSet<>();
   private final GaugeState gauges;
   private boolean unknown;
- private @Nullable Long upSinceMicros;
+  private @Nullable Long upSinceMicros;
   private @Nullable Long lastFallMicros;
 
   private StoredLife(long history, HostClock clock, HistoryDecoder record, Set<FlagId> flags) {
@@ -65,7 +65,7 @@ final class StoredLife {
       int type = cursor.type();
       if (life != null) {
         life.take(cursor, flags);
- life.noteStretch(type == RESTART, stretches);
+        life.noteStretch(type == RESTART, stretches);
       }
       boolean begins =
           first
@@ -80,7 +80,9 @@ final class StoredLife {
         life = null;
       }
     }
-    if (life != null) { life.noteStretch(true, stretches); }
+    if (life != null) {
+      life.noteStretch(true, stretches);
+    }
     return lives;
   }
 

@@ -211,7 +211,8 @@ final class WallTimes {
   private static void requireNoneBefore(Deadline needed, List<WallTime> raises, String process) {
     for (WallTime raise : raises) {
       if (!needed.isSurelyReachedBy(List.of(raise))) {
-        String reason = "the outage of " + process + " ends too soon, by another process of that name";
+        String reason =
+            "the outage of " + process + " ends too soon, by another process of that name";
         throw raise.clock().checked() ? Objection.unproven(reason) : Objection.refuted(reason);
       }
     }

@@ -1,7 +1,6 @@
 package io.cutwatch.oracle;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
@@ -12,9 +11,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The lives in a scenario, and what FOR makes of the time in which no living process of a name has a flag. */
+/**
+ * The lives in a scenario, and what FOR makes of the time in which no living process of a name has
+ * a flag.
+ */
 final class Downtime {
   /** When a life is taken to end, of the last time that it was seen and its restart or end step. */
   enum Deaths {
@@ -96,12 +99,24 @@ final class Downtime {
    */
   List<Interval> intervals(Set<Fact> part) {
     String process = part.iterator().next().process();
-    List<Life> ofName = lives.stream().filter(life -> nameOf.apply(life.process).equals(nameOf.apply(process))).toList();
-    List<Uptime.Stretch> othersUp = ofName.stream().filter(life -> !life.process.equals(process)).flatMap(life -> upIn(life, part)).toList();
+    List<Life> ofName =
+        lives.stream()
+            .filter(life -> nameOf.apply(life.process).equals(nameOf.apply(process)))
+            .toList();
+    List<Uptime.Stretch> othersUp =
+        ofName.stream()
+            .filter(life -> !life.process.equals(process))
+            .flatMap(life -> upIn(life, part))
+            .toList();
     List<Interval> standing = new ArrayList<>();
     for (Interval own : ownIntervals(part)) {
       Long start = own.startMicros();
-      long raised = othersUp.stream().filter(up -> start == null || up.toMicros() >= start).mapToLong(Uptime.Stretch::fromMicros).min().orElse(NEVER);
+      long raised =
+          othersUp.stream()
+              .filter(up -> start == null || up.toMicros() >= start)
+              .mapToLong(Uptime.Stretch::fromMicros)
+              .min()
+              .orElse(NEVER);
       if (start == null ? ofName.get(0).process.equals(process) : raised >= start) {
         long end = Math.min(raised, requireNonNull(own.aliveMicros()));
         standing.add(own.lasting(start, end, requireNonNull(own.openedMicros()), uptime));
@@ -113,10 +128,16 @@ final class Downtime {
   /** The stretches of a life in which one of the part's flags was up. */
   private Stream<Uptime.Stretch> upIn(Life life, Set<Fact> part) {
     return part.stream()
-        .flatMap(fact -> execution.intervals(Set.of(new Fact(life.process, fact.flag(), true))).stream())
+        .flatMap(
+            fact -> execution.intervals(Set.of(new Fact(life.process, fact.flag(), true))).stream())
         .filter(life::has)
-        .map(up -> new Uptime.Stretch(requireNonNullElse(up.startMicros(), LONG_AGO),
-            up.endedByItself() ? requireNonNullElse(up.endMicros(), LONG_AGO) : death(life)));
+        .map(
+            up ->
+                new Uptime.Stretch(
+                    requireNonNullElse(up.startMicros(), LONG_AGO),
+                    up.endedByItself()
+                        ? requireNonNullElse(up.endMicros(), LONG_AGO)
+                        : death(life)));
   }
 
   /** As if the process had no namesake. */
@@ -163,7 +184,8 @@ final class Downtime {
     if (interval.startStep() != life.firstStep) {
       return new Since(requireNonNullElse(interval.startMicros(), LONG_AGO), false);
     }
-    Life before = lives.stream().filter(other -> other.lastStep == life.firstStep).findAny().orElse(null);
+    Life before =
+        lives.stream().filter(other -> other.lastStep == life.firstStep).findAny().orElse(null);
     if (before == null) {
       return new Since(life.born, true);
     }
@@ -192,13 +214,12 @@ final class Downtime {
     if (life.lastStep == Integer.MAX_VALUE) {
       return life.seen;
     }
-    return lives.stream().filter(other -> other.firstStep == life.lastStep)
+    return lives.stream()
+        .filter(other -> other.firstStep == life.lastStep)
         .mapToLong(other -> Math.max(other.born, life.seen))
         .min()
         .orElse(NEVER);
   }
-
-  
 
   private long aliveUntil(Life life) {
     return deaths == Deaths.IN_FAVOUR ? life.found : life.seen;

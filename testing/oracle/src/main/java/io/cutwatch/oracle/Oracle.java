@@ -86,11 +86,7 @@ public final class Oracle {
       Answer.Candidates candidates =
           (part, processes) ->
               candidates(
-                  execution,
-                  watch,
-                  part,
-                  interval -> duration.of(interval, processes),
-                  downtime);
+                  execution, watch, part, interval -> duration.of(interval, processes), downtime);
       if (watch.hasHolds()) {
         answers.put(
             watch.name(),

@@ -195,15 +195,13 @@ class DamageTest {
 
     private void requireUntouchedMatches(boolean nothingIsToCome) {
       for (Watch watch : scenario.watches()) {
-        Answer answer = judge.answer(watch.name());
         assertThat(
                 missed(watch.name())
                     .filter(match -> isUntouched(match, watch))
                     .filter(
                         match ->
                             nothingIsToCome
-                                || !(watch.comparesProcesses()
-                                    || UnheardLives.mayChange(match))))
+                                || !(watch.comparesProcesses() || UnheardLives.mayChange(match))))
             .as("missed matches of %s that no fault touches", watch.name())
             .isEmpty();
       }

@@ -8,9 +8,11 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
+import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Faults.Fault;
@@ -252,5 +254,36 @@ class HoldsTest {
       conclusions.clear();
       return cuts;
     }
+  }
+
+  /** Each hold has one number among its key's, and another among all. */
+  @ParameterizedTest
+  @EnumSource(names = {"HOLDS", "TWICE"})
+  void aProofThatNumbersHoldsInBothWaysIsVerified(Watch.Term.Count count) {
+    List<Step> steps = new ArrayList<>();
+    for (String key : List.of("1", "2", "2")) {
+      steps.add(
+          new Step(
+              "a",
+              new Step.SetFlag(new FlagId("lock", key), true, steps.size() + 1L),
+              10L * steps.size()));
+    }
+    steps.add(new Step("a", new Step.End(), 100L));
+    List<Watch.Term> terms =
+        List.of(
+            new Watch.Term(false, 2, false, "lock", "*", "*", count),
+            new Watch.Term(false, 2, false, "lock", "$k", "*", count));
+    var scenario = new Scenario(steps, List.of(new Watch("w", terms, null, null)));
+    Recording recording = Recording.of(scenario, StampKind.DIRECT);
+    List<Detection> found = new ArrayList<>();
+
+    new Host(
+            Seeds.random(1),
+            recording,
+            new Host.Share(0, 1),
+            Runs.verifying(scenario, recording).andThen(found::add))
+        .play(Judge.watches(scenario), Runs.facts(recording));
+
+    assertThat(found).isNotEmpty();
   }
 }

@@ -3,17 +3,12 @@ package io.cutwatch.properties;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Detection;
-import io.cutwatch.oracle.Answer;
-import io.cutwatch.oracle.Oracle;
+import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
-import io.cutwatch.oracle.Scenarios;
-import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import io.cutwatch.oracle.Watch.Term;
 import io.cutwatch.probe.StampKind;
-
-import io.cutwatch.oracle.FlagId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,8 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Several processes of each name come, lead and go. The right verdict needs no intervals: it is read
- * off the ticks of the clock in which each name had the flag.
+ * Several processes of each name come, lead and go. The right verdict needs no intervals: it is
+ * read off the ticks of the clock in which each name had the flag.
  */
 @Tag("slow")
 class NameOutagesTest {
@@ -40,7 +35,8 @@ class NameOutagesTest {
   private static final List<String> NAMES = List.of("db-a", "db-b");
   private static final FlagId LEADS = new FlagId("leads", "7");
   private static final FlagId TESTING = new FlagId("testing", "7");
-  private static final Faults SHARED_NAMES = new Faults() {
+  private static final Faults SHARED_NAMES =
+      new Faults() {
         @Override
         public Set<Fault> before(Step step) {
           return Set.of();
@@ -66,12 +62,20 @@ class NameOutagesTest {
 
   private void check(Scenario scenario, StampKind kind, long seed) {
     var recording = new Recording(scenario, kind, SHARED_NAMES);
-    if (!scenario.unfinished().isEmpty() || Runs.roster(recording).size() <= NAMES.size() || !generate(seed).watches().containsAll(scenario.watches())) { return; // Shrinking has taken too much.
+    if (!scenario.unfinished().isEmpty()
+        || Runs.roster(recording).size() <= NAMES.size()
+        || !generate(seed).watches().containsAll(scenario.watches())) {
+      return; // Shrinking has taken too much.
     }
     Random random = Seeds.random(seed);
     Set<String> detected = new HashSet<>();
     Consumer<Detection> noting = found -> detected.add(found.watch());
-    var host = new Host(random, recording, new Host.Share(0, 1), noting.andThen(Runs.verifying(scenario, recording)));
+    var host =
+        new Host(
+            random,
+            recording,
+            new Host.Share(0, 1),
+            noting.andThen(Runs.verifying(scenario, recording)));
     host.play(Judge.watches(scenario), Runs.facts(recording));
     for (Watch watch : scenario.watches()) {
       boolean holds = holds(watch, scenario);
@@ -82,14 +86,18 @@ class NameOutagesTest {
 
     detected.clear();
     var trimming = new TrimmingHost(random, scenario, recording, noting);
-    trimming.trim(random.nextBoolean() ? TrimmingHost.Trimming.AT_ONCE : TrimmingHost.Trimming.SOME_BASES_LATER);
+    trimming.trim(
+        random.nextBoolean()
+            ? TrimmingHost.Trimming.AT_ONCE
+            : TrimmingHost.Trimming.SOME_BASES_LATER);
     trimming.tell(Runs.facts(recording).get(0));
     Judge.watches(scenario).forEach(trimming::addWatch);
     trimming.play(0, scenario.steps().size(), 8);
     trimming.finish(Runs.abandoned(recording));
     for (Watch watch : scenario.watches()) {
       boolean found = detected.contains(watch.name());
-      if (found || trimming.conclusions(watch.name()).stream().allMatch(end -> end.gaps().isEmpty())) {
+      if (found
+          || trimming.conclusions(watch.name()).stream().allMatch(end -> end.gaps().isEmpty())) {
         assertThat(found).as("%s, with trimming", watch).isEqualTo(holds(watch, scenario));
       }
     }
@@ -120,7 +128,8 @@ class NameOutagesTest {
         // A life that a restart ends lasts to its latest time, if only for an instant.
         ticks.set(since, wasUp ? tick : since + 1);
       }
-      if (SHARED_NAMES.nameOf(step.process()).equals(name) && (step.op() instanceof Step.SetFlag set ? set.value() : wasUp)) {
+      if (SHARED_NAMES.nameOf(step.process()).equals(name)
+          && (step.op() instanceof Step.SetFlag set ? set.value() : wasUp)) {
         lastSeenUp.put(step.process(), tick);
       }
     }
@@ -158,9 +167,14 @@ class NameOutagesTest {
     List<Watch> watches = new ArrayList<>();
     for (String key : List.of("7", "$k")) {
       for (int count = 0; count <= NAMES.size(); count++) {
-        List<Term> terms = List.of(new Term(count == 0, count, true, LEADS.name(), key, "db-*"), new Term(false, false, TESTING.name(), key, DRIVER));
+        List<Term> terms =
+            List.of(
+                new Term(count == 0, count, true, LEADS.name(), key, "db-*"),
+                new Term(false, false, TESTING.name(), key, DRIVER));
         long lasting = STEP_MICROS * random.nextInt(steps.size() / 3) + STEP_MICROS / 2;
-        watches.add(new Watch("w" + watches.size(), terms, null, null).withLimits(null, lasting, false, null));
+        watches.add(
+            new Watch("w" + watches.size(), terms, null, null)
+                .withLimits(null, lasting, false, null));
       }
     }
     return new Scenario(steps, watches);

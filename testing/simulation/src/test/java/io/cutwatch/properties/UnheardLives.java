@@ -2,12 +2,9 @@ package io.cutwatch.properties;
 
 import static java.util.Objects.requireNonNull;
 
-import io.cutwatch.oracle.Answer;
-import io.cutwatch.oracle.ClockSearch;
 import io.cutwatch.oracle.Interval;
 import io.cutwatch.oracle.Match;
 import io.cutwatch.oracle.Scenario;
-import io.cutwatch.oracle.Step;
 import io.cutwatch.oracle.Watch;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +16,6 @@ import java.util.stream.Stream;
  * life and without it, but the right detection is not.
  */
 final class UnheardLives {
-  
 
   private UnheardLives() {}
 
@@ -63,6 +59,4 @@ final class UnheardLives {
   private static boolean holdsWhileDown(Interval interval) {
     return interval.uptime() != null;
   }
-
-  
 }

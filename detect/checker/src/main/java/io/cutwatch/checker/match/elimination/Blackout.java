@@ -1,19 +1,18 @@
 package io.cutwatch.checker.match.elimination;
 
-import java.util.function.Consumer;
-import java.util.PriorityQueue;
-import java.util.Iterator;
-import java.util.Collection;
-import java.util.Optional;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Lives.Lived;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Gap;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,8 @@ record Blackout(long leastMicros, long mostMicros, @Nullable Gap death) {
    * All is measured on one clock. Where the start is not exact on that, the most covers every place
    * at which it may lie, and the least only what follows them all.
    */
-  static Blackout after(LatestStart start, long countedMicros, List<List<Lived>> lives, Clocks clocks) {
+  static Blackout after(
+      LatestStart start, long countedMicros, List<List<Lived>> lives, Clocks clocks) {
     Timeline clock = start.clock();
     Function<Lived, Cover> surely =
         life ->
@@ -76,26 +76,33 @@ record Blackout(long leastMicros, long mostMicros, @Nullable Gap death) {
   }
 
   private static Optional<Lived> firstUnseenDeath(List<Lived> own, long afterMicros) {
-    return own.get(0).process().isScripted() ? Optional.empty() :
-        Lives.from(own, lived -> lived.deadBy().micros() > afterMicros).stream()
-        .filter(lived -> lived.life().death() != null)
-        .findFirst();
+    return own.get(0).process().isScripted()
+        ? Optional.empty()
+        : Lives.from(own, lived -> lived.deadBy().micros() > afterMicros).stream()
+            .filter(lived -> lived.life().death() != null)
+            .findFirst();
   }
 
   /** Whether, as far as these lives show, no process may have lived at some time in between. */
   static boolean liesBetween(long fromMicros, long toMicros, Collection<List<Lived>> lives) {
-    Function<Lived, Cover> seen = lived -> new Cover(lived.bornMicros(), lived.life().aliveMicros());
+    Function<Lived, Cover> seen =
+        lived -> new Cover(lived.bornMicros(), lived.life().aliveMicros());
     return measure(fromMicros, toMicros - fromMicros, lives, seen).micros > 0;
   }
 
   /** Merges the histories' lives, but only those that the count passes through. */
-  private static Dark measure(long fromMicros, long countedMicros, Collection<List<Lived>> lives, Function<Lived, Cover> coverOf) {
+  private static Dark measure(
+      long fromMicros,
+      long countedMicros,
+      Collection<List<Lived>> lives,
+      Function<Lived, Cover> coverOf) {
     var queue = new PriorityQueue<Rest>(Comparator.comparingLong(rest -> rest.next.fromMicros));
-    Consumer<Iterator<Lived>> offer = later -> {
-      if (later.hasNext()) {
-        queue.add(new Rest(coverOf.apply(later.next()), later));
-      }
-    };
+    Consumer<Iterator<Lived>> offer =
+        later -> {
+          if (later.hasNext()) {
+            queue.add(new Rest(coverOf.apply(later.next()), later));
+          }
+        };
     for (List<Lived> own : lives) {
       offer.accept(Lives.from(own, lived -> coverOf.apply(lived).toMicros > fromMicros).iterator());
     }

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.elimination;
 
-import java.util.function.Function;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.Life;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * clocks differ and whenever a process died unseen, and fails only if it does so in every case.
  */
 final class Durations {
-/** For each part: a few searches for times and lives. */
-private static final int OUTAGE_EFFORT = 100;
+  /** For each part: a few searches for times and lives. */
+  private static final int OUTAGE_EFFORT = 100;
 
   /** How the wall clock stands with the end of a head, or of a life. */
   private enum State {
@@ -54,8 +54,6 @@ private static final int OUTAGE_EFFORT = 100;
   private final LatestStart start;
   private final Distance toNode;
 
-  
-
   private final Set<Timeline> asked = new HashSet<>();
 
   Durations(WatchContext watch, List<? extends Intervals> parts) {
@@ -65,7 +63,7 @@ private static final int OUTAGE_EFFORT = 100;
     outages = watch.outages();
     clocks = watch.run().clocks();
     toNode = WallLimits.distanceToNode(parts);
-watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * parts.size() : 0);
+    watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * parts.size() : 0);
     parts.forEach(part -> starts.put(part, startOf(part)));
     List<Start> all = new ArrayList<>(starts.values());
     Long blind = limits.findsOutages() ? limits.origin().unknownFallsUntil() : null;
@@ -78,7 +76,9 @@ watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * part
   /** A part with no head will start no sooner than its process opened. */
   private Start startOf(Intervals part) {
     boolean found = part.findHead();
-    if (found && outages.holdsWhileDown(part)) { return outages.startOf(part); }
+    if (found && outages.holdsWhileDown(part)) {
+      return outages.startOf(part);
+    }
     long time = found ? part.start() : 0;
     var reading = new Reading(part.timeline(), part.timeline().wallAt(time));
     return new Start(reading, reading, time == 0, null);
@@ -108,7 +108,8 @@ watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * part
         return all;
       }
     }
-    if (all.stream().allMatch(Durations::mayPass) && parts.stream().allMatch(outages::holdsWhileDown)) {
+    if (all.stream().allMatch(Durations::mayPass)
+        && parts.stream().allMatch(outages::holdsWhileDown)) {
       leaveOutBlackout(all);
     }
     return all;
@@ -145,7 +146,7 @@ watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * part
         lasted = lasted.and(outages.runLastsUntil(armed));
       }
     }
-    
+
     if (limits.hasFor() || (limits.hasSlack() && !start.isOpening())) {
       lasted = lasted.and(lastsUntil(head, start.plus(-limits.slackMicros()), null));
     }
@@ -176,9 +177,10 @@ watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * part
     if (!outages.holdsWhileDown(head)) {
       return reaches(stretch, needed, otherDeath);
     }
-    Lasted lasted = outages.outlastsItsLife(head)
-        ? isReachedAt(head.timeline(), Outages.ownEndOf(head), needed, otherDeath)
-        : reaches(stretch, needed, otherDeath);
+    Lasted lasted =
+        outages.outlastsItsLife(head)
+            ? isReachedAt(head.timeline(), Outages.ownEndOf(head), needed, otherDeath)
+            : reaches(stretch, needed, otherDeath);
     if (!lasted.equals(Lasted.NO)) {
       lasted = lasted.and(lastsAmongNamesakes(head, needed, otherDeath));
     }
@@ -191,20 +193,25 @@ watch.shard().effort().spend(limits.findsOutages() ? (long) OUTAGE_EFFORT * part
 
   /** If an unseen death began the head, a namesake's raise may lie on either side of that. */
   private Lasted lastsAmongNamesakes(Intervals head, Moment needed, @Nullable Gap otherDeath) {
-    Function<Function<Start, Reading>, Lasted> from = bound ->
-        outages.raisesAfter(head, bound).stream()
-            .map(raise -> isReachedAt(raise.process(), raise.micros(), needed, otherDeath))
-            .reduce(Lasted.YES, Lasted::and);
+    Function<Function<Start, Reading>, Lasted> from =
+        bound ->
+            outages.raisesAfter(head, bound).stream()
+                .map(raise -> isReachedAt(raise.process(), raise.micros(), needed, otherDeath))
+                .reduce(Lasted.YES, Lasted::and);
     Lasted lasted = from.apply(Start::latest);
     return lasted.equals(Lasted.NO) && mayPass(from.apply(Start::earliest))
-        ? Lasted.unknown(outages.startOf(head).death()) : lasted;
+        ? Lasted.unknown(outages.startOf(head).death())
+        : lasted;
   }
 
-  private Lasted isReachedAt(Timeline clock, long endMicros, Moment needed, @Nullable Gap otherDeath) {
+  private Lasted isReachedAt(
+      Timeline clock, long endMicros, Moment needed, @Nullable Gap otherDeath) {
     if (endMicros < needed.earliestOn(clock)) {
       return Lasted.NO;
     }
-    return endMicros >= needed.latestOn(clock) ? Lasted.YES : unknown(clock, endMicros, needed, otherDeath);
+    return endMicros >= needed.latestOn(clock)
+        ? Lasted.YES
+        : unknown(clock, endMicros, needed, otherDeath);
   }
 
   private static Stretch stretchOf(Intervals head) {

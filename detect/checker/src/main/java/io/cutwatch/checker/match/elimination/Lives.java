@@ -1,9 +1,5 @@
 package io.cutwatch.checker.match.elimination;
 
-import io.cutwatch.model.RunFacts;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.AbstractList;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.RunIndex;
@@ -12,12 +8,16 @@ import io.cutwatch.history.Death;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.watch.Names;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

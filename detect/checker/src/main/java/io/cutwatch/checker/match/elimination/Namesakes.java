@@ -47,7 +47,9 @@ final class Namesakes {
   private List<Timeline> of(Intervals head) {
     List<Timeline> named = run.named(head.timeline().process());
     effort.spend(named.size() - 1L);
-    return named.size() == 1 ? List.of() : named.stream().filter(each -> each != head.timeline()).toList();
+    return named.size() == 1
+        ? List.of()
+        : named.stream().filter(each -> each != head.timeline()).toList();
   }
 
   /** By clocks that differ, a namesake that seems to have let go sooner may have been the last. */
@@ -58,17 +60,26 @@ final class Namesakes {
       long from = latest.earliestOn(namesake, 0, run.clocks());
       Raise raise = from < latest.micros() ? firstRaise(head, namesake, from) : null;
       if (raise != null && raise.micros <= latest.micros()) {
-        micros = Math.max(micros, new Reading(namesake, latest.micros()).latestOn(head.timeline(), 0, run.clocks()));
+        micros =
+            Math.max(
+                micros,
+                new Reading(namesake, latest.micros()).latestOn(head.timeline(), 0, run.clocks()));
       }
     }
-    return new Start(own.earliest(), new Reading(head.timeline(), micros), own.opening(), own.death());
+    return new Start(
+        own.earliest(), new Reading(head.timeline(), micros), own.opening(), own.death());
   }
 
   /** What ends a head that held from its process's opening. */
   List<Raise> raisesEver(Intervals head) {
     Lived own = lives.of(head.timeline()).get(0);
-    boolean isFirst = of(head).stream().map(lives::of).allMatch(other -> other.isEmpty() || Lived.BY_BIRTH.compare(own, other.get(0)) < 0);
-    return isFirst ? raisesAfter(head, HistoryFormat.NO_WALL) : List.of(new Raise(head.timeline(), head.start(), Raise.VOID));
+    boolean isFirst =
+        of(head).stream()
+            .map(lives::of)
+            .allMatch(other -> other.isEmpty() || Lived.BY_BIRTH.compare(own, other.get(0)) < 0);
+    return isFirst
+        ? raisesAfter(head, HistoryFormat.NO_WALL)
+        : List.of(new Raise(head.timeline(), head.start(), Raise.VOID));
   }
 
   /** What ends a head that began at this wall time: the first raise of each namesake. */
@@ -77,7 +88,8 @@ final class Namesakes {
     for (Timeline namesake : of(head)) {
       // Of two that let go at once, only one was the last.
       long tie = namesake.history() < head.timeline().history() ? 1 : 0;
-      Raise raise = opensAfterAny(namesake, raises) ? null : firstRaise(head, namesake, startMicros + tie);
+      Raise raise =
+          opensAfterAny(namesake, raises) ? null : firstRaise(head, namesake, startMicros + tie);
       if (raise != null && raise.isVoiding()) {
         return List.of(raise);
       } else if (raise != null) {
@@ -88,7 +100,11 @@ final class Namesakes {
   }
 
   private boolean opensAfterAny(Timeline namesake, List<Raise> raises) {
-    return raises.stream().anyMatch(raise -> namesake.wallAt(0) > new Reading(raise.process, raise.micros).latestOn(namesake, 0, run.clocks()));
+    return raises.stream()
+        .anyMatch(
+            raise ->
+                namesake.wallAt(0)
+                    > new Reading(raise.process, raise.micros).latestOn(namesake, 0, run.clocks()));
   }
 
   /** The first that is known to have lasted until this wall time, or longer. */
@@ -102,7 +118,10 @@ final class Namesakes {
     if (lived != null && !lived.life().isOver() && lived.life().aliveMicros() < fromMicros) {
       return null;
     }
-    long from = lived != null && isOverBefore(lived, fromMicros) ? Math.max(before, lived.life().end()) : before;
+    long from =
+        lived != null && isOverBefore(lived, fromMicros)
+            ? Math.max(before, lived.life().end())
+            : before;
     long time = Math.min(head.firstUpOn(namesake, from), firstUnknown(head, namesake, from));
     if (time > head.throughOn(namesake)) {
       return null;
@@ -111,7 +130,8 @@ final class Namesakes {
     if (time == before || time <= origin.floor(namesake)) {
       return new Raise(namesake, time, Raise.VOID);
     }
-    return new Raise(namesake, time, namesake.wallAt(namesake.breaks().isBelated(time) ? time - 1 : time));
+    return new Raise(
+        namesake, time, namesake.wallAt(namesake.breaks().isBelated(time) ? time - 1 : time));
   }
 
   private static boolean isOverBefore(@Nullable Lived lived, long wallMicros) {
@@ -134,8 +154,9 @@ final class Namesakes {
 
   private static long firstUnknown(Intervals head, Timeline namesake, long time) {
     Breaks breaks = namesake.breaks();
-    boolean unknown = (breaks.isInGap(time) && !breaks.isUnborn(time))
-        || head.literals().stream().anyMatch(term -> term.on(namesake).isHiddenAt(time));
+    boolean unknown =
+        (breaks.isInGap(time) && !breaks.isUnborn(time))
+            || head.literals().stream().anyMatch(term -> term.on(namesake).isHiddenAt(time));
     return unknown ? time : breaks.nextHole(time);
   }
 
@@ -144,13 +165,20 @@ final class Namesakes {
     Clocks clocks = run.clocks();
     Lasted known = Lasted.YES;
     for (Timeline namesake : of(head)) {
-      long until = Math.min(needed.latestOn(namesake), new Reading(head.timeline(), ownEndMicros).latestOn(namesake, 0, clocks));
+      long until =
+          Math.min(
+              needed.latestOn(namesake),
+              new Reading(head.timeline(), ownEndMicros).latestOn(namesake, 0, clocks));
       long through = head.throughOn(namesake);
       if (through < namesake.known() && namesake.wallAt(through) < until) {
         return Lasted.awaiting(namesake);
       }
       if (!namesake.hasEnded() && namesake.lastAliveWall() < until) {
-        known = known.and(namesake.isSpent() ? Lasted.unknown(null) : Lasted.awaiting(new Reading(namesake, until)));
+        known =
+            known.and(
+                namesake.isSpent()
+                    ? Lasted.unknown(null)
+                    : Lasted.awaiting(new Reading(namesake, until)));
       }
     }
     return known;

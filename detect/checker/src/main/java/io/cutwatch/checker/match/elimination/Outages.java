@@ -1,28 +1,27 @@
 package io.cutwatch.checker.match.elimination;
 
-import io.cutwatch.model.Clocks.Distance;
-import io.cutwatch.checker.match.elimination.Namesakes.Raise;
-import io.cutwatch.checker.index.Effort;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.function.ObjLongConsumer;
-import java.util.function.Function;
-import java.util.Collection;
-import java.util.Objects;
 import io.cutwatch.checker.index.Breaks;
-import io.cutwatch.checker.index.Life;
+import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.Lives.Lived;
+import io.cutwatch.checker.match.elimination.Namesakes.Raise;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.Gap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +37,11 @@ public final class Outages {
   private static final String LIVED_IN_BLACKOUT =
       "it lived while no other process did, and was not known when that time was trimmed";
 
-  
-
-private final RunIndex run;
+  private final RunIndex run;
   private final Effort effort;
   private final WallLimits limits;
   private final Lives lives;
- private final Namesakes namesakes;
+  private final Namesakes namesakes;
 
   Outages(Shard shard, WallLimits limits) {
     run = shard.run();
@@ -71,8 +68,6 @@ private final RunIndex run;
         && !lives.of(process).isEmpty();
   }
 
-  
-
   private static boolean beginsALife(Intervals head) {
     Breaks breaks = head.timeline().breaks();
     long start = head.start();
@@ -89,8 +84,6 @@ private final RunIndex run;
             ? head.isSearchedWhole() && process.hasEnded()
             : process.breaks().isRestart(head.end()));
   }
-
-  
 
   /**
    * A history whose host may yet show that the process's name lived by this time. Which histories
@@ -145,7 +138,9 @@ private final RunIndex run;
       return new Start(opened, opened, true, null);
     }
     long end = lived.life().end();
-    if (fall >= end || breaks.isInGap(end - 1) || head.literals().stream().anyMatch(term -> term.isHiddenAt(end - 1))) {
+    if (fall >= end
+        || breaks.isInGap(end - 1)
+        || head.literals().stream().anyMatch(term -> term.isHiddenAt(end - 1))) {
       return new Start(lived.lastSeen(), lived.deadBy(), false, lived.unseenDeath());
     }
     long since = Math.max(fall, breaks.lastSplit(end - 1));
@@ -158,7 +153,9 @@ private final RunIndex run;
       return List.of();
     }
     Start start = ownStartOf(head);
-    return start.opening() ? namesakes.raisesEver(head) : namesakes.raisesAfter(head, bound.apply(start).micros());
+    return start.opening()
+        ? namesakes.raisesEver(head)
+        : namesakes.raisesAfter(head, bound.apply(start).micros());
   }
 
   /** Whether no process of its name, on any host, can yet show a raise before this moment. */
@@ -166,7 +163,8 @@ private final RunIndex run;
     Timeline process = head.timeline();
     Lasted known = namesakes.areKnownUntil(head, needed, ownEndOf(head));
     long until = Math.min(ownEndOf(head), needed.latestOn(process));
-    if (!process.isScripted() && lives.mayBeLostBy(process.process(), until, head.aliveWall() < until)) {
+    if (!process.isScripted()
+        && lives.mayBeLostBy(process.process(), until, head.aliveWall() < until)) {
       known = known.and(Lasted.unknown(WallGaps.ofLostLife(process)));
     }
     Timeline late = unheardBy(process, until);
@@ -178,26 +176,38 @@ private final RunIndex run;
     return head.isOpen() ? NO_END : head.timeline().wallAt(head.end());
   }
 
-  /** As {@link WallLimits#wallAt} for any head's start, but it knows how far an outage goes back. */
+  /**
+   * As {@link WallLimits#wallAt} for any head's start, but it knows how far an outage goes back.
+   */
   public long leastStartWall(Intervals head) {
     Start start = holdsWhileDown(head) ? ownStartOf(head) : null;
-    return start == null || start.opening() ? limits.wallAt(head.timeline(), head.start()) : start.earliest().micros();
+    return start == null || start.opening()
+        ? limits.wallAt(head.timeline(), head.start())
+        : start.earliest().micros();
   }
 
   /** As {@link WallLimits#deadline}, by the namesakes of any head that is a whole part. */
   public long deadlineOf(Intervals head) {
-    return holdsWhileDown(head) ? Math.max(deadlineOf(head, Start::earliest), deadlineOf(head, Start::latest)) : WallLimits.UNLIMITED;
+    return holdsWhileDown(head)
+        ? Math.max(deadlineOf(head, Start::earliest), deadlineOf(head, Start::latest))
+        : WallLimits.UNLIMITED;
   }
 
   private long deadlineOf(Intervals head, Function<Start, Reading> bound) {
     return raisesAfter(head, bound).stream()
-        .mapToLong(raise -> raise.isVoiding() ? Long.MIN_VALUE : run.clocks().latest(raise.micros(), limits.slackMicros(), Distance.APART))
+        .mapToLong(
+            raise ->
+                raise.isVoiding()
+                    ? Long.MIN_VALUE
+                    : run.clocks().latest(raise.micros(), limits.slackMicros(), Distance.APART))
         .reduce(WallLimits.UNLIMITED, Math::min);
   }
 
   /** Gives each namesake whose raise ends the head, with the time of that raise. */
   public void forEachEndingRaise(Intervals head, ObjLongConsumer<Timeline> action) {
-    endingRaises(head).filter(raise -> !raise.isVoiding()).forEach(raise -> action.accept(raise.process(), raise.time()));
+    endingRaises(head)
+        .filter(raise -> !raise.isVoiding())
+        .forEach(raise -> action.accept(raise.process(), raise.time()));
   }
 
   private Stream<Raise> endingRaises(Intervals head) {
@@ -223,14 +233,16 @@ private final RunIndex run;
             lived -> (origin.foresaw(lived.process(), lived.birth()) ? known : unknown).add(lived));
     long first = known.stream().mapToLong(Lived::bornMicros).min().orElse(Clocks.FOREVER);
     long last = origin.base().latestWall();
-Collection<List<Lived>> byHistory = known.stream().collect(Collectors.groupingBy(Lived::process)).values();
+    Collection<List<Lived>> byHistory =
+        known.stream().collect(Collectors.groupingBy(Lived::process)).values();
     return unknown.stream()
         .filter(lived -> !lived.process().isScripted() && lived.bornMicros() < last)
         .filter(
             lived ->
                 Blackout.liesBetween(
                     Math.max(first, lived.bornMicros()),
-                    Math.min(last, lived.deadBy().micros()), byHistory))
+                    Math.min(last, lived.deadBy().micros()),
+                    byHistory))
         .map(lived -> origin.base().trimmed(lived.process().process(), LIVED_IN_BLACKOUT))
         .distinct()
         .limit(WatchContext.MAX_GAPS_NAMED)
@@ -246,7 +258,9 @@ Collection<List<Lived>> byHistory = known.stream().collect(Collectors.groupingBy
     if (late != null) {
       return Lasted.awaiting(late);
     }
-    return lives.byHistory().stream().map(own -> own.get(own.size() - 1)).filter(lived -> lived.deadBy().micros() >= needed.earliestOn(lived.process()))
+    return lives.byHistory().stream()
+        .map(own -> own.get(own.size() - 1))
+        .filter(lived -> lived.deadBy().micros() >= needed.earliestOn(lived.process()))
         .max(Lived.BY_DEATH)
         .map(lived -> Lasted.unknown(lived.unseenDeath()))
         .orElse(Lasted.NO);
@@ -276,7 +290,11 @@ Collection<List<Lived>> byHistory = known.stream().collect(Collectors.groupingBy
     LongStream deaths =
         cut.stream()
             .filter(Intervals::startsAtDeath)
-            .mapToLong(dead -> Objects.requireNonNull(lives.at(dead.timeline(), dead.start())).life().deadByMicros());
+            .mapToLong(
+                dead ->
+                    Objects.requireNonNull(lives.at(dead.timeline(), dead.start()))
+                        .life()
+                        .deadByMicros());
     return LongStream.concat(deaths, run.opened().stream().mapToLong(Timeline::lastAliveWall))
         .max()
         .orElseThrow();

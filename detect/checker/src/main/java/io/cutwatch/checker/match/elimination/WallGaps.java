@@ -22,7 +22,8 @@ public final class WallGaps {
   private static final int MAX_GAPS_NAMED = 64;
   static final long NO_TIME = Long.MIN_VALUE;
   private static final String DIED_UNSEEN = "it died unseen, and a match depends on when";
- private static final String LOST_LIFE = "an outage depends on whether it lived in history that is lost";
+  private static final String LOST_LIFE =
+      "an outage depends on whether it lived in history that is lost";
 
   /** A history has one gap for each death, and for each way in which the clocks left it open. */
   private record Cause(Timeline process, String reason, String of, @Nullable Long toMicros) {
@@ -52,7 +53,8 @@ public final class WallGaps {
   }
 
   static Gap ofLostLife(Timeline process) {
-    return new Gap(process.process(), LOST_LIFE, true, HistoryIds.format(process.history()), null, null);
+    return new Gap(
+        process.process(), LOST_LIFE, true, HistoryIds.format(process.history()), null, null);
   }
 
   static Gap ofDeath(Timeline process, Death death) {

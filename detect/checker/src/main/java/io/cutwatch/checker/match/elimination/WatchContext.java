@@ -325,7 +325,10 @@ public final class WatchContext {
             limits.whileAlive() ? true : null,
             limits.whileAlive() ? true : null,
             gapsBefore(instance, proof.heads(), elsewhere));
-    report(instance, origin().amend(found, instance, fromFloor, doubtGaps.all().toList()));
+    Detection amended = origin().amend(found, instance, fromFloor, doubtGaps.all().toList());
+    // FOR asks for an overlap. The cut cannot show it if an outage has no start, despite a restart.
+    boolean lacksOverlap = limits.findsOutages() && amended.overlappedOnWallClock() == null;
+    report(instance, lacksOverlap ? amended.withOverlap() : amended);
   }
 
   public void report(Instance instance, Detection found) {

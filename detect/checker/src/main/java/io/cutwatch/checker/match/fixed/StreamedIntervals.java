@@ -1,7 +1,5 @@
 package io.cutwatch.checker.match.fixed;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
@@ -17,7 +15,9 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.Insight;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Reads intervals straight from a history, never past the head: the history is the queue. */
@@ -73,7 +73,7 @@ public final class StreamedIntervals implements Intervals {
     int[] flags = part.stream().mapToInt(Literal::flag).toArray();
     cursor = new EventCursor(timeline, 0, FlagFilter.of(flags));
     raised = new boolean[literals.length];
-    
+
     inGap = timeline.breaks().isForked();
     startIfHolding(0);
   }
@@ -223,7 +223,9 @@ public final class StreamedIntervals implements Intervals {
 
   @Override
   public long firstUpOn(Timeline namesake, long time) {
-    return namesakes.computeIfAbsent(namesake, first -> new NamesakeFlags(literals(), namesake, watch)).firstUp(time);
+    return namesakes
+        .computeIfAbsent(namesake, first -> new NamesakeFlags(literals(), namesake, watch))
+        .firstUp(time);
   }
 
   @Override

@@ -228,13 +228,19 @@ final class ValuedIntervals implements Intervals {
   }
 
   @Override
-  public long lastFall() { return flags.lastFall(); }
+  public long lastFall() {
+    return flags.lastFall();
+  }
 
   @Override
-  public long firstUpOn(Timeline namesake, long time) { return flags.firstUpOn(namesake, time); }
+  public long firstUpOn(Timeline namesake, long time) {
+    return flags.firstUpOn(namesake, time);
+  }
 
   @Override
-  public long throughOn(Timeline namesake) { return flags.throughOn(namesake); }
+  public long throughOn(Timeline namesake) {
+    return flags.throughOn(namesake);
+  }
 
   @Override
   public long end() {

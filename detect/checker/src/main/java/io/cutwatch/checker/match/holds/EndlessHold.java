@@ -84,10 +84,14 @@ final class EndlessHold implements SeekableIntervals {
   }
 
   @Override
-  public long lastFall() { return 0; }
+  public long lastFall() {
+    return 0;
+  }
 
   @Override
-  public long firstUpOn(Timeline namesake, long time) { return time; }
+  public long firstUpOn(Timeline namesake, long time) {
+    return time;
+  }
 
   @Override
   public long end() {

@@ -57,7 +57,8 @@ final class CandidateCursor {
     }
     CandidateSources.pass(part);
     boolean fits =
-        span.startWall <= span.deadline && !goal.isOutOfScope(span)
+        span.startWall <= span.deadline
+            && !goal.isOutOfScope(span)
             && !scope.isTooEarly(source.demand(), span)
             && scope.forced().stream().allMatch(each -> span.mayOverlap(each.span(), handoffs));
     return fits ? new Candidate(source.demand(), span) : null;

@@ -155,7 +155,10 @@ final class CandidateSources {
     WallLimits limits = watch.limits();
     long end = head.isOpen() ? Span.OPEN : head.end();
     boolean wholePart = head.lane() != 0 || !shared.get(process.number());
-    long deadline = head.isEndless() ? WallLimits.UNLIMITED : limits.deadline(process, end, head.through(), wholePart);
+    long deadline =
+        head.isEndless()
+            ? WallLimits.UNLIMITED
+            : limits.deadline(process, end, head.through(), wholePart);
     if (wholePart) {
       deadline = Math.min(deadline, watch.outages().deadlineOf(head));
     }

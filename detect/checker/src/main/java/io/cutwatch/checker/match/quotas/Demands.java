@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns the instances of a pattern with quotas into {@link Demand}s on the run's histories. */
 final class Demands {
   private final RunIndex run;
-  private final Map<Integer, Lanes> holds; private final boolean findsOutages;
+  private final Map<Integer, Lanes> holds;
+  private final boolean findsOutages;
   private final Map<Glob, List<Timeline>> members = new HashMap<>();
   private final Map<Glob, List<Timeline>> onRoster = new HashMap<>();
   private int processesSeen;
@@ -29,7 +30,8 @@ final class Demands {
   private List<Demand> ofLatest = List.of();
 
   /** {@code holds} go by the place of their terms among the quotas. */
-  Demands(RunIndex run, Map<Integer, Lanes> holds, boolean findsOutages) { this.findsOutages = findsOutages;
+  Demands(RunIndex run, Map<Integer, Lanes> holds, boolean findsOutages) {
+    this.findsOutages = findsOutages;
     this.holds = holds;
     this.run = run;
   }
@@ -74,7 +76,8 @@ final class Demands {
                 some.count(),
                 membersOf(some.glob()),
                 List.of(quota.value()),
-                holds.get(instance.quotas().indexOf(quota)), findsOutages && quota.value().negated()));
+                holds.get(instance.quotas().indexOf(quota)),
+                findsOutages && quota.value().negated()));
       } else if (quota.processes() instanceof AllBut most) {
         List<String> names = run.namedBy(most.glob());
         List<Timeline> processes =

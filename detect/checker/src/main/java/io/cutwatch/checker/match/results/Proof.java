@@ -254,7 +254,8 @@ public final class Proof {
     }
     Death death = head.death();
     return death == null
-        ? Math.min(head.aliveWall(), outages.nameRaisedMicros(head)) : KnownLifetime.of(head.timeline(), head.end(), death.lastSeenMicros(), heads, cones)
+        ? Math.min(head.aliveWall(), outages.nameRaisedMicros(head))
+        : KnownLifetime.of(head.timeline(), head.end(), death.lastSeenMicros(), heads, cones)
             .aliveMicros(death);
   }
 

@@ -138,7 +138,9 @@ public final class TrimBounds {
     }
     if (parts.stream().allMatch(hasHead) && exhausted.isEmpty()) {
       for (T part : parts) {
-        context.outages().forEachEndingRaise(part, (namesake, time) -> keepFor(other, namesake, time - 1));
+        context
+            .outages()
+            .forEachEndingRaise(part, (namesake, time) -> keepFor(other, namesake, time - 1));
       }
     }
     for (T part : parts) {
