@@ -194,8 +194,6 @@ final class Downtime {
         : Math.max(life.seenMicros, claimedMicros);
   }
 
-  
-
   private static int indexOfLife(StoredInterval interval, List<StoredLife> lives) {
     long born = lives.stream().filter(life -> life.birth <= interval.entry.from()).count();
     if (born == 0) {
