@@ -132,8 +132,9 @@ class NamesakeRunsTest extends HostFixture {
     assertThat(finalWatch(RUN).verdict()).isEqualTo(DETECTED);
   }
 
-  @Test
-  void historyThatWasLetGoAfterTheBackupIsAGap() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void historyThatWasLetGoAfterTheBackupIsAGap(int restores) throws Exception {
     ship("h", "spool");
     start(RUN);
     backUp();
@@ -141,9 +142,14 @@ class NamesakeRunsTest extends HostFixture {
     finish(RUN);
     awaitListsBut(RUN, 0);
     awaitNoSpools();
+    for (int earlier = 1; earlier < restores; earlier++) {
+      cluster.stop(0);
+      restore();
+      eventually("its signs are cleared", () -> !isMarkedFinished());
+    }
     cluster.stop(0);
-    restore();
 
+    restore();
     ship("other", "other");
     liveHarmlessly(RUN, "other");
     finish(RUN);
@@ -470,6 +476,10 @@ class NamesakeRunsTest extends HostFixture {
 
   private List<String> problems() {
     return cluster.client.status().nodes().get(0).problems();
+  }
+
+  private boolean isMarkedFinished() {
+    return Files.exists(directory().directory().resolve("finished"));
   }
 
   private long missingCopies() {

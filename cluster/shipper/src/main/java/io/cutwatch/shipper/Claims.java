@@ -53,6 +53,18 @@ final class Claims {
             || EmptyFiles.exists(memento(root, run, ClusterView.Run.UNKNOWN_START));
   }
 
+  static void rememberLoss(Path root, RunId run, String kind) throws IOException {
+    EmptyFiles.createWithDirectory(lossMemento(root, run, kind));
+  }
+
+  static boolean remembersLoss(Path root, RunId run, String kind) throws IOException {
+    return EmptyFiles.exists(lossMemento(root, run, kind));
+  }
+
+  private static Path lossMemento(Path root, RunId run, String kind) {
+    return Path.of(memento(root, run, run.startedMicros()) + "." + kind);
+  }
+
   private static Path memento(Path root, RunId run, long startedMicros) {
     return root.resolve(MEMENTOS).resolve(mementoPrefix(run) + Long.toHexString(startedMicros));
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * must stay on disk until the ledger has it, so that a successor would find it too.
  */
 final class Doubt {
+  /** The names are a stored format. */
   enum Cause {
     REMOVED("spools on host %s were deleted before it had listed them"),
     SET_BACK("the cluster was restored after host %s had let go of this run's spools"),
@@ -30,6 +31,8 @@ final class Doubt {
   /** Making a directory again while it is being deleted would fail whoever deletes it. */
   private static final long SETTLING_MILLIS = 1_000;
 
+  final Cause cause;
+
   private final Clock clock;
   private long settledAtMillis = Long.MAX_VALUE;
 
@@ -37,6 +40,7 @@ final class Doubt {
    * @param run null if it concerns every run
    */
   Doubt(@Nullable String run, HostId host, Cause cause, Requests requests, Clock clock) {
+    this.cause = cause;
     this.clock = clock;
     requests.add(
         cause.request(run, host, Map.of()),

@@ -94,6 +94,16 @@ final class LocalSpools implements Spools {
   }
 
   @Override
+  public void rememberLoss(RunId run, String kind) throws IOException {
+    Claims.rememberLoss(root.path, run, kind);
+  }
+
+  @Override
+  public boolean remembersLoss(RunId run, String kind) throws IOException {
+    return Claims.remembersLoss(root.path, run, kind);
+  }
+
+  @Override
   public boolean hasUnshipped(String run) throws IOException {
     return marks.hasAny(run);
   }

@@ -5,6 +5,7 @@ import io.cutwatch.shipper.Spools.Owner;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.ClusterView.RunState;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class RunDirectory {
   private @Nullable Doubt doubt;
   private boolean claimed;
   private boolean lacksAHistory;
+  private boolean repeatedDoubts;
 
   RunDirectory(Spools.RunId id, Spools.Run spools, Spools root, Dispatcher dispatcher) {
     this.id = id;
@@ -51,6 +53,7 @@ final class RunDirectory {
   boolean isSound(boolean confirmed) throws IOException {
     claim(); // A full disk may refuse it until some of the spools have been shipped.
     if (doubt != null && doubt.isSettled()) {
+      root.rememberLoss(id, doubt.cause.name());
       clearSigns();
       doubt = null;
     }
@@ -76,7 +79,21 @@ final class RunDirectory {
    */
   boolean isWhole(LongPredicate accountedFor) throws IOException {
     lacksAHistory = lacksAHistory || spools.lacksAHistory(accountedFor);
-    return isSound(false);
+    boolean whole = isSound(false);
+    if (whole && !repeatedDoubts) {
+      repeatDoubts();
+    }
+    return whole;
+  }
+
+  /** Their signs were cleared once the ledger had them, but a restore may have undone that. */
+  private void repeatDoubts() throws IOException {
+    for (Doubt.Cause cause : Doubt.Cause.values()) {
+      if (root.remembersLoss(id, cause.name())) {
+        dispatcher.requests.add(cause.request(id.name(), dispatcher.registration.id(), Map.of()));
+      }
+    }
+    repeatedDoubts = true;
   }
 
   private Doubt.@Nullable Cause causeForDoubt() throws IOException {

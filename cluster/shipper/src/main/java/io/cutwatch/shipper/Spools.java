@@ -41,6 +41,13 @@ public interface Spools {
   /** Makes {@link #remembers} true, for good; with an unknown start, for its namesakes too. */
   void remember(RunId run) throws IOException;
 
+  /** Notes for good that the run has lost history here, in a way that {@code kind} names. */
+  default void rememberLoss(RunId run, String kind) throws IOException {}
+
+  default boolean remembersLoss(RunId run, String kind) throws IOException {
+    return false;
+  }
+
   /** Whether a probe of a run of this name has begun a history of which nothing is confirmed. */
   default boolean hasUnshipped(String run) throws IOException {
     return false;
