@@ -81,6 +81,14 @@ public final class Origin {
     return base;
   }
 
+  Handoffs handoffs() {
+    return handoffs;
+  }
+
+  public Condition condition() {
+    return condition;
+  }
+
   public Latecomers latecomers() {
     return latecomers;
   }

@@ -1,6 +1,7 @@
 package io.cutwatch.checker.match.retention;
 
 import io.cutwatch.checker.base.Needs;
+import io.cutwatch.checker.causality.Cone;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
@@ -15,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,9 +166,43 @@ public final class TrimBounds {
         unseen == null
             ? Long.MAX_VALUE
             : run.clocks().earliest(lastSeen(unseen), 0, Distance.APART);
-    if (limits.hasSlack() || limits.whileAlive() || limits.mayBeBeforeSince(seen)) {
-      parties.forEach(party -> keepFor(unseen, party, lastTimeBy(party, seen)));
+    if (unseen == null
+        || !(limits.hasSlack() || limits.whileAlive() || limits.mayBeBeforeSince(seen))) {
+      return;
     }
+    // In a breach that moment is known only to be after its start, however long it lasts.
+    boolean inBreach = seen < lastSeen(unseen) - run.clocks().toleranceMicros();
+    Map<Timeline, Long> heard = inBreach ? heardByAll(parties) : Map.of();
+    for (Timeline party : parties) {
+      keepFor(unseen, party, Math.max(lastTimeBy(party, seen), heard.getOrDefault(party, 0L) - 1));
+    }
+  }
+
+  /**
+   * By party, a time of which all that are not gone had heard before what they must keep. If that
+   * is kept, so are the receives that tell of it, and no earlier sign of life adds anything.
+   */
+  private Map<Timeline, Long> heardByAll(List<Timeline> parties) {
+    List<Timeline> living = parties.stream().filter(party -> !isGone(party)).toList();
+    Timeline pivot = pivots.among(living);
+    Cone past = origin.handoffs().cones().create();
+    long point = through(pivot);
+    for (int i = 0; i < living.size() && point > 0; i++) {
+      Timeline party = living.get(i);
+      point =
+          Math.min(point, pivots.heard(pivot, origin.floor(pivot), party, through(party), past));
+    }
+    past.clear();
+    past.add(pivot, point);
+    Map<Timeline, Long> heard = new HashMap<>();
+    for (Timeline party : parties) {
+      heard.put(
+          party,
+          isGone(party)
+              ? Long.MAX_VALUE
+              : pivots.lateTimeIn(past, party, origin.floor(party), point));
+    }
+    return heard;
   }
 
   /** Before the first end of a life that is still kept. */
