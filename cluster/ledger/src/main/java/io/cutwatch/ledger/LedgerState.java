@@ -110,8 +110,7 @@ public final class LedgerState implements LedgerView {
       for (DetectionTable.Part part : parts) {
         if (!part.fresh.isEmpty()) {
           part.run.countDetections(part.fresh.size(), part.largestBytes);
-          part.watch.detections += part.fresh.size();
-          part.watch.knownDetections += part.known;
+          part.watch.countDetections(part.fresh.size(), part.known);
           grown.add(part.run.name);
         }
       }

@@ -28,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What the state machine keeps of a watch. Its fields are a stored format. */
 final class WatchRecord {
+  private static final Gap CONTRADICTED =
+      new Gap(
+          Gap.WHOLE_RUN,
+          Gap.OF_A_BUG + "a detection came after never-held",
+          true,
+          null,
+          null,
+          null);
+
   WatchSpec spec;
   long detections;
 
@@ -173,6 +182,15 @@ final class WatchRecord {
       throw new BadInputException(
           "watch %d is \"%s\", not \"%s\"".formatted(id(), spec.name(), named));
     }
+  }
+
+  /** If one checker found what another had missed, there may be more that both did. */
+  void countDetections(long fresh, long freshKnown) {
+    if (detections == 0 && conclusion != null && toWatch().verdict() == Verdict.NEVER_HELD) {
+      conclusion = conclusion.withGaps(List.of(CONTRADICTED));
+    }
+    detections += fresh;
+    knownDetections += freshKnown;
   }
 
   void reopen() {

@@ -47,6 +47,9 @@ public record Gap(
     return new Gap(process, OF_A_KEY + flag, true, null, micros, micros);
   }
 
+  /** Begins the reason of a gap that one of Cutwatch's checks of itself gave. */
+  public static final String OF_A_BUG = "Cutwatch caught a bug of its own: ";
+
   private static final String CLOCKS = "a match depends on the hosts' clocks";
 
   public static Gap late(String process, String reason) {

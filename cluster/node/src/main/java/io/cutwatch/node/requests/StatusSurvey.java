@@ -24,6 +24,7 @@ import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,7 @@ final class StatusSurvey {
   private final Predicate<String> showsProject;
   private final Map<Address, NodeHealth> health;
   private final Map<Address, Peer.Inventory> inventories;
+  private final Map<String, Map<String, WatchProgress>> progressByRun = new HashMap<>();
 
   /** How many nodes have each hole, and no offer to fill it. */
   private final Map<StoreStatus.Lack, Long> holes;
@@ -69,7 +71,7 @@ final class StatusSurvey {
                 .toList(),
         ledger.runs().stream()
             .filter(run -> showsProject.test(run.project()))
-            .filter(run -> !run.facts().finished() || JobPlacement.needsChecking(run))
+            .filter(StatusSurvey::isActive)
             .map(survey::run)
             .toList(),
         new PlacementSurvey(ledger, survey.health, survey.inventories).status());
@@ -115,6 +117,9 @@ final class StatusSurvey {
         problems.add(checker.job().describe() + ": " + checker.problem());
       }
     }
+    if (node.quorum().leader()) {
+      problems.addAll(caughtBugs());
+    }
     problems.addAll(leaving(address));
     Peer.Inventory inventory = inventories.get(address);
     problems.addAll(blindSpots(inventory));
@@ -136,6 +141,22 @@ final class StatusSurvey {
         inventory == null ? node.store().missingCopies() : inventory.missingCopies(),
         checkers.stream().map(this::job).sorted(JOB_ORDER).toList(),
         problems);
+  }
+
+  private List<String> caughtBugs() {
+    return ledger.runs().stream()
+        .filter(run -> showsProject.test(run.project()))
+        .flatMap(run -> CaughtBugs.in(run, isActive(run) ? progressOf(run) : Map.of()).stream())
+        .toList();
+  }
+
+  private static boolean isActive(Run run) {
+    return !run.facts().finished() || JobPlacement.needsChecking(run);
+  }
+
+  private Map<String, WatchProgress> progressOf(Run run) {
+    return progressByRun.computeIfAbsent(
+        run.name(), name -> peers.progress(run, nodesDoing(job -> job.run().equals(name))));
   }
 
   private List<String> leaving(Address node) {
@@ -196,8 +217,7 @@ final class StatusSurvey {
   private Status.Run run(Run run) {
     var plan = new Plan(run, Candidates.of(ledger, peers.addresses()));
     Split split = plan.split();
-    List<Address> checkers = nodesDoing(job -> job.run().equals(run.name()));
-    Map<String, WatchProgress> progress = peers.progress(run, checkers);
+    Map<String, WatchProgress> progress = progressOf(run);
     List<Peer.Held> histories = peers.histories(run.name(), health.keySet());
     return new Status.Run(
         run.name(),

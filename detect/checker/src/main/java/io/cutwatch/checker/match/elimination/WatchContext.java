@@ -6,9 +6,11 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.checker.match.pattern.Instance;
+import io.cutwatch.checker.match.results.Flaw;
 import io.cutwatch.checker.match.results.Gaps;
 import io.cutwatch.checker.match.results.Notes;
 import io.cutwatch.checker.match.results.Proof;
+import io.cutwatch.checker.match.results.ProofCheck;
 import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
@@ -18,6 +20,8 @@ import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,17 +36,7 @@ public final class WatchContext {
   /** Proving and handing over one takes about 20 us, and a turn must stay short in a flood. */
   private static final int DETECTION_EFFORT = 4_000;
 
-  private static final Gap OVERSIZED =
-      new Gap(Gap.WHOLE_RUN, "a match was too large to store", true, null, null, null);
-
-  public static final Gap UNREPORTED_NAMESAKES =
-      new Gap(
-          Gap.WHOLE_RUN,
-          "too many separate processes share names to report each combination",
-          true,
-          null,
-          null,
-          null);
+  public static final Gap UNREPORTED_NAMESAKES = Flaw.MERGED_NAMESAKES.gap();
 
   private final Shard shard;
   private final RunIndex run;
@@ -65,8 +59,7 @@ public final class WatchContext {
 
   private boolean room;
   private boolean skipped;
-  private boolean hadOversized;
-  private boolean mergedNamesakes;
+  private final Set<Flaw> flaws = EnumSet.noneOf(Flaw.class);
   private List<Gap> lost = List.of();
   private long lostVersion = -1;
 
@@ -144,13 +137,12 @@ public final class WatchContext {
     rivalGaps.all().stream().filter(gap -> !gaps.contains(gap)).forEachOrdered(gaps::add);
     gaps.addAll(outages.trimmedBlackouts());
     gaps.addAll(keyGaps.gaps());
-    if (hadOversized) {
-      gaps.add(OVERSIZED);
-    }
-    if (mergedNamesakes) {
-      gaps.add(UNREPORTED_NAMESAKES);
-    }
+    flaws.forEach(flaw -> gaps.add(flaw.gap()));
     return gaps;
+  }
+
+  public void note(Flaw flaw) {
+    flaws.add(flaw);
   }
 
   public Origin origin() {
@@ -223,7 +215,9 @@ public final class WatchContext {
 
   public void markDetected(Instance instance) {
     shard.effort().countMatch();
-    mergedNamesakes |= instance.mergesNamesakes();
+    if (instance.mergesNamesakes()) {
+      note(Flaw.MERGED_NAMESAKES);
+    }
     detected.add(instance.idHigh(), instance.idLow());
   }
 
@@ -336,8 +330,11 @@ public final class WatchContext {
     boolean isNews = original == null ? !has(scouted, instance) : !isDetected(instance);
     markDetected(instance);
     Detection stored = Notes.cutUntil(findings::fits, found);
-    if (stored == null) {
-      hadOversized = true;
+    Flaw flaw = ProofCheck.flawOf(found, assignment.arming(), origin().condition(), run.clocks());
+    if (flaw != null) {
+      note(flaw);
+    } else if (stored == null) {
+      note(Flaw.OVERSIZED);
     } else if (isNews) {
       findings.detected(assignment.key(), stored);
       if (original != null) {
@@ -378,7 +375,8 @@ public final class WatchContext {
   }
 
   private void saveGaps(Saver out) {
-    out.put(skipped).put(hadOversized).put(mergedNamesakes);
+    out.put(skipped);
+    Arrays.stream(Flaw.values()).forEachOrdered(flaw -> out.put(flaws.contains(flaw)));
     keyGaps.save(out);
     wallGaps.save(out);
     doubtGaps.save(out);
@@ -393,8 +391,11 @@ public final class WatchContext {
 
   private void loadGaps(Loader in) {
     skipped = in.nextBoolean();
-    hadOversized = in.nextBoolean();
-    mergedNamesakes = in.nextBoolean();
+    for (Flaw flaw : Flaw.values()) {
+      if (in.nextBoolean()) {
+        note(flaw);
+      }
+    }
 
     keyGaps.load(in);
     wallGaps.load(in);

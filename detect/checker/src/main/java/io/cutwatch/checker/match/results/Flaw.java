@@ -1,0 +1,23 @@
+package io.cutwatch.checker.match.results;
+
+import io.cutwatch.model.Gap;
+
+/** Why a checker could not report a match. Each is a gap of its watch, for good. */
+public enum Flaw {
+  OVERSIZED("a match was too large to store"),
+  MERGED_NAMESAKES("too many separate processes share names to report each combination"),
+  UNNAMED_KEY("a key was held twice, but an earlier release trimmed its text"),
+  NOT_CONCURRENT(Gap.OF_A_BUG + "the clocks of a match did not prove it"),
+  NOT_IN_TIME(Gap.OF_A_BUG + "the times of a match did not meet its watch"),
+  NOT_WHILE_ARMED(Gap.OF_A_BUG + "a match started after its arming had ended");
+
+  private final String reason;
+
+  Flaw(String reason) {
+    this.reason = reason;
+  }
+
+  public Gap gap() {
+    return new Gap(Gap.WHOLE_RUN, reason, true, null, null, null);
+  }
+}

@@ -1,0 +1,74 @@
+package io.cutwatch.checker.match.results;
+
+import io.cutwatch.model.Arming;
+import io.cutwatch.model.Clocks;
+import io.cutwatch.model.Clocks.Distance;
+import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
+import io.cutwatch.watch.Condition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a detection by its own numbers, since nothing can retract it once it is committed. Only a
+ * bug makes that fail. It cannot see a clock that is too low.
+ */
+public final class ProofCheck {
+  private ProofCheck() {}
+
+  /** Null if it passes. */
+  public static @Nullable Flaw flawOf(
+      Detection found, Arming arming, Condition condition, Clocks clocks) {
+    if (!isConcurrent(found)) {
+      return Flaw.NOT_CONCURRENT;
+    }
+    if (!isInTime(found.cut(), arming.spec().sinceMicros(), condition, clocks)) {
+      return Flaw.NOT_IN_TIME;
+    }
+    return arming.admits(found) ? null : Flaw.NOT_WHILE_ARMED;
+  }
+
+  private static boolean isConcurrent(Detection found) {
+    Map<String, Long> untils =
+        found.cut().stream()
+            .filter(entry -> !entry.neverEnds())
+            .collect(Collectors.toMap(CutEntry::process, CutEntry::until, Math::min));
+    return Stream.concat(Stream.ofNullable(found.join()), found.cut().stream().map(CutEntry::clock))
+        .flatMap(clock -> clock.entrySet().stream())
+        .allMatch(heard -> heard.getValue() < untils.getOrDefault(heard.getKey(), Long.MAX_VALUE));
+  }
+
+  private static boolean isInTime(
+      List<CutEntry> cut, @Nullable Long since, Condition condition, Clocks clocks) {
+    Long start =
+        cut.stream()
+            .map(CutEntry::startMicros)
+            .filter(Objects::nonNull)
+            .max(Long::compare)
+            .orElse(null);
+    Long slack = condition.slackMicros();
+    return cut.stream()
+        .noneMatch(
+            entry ->
+                endsBefore(entry, since, 0, clocks)
+                    || (slack != null && endsBefore(entry, start, -slack, clocks))
+                    || (condition.whileAlive()
+                        && entry.exited()
+                        && endsBefore(entry, start, 0, clocks)));
+  }
+
+  /** The tolerance counts twice, since the end may itself be derived from another host's clock. */
+  private static boolean endsBefore(
+      CutEntry entry, @Nullable Long micros, long laterByMicros, Clocks clocks) {
+    Long end = entry.endMicros();
+    if (end == null || micros == null) {
+      return false;
+    }
+    long needed = clocks.earliest(micros, laterByMicros, Distance.APART);
+    return clocks.latest(end, 0, Distance.APART) < needed;
+  }
+}
