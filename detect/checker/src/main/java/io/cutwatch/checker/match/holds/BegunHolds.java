@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.holds;
 
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
+import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.TrimmedHolds;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
@@ -12,22 +13,26 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.pattern.Atom;
-import io.cutwatch.checker.match.retention.TrimBounds;
+import io.cutwatch.checker.match.results.Flaw;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch.Arena;
+import io.cutwatch.watch.Name;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The table of a term with TWICE. For each key, it keeps the first two holds of each process for
  * the whole run, and needs none of their history. A watch that starts from a base first reads the
- * {@link TrimmedHolds}.
+ * {@link TrimmedHolds}, which crowd their keys like any others.
  */
 final class BegunHolds extends HoldTable {
   private static final int PRINT_LOW = 0;
@@ -46,12 +51,41 @@ final class BegunHolds extends HoldTable {
   private static final int CROWD = 5;
 
   private final Share share;
+  private final ToLongFunction<Timeline> indexedThrough;
+
+  /** Null if the term's key has a variable. */
+  private final @Nullable Key onlyKey;
+
+  /** Each pair in the base's cut has had its detection. */
+  private final boolean reportedTrimmed;
+
   private @Nullable TrimmedHolds unread;
+  private boolean isRereading;
+
+  /** How many keys have two holds, and no text. */
+  private long unnamed;
+
+  /** Of the histories with trimmed holds, those whose cut the matcher may have yet to pass. */
+  private final Queue<Long> unpassed = new ArrayDeque<>();
+
+  /** Until it has passed them all, a sweep would see only some of the holds, so it gets none. */
+  private boolean withheld;
 
   BegunHolds(Join.Context context, Atom atom, int ordinal) {
     super(context.watch(), atom, context.pattern().termOf(atom), ordinal);
     share = new Share(watch, context.pattern());
-    unread = watch.origin().base().isEmpty() ? null : new TrimmedHolds(watch.origin().base(), term);
+    indexedThrough = context.indexedThrough();
+    onlyKey =
+        !term.keyVariables().isEmpty()
+            ? null
+            : term.key() instanceof Name name ? Key.of(name.text()) : Key.NONE;
+    Base base = watch.origin().base();
+    reportedTrimmed =
+        context.pattern().looseAtoms().size() == 1 && base.covers(watch.assignment().arming());
+    unread = new TrimmedHolds(base, term);
+    unpassed.addAll(unread.histories());
+    withheld = !unpassed.isEmpty();
+    unread = withheld ? unread : null;
   }
 
   @Override
@@ -79,9 +113,15 @@ final class BegunHolds extends HoldTable {
             change.position(),
             change.wall());
     setRaised(first, change.timeline(), true);
+    return crowd(first, key);
+  }
+
+  /** Returns the key's crowd, which it has from its second hold on. */
+  private long crowd(long first, Key key) {
     long second = scratch.get(first + NEXT);
     if (second != NULL && crowdAt(first) == NULL) {
-      scratch.set(second + CROWD, crowded.add(key, change));
+      scratch.set(second + CROWD, crowded.add(key));
+      unnamed--;
     }
     return crowdAt(first);
   }
@@ -115,6 +155,7 @@ final class BegunHolds extends HoldTable {
       own += timelineOf(entry) == PackedPoint.timeline(start) ? 1 : 0;
       last = entry;
     }
+    unnamed += first != NULL && last == first ? 1 : 0;
     long entry = own < 2 ? append(last, high, low) : latestOf(first, PackedPoint.timeline(start));
     if (own < 2 || PackedPoint.time(start) < timeOf(entry)) {
       scratch.set(entry + START, start);
@@ -176,25 +217,29 @@ final class BegunHolds extends HoldTable {
     Effort effort = watch.shard().effort();
     while (unread != null && !effort.exhausted()) {
       effort.spend(Join.LOOKUP_EFFORT);
-      if (!unread.advance()) {
-        unread = null;
-      } else {
+      if (unread.advance()) {
         addTrimmed(unread.hold());
+      } else {
+        // A key's only hold with a text may have been read before its others.
+        unread = unnamed > 0 && !isRereading ? new TrimmedHolds(watch.origin().base(), term) : null;
+        isRereading = true;
       }
     }
     return isIdle();
   }
 
   private void addTrimmed(TrimmedHolds.@Nullable Hold hold) {
-    if (hold != null && share.needs(atom.flag(), hold.route())) {
+    if (hold != null
+        && share.needs(atom.flag(), hold.route())
+        && !watch.origin().endedBefore(hold.wall())) {
       long start = PackedPoint.of(run.timeline(hold.history()).number(), hold.time());
-      add(
-          firstOf(hold.printHigh(), hold.printLow()),
-          hold.printHigh(),
-          hold.printLow(),
-          start,
-          hold.position(),
-          hold.wall());
+      long high = hold.printHigh();
+      long low = hold.printLow();
+      long first = add(firstOf(high, low), high, low, start, hold.position(), hold.wall());
+      Key key = onlyKey == null ? hold.key() : onlyKey;
+      if (key != null) {
+        crowd(first, key);
+      }
     }
   }
 
@@ -203,33 +248,38 @@ final class BegunHolds extends HoldTable {
     return unread == null;
   }
 
-  /**
-   * A base has no key's text. So while a key waits for the other terms, one of its holds must stay.
-   */
   @Override
-  void keep(TrimBounds bounds) {
-    for (long crowd = crowded.first();
-        crowd != NULL && !watch.hasEnded();
-        crowd = crowded.after(crowd)) {
-      long hold = crowded.firstExcess(crowd);
-      bounds.keep(
-          run.numbered(PackedPoint.timeline(hold)),
-          PackedPoint.time(hold) - 1,
-          () -> term + " has held, and waits for the other terms");
+  boolean mayRelease() {
+    while (withheld && !unpassed.isEmpty() && hasPassedCut(run.timeline(unpassed.element()))) {
+      unpassed.remove();
+    }
+    return withheld && unpassed.isEmpty();
+  }
+
+  private boolean hasPassedCut(Timeline process) {
+    return indexedThrough.applyAsLong(process) >= watch.origin().floor(process);
+  }
+
+  @Override
+  void release() {
+    withheld = false;
+    if (unnamed > 0 && !reportedTrimmed) {
+      watch.note(Flaw.UNNAMED_KEY);
     }
   }
 
   @Override
   public Map<Timeline, List<Lane>> of(String key) {
     List<Long> entries = new ArrayList<>();
-    for (long entry = firstOf(Key.of(key)); entry != NULL; entry = scratch.get(entry + NEXT)) {
+    long first = withheld ? NULL : firstOf(Key.of(key));
+    for (long entry = first; entry != NULL; entry = scratch.get(entry + NEXT)) {
       entries.add(entry);
     }
     entries.sort(Comparator.comparingLong(this::timeOf));
     Map<Timeline, List<Lane>> all = new HashMap<>();
     for (long entry : entries) {
       Timeline process = run.numbered(timelineOf(entry));
-      List<Lane> own = all.computeIfAbsent(process, first -> new ArrayList<>());
+      List<Lane> own = all.computeIfAbsent(process, absent -> new ArrayList<>());
       EndlessHold.Start start = startOf(entry, own.size() + 1);
       own.add(
           new Lane(
@@ -251,12 +301,14 @@ final class BegunHolds extends HoldTable {
   @Override
   void save(Saver out) {
     super.save(out);
-    out.put(isIdle());
+    out.put(isIdle()).put(withheld).put(unnamed);
   }
 
   @Override
   void load(Loader in) {
     super.load(in);
     unread = in.nextBoolean() ? null : unread;
+    withheld = in.nextBoolean();
+    unnamed = in.nextLong();
   }
 }

@@ -3,8 +3,6 @@ package io.cutwatch.checker.match.holds;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.index.Key;
-import io.cutwatch.checker.index.PackedPoint;
-import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
@@ -14,11 +12,10 @@ import io.cutwatch.checker.scratch.Scratch.Arena;
 final class CrowdedKeys {
   private static final int NEXT = 0;
   private static final int SETTLED = 1;
-  private static final int FIRST_EXCESS = 2;
-  private static final int LANES = 3;
-  private static final int UNLINKED = 4;
-  private static final int CLEARINGS = 5;
-  private static final int TEXT = 6;
+  private static final int LANES = 2;
+  private static final int UNLINKED = 3;
+  private static final int CLEARINGS = 4;
+  private static final int TEXT = 5;
 
   private final Scratch scratch;
   private long latest;
@@ -27,11 +24,10 @@ final class CrowdedKeys {
     this.scratch = scratch;
   }
 
-  long add(Key key, Change cause) {
+  long add(Key key) {
     String text = key.text();
     long crowd = scratch.allocate(Arena.INSTANCES, (long) TEXT + Scratch.wordsFor(text));
     scratch.set(crowd + NEXT, latest);
-    scratch.set(crowd + FIRST_EXCESS, PackedPoint.of(cause.timeline(), cause.time()));
     scratch.setText(crowd + TEXT, text);
     latest = crowd;
     return crowd;
@@ -39,11 +35,6 @@ final class CrowdedKeys {
 
   String key(long crowd) {
     return scratch.getText(crowd + TEXT);
-  }
-
-  /** The {@link PackedPoint} at which it became crowded. */
-  long firstExcess(long crowd) {
-    return scratch.get(crowd + FIRST_EXCESS);
   }
 
   /** The most that any process has. */

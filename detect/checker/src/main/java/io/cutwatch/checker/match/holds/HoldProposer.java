@@ -16,7 +16,6 @@ import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.quotas.Lanes;
 import io.cutwatch.checker.match.quotas.QuotaDecider;
-import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.match.variables.Outset;
 import io.cutwatch.checker.scratch.Loader;
@@ -181,6 +180,10 @@ public final class HoldProposer {
       if (!tables.get(i).advance()) {
         return false;
       }
+      if (tables.get(i).mayRelease()) {
+        tables.get(i).release();
+        proposeAll(SweepPosition.FIRST);
+      }
     }
     for (Due hold = due.poll(); hold != null; hold = due.poll()) {
       HoldTable table = tables.get(hold.table);
@@ -231,26 +234,9 @@ public final class HoldProposer {
   }
 
   public boolean isIdle() {
-    return due.isEmpty() && unproposed == NULL && tables.stream().allMatch(HoldTable::isIdle);
-  }
-
-  /** Keeps the history that the tables need beside that of the intervals. */
-  public void keep(TrimBounds bounds) {
-    for (HoldTable table : pattern.looseAtoms().size() > 1 ? tables : List.<HoldTable>of()) {
-      for (long crowd = table.crowded.first();
-          crowd != NULL && bindsAll(table.atom);
-          crowd = table.crowded.after(crowd)) {
-        Binding binding = bind(table.atom, table.crowded.key(crowd));
-        if (binding == null || isDone(new Instance(pattern, binding), binding)) {
-          table.crowded.settle(crowd);
-        }
-      }
-      table.keep(bounds);
-    }
-  }
-
-  private boolean isDone(Instance instance, Binding binding) {
-    return watch.isDetected(instance) || !share.owns(instance, binding);
+    return due.isEmpty()
+        && unproposed == NULL
+        && tables.stream().allMatch(table -> table.isIdle() && !table.mayRelease());
   }
 
   public void floorMoved() {

@@ -11,7 +11,6 @@ import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.quotas.Lanes;
-import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Prefetch;
@@ -83,8 +82,13 @@ abstract class HoldTable implements Lanes {
     return false;
   }
 
-  /** Keeps the history that it needs beside that of the intervals. */
-  void keep(TrimBounds bounds) {}
+  /** Whether it has withheld its holds from all sweeps, and need not any longer. */
+  boolean mayRelease() {
+    return false;
+  }
+
+  /** Every crowded key must then be proposed. */
+  void release() {}
 
   List<KeptInterval> lastMiss() {
     return List.of();

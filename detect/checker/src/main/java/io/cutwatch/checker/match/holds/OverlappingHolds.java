@@ -133,7 +133,7 @@ final class OverlappingHolds extends HoldTable {
       return NULL;
     }
     if (row.get(CROWD) == NULL) {
-      entering = crowded.add(keyOf(change), change);
+      entering = crowded.add(keyOf(change));
       unturned = row.get(LAST_ENDED);
       entered = EndedHolds.NONE;
       row.set(CROWD, entering);

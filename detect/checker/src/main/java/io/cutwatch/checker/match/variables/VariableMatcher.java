@@ -499,9 +499,6 @@ public final class VariableMatcher implements Matcher {
   private boolean need(TrimBounds bounds, WatchContext owner, Pattern own, Decisions pending) {
     ToLongFunction<Timeline> decidedThrough = hasProposedAll() ? pending.need(bounds) : null;
     if (decidedThrough != null) {
-      if (holds != null) {
-        holds.keep(bounds);
-      }
       bounds.searchLater(
           own.atoms(), decidedThrough, seen -> new CommonPast(owner, own, seen, bounds));
     }
