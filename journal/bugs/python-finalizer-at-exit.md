@@ -8,7 +8,7 @@ Found by the tester of `clients`, a model.
 
 **Fix.** A call that fails then marks its history as having a gap, with one store that needs no global, and its stamps are unreadable.
 
-**Cost.** One more Python call in each of the probe's. `channel` can still throw then.
+**Cost.** One more Python call in each of the probe's. `channel` was left out at first, and has since been given the same guard.
 
 The first fix made a gap of a lowering that changed nothing, as the tester of the newest probes, a model, found. One is now ignored if no flag of its name is true.
 

@@ -15,8 +15,8 @@ from .own_errors import is_own, suppress_own
 
 _GET_ATTRIBUTES, _SET_ATTRIBUTES = 0x80086601, 0x40086602
 _NO_COPY_ON_WRITE = 0x800000
-_LEAST_FREE_BYTES = 8 << 20
-_LOOK_SECONDS = 0.05
+LEAST_FREE_BYTES = 8 << 20
+LOOK_SECONDS = 0.05
 
 
 def turn_off(descriptor: int) -> None:
@@ -36,11 +36,15 @@ class DiskWatch:
 
     def is_nearly_full(self) -> bool:
         if self._needed and time.monotonic() >= self._look_at:
-            self._look_at = time.monotonic() + _LOOK_SECONDS
+            self._look_at = time.monotonic() + LOOK_SECONDS
             with suppress_own(OSError):
-                disk = os.statvfs(self._path)
-                self._full = disk.f_bavail * disk.f_frsize < _LEAST_FREE_BYTES
+                self._full = free_bytes(self._path) < LEAST_FREE_BYTES
         return self._full
+
+
+def free_bytes(path: Path) -> int:
+    disk = os.statvfs(path)
+    return disk.f_bavail * disk.f_frsize
 
 
 def _attributes(descriptor: int) -> int:

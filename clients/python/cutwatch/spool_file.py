@@ -11,6 +11,7 @@ from pathlib import Path
 
 from . import mapping, spool_layout
 from .atomic import Step
+from .block_reserve import BlockReserve
 from .copy_on_write import DiskWatch
 from .history import State
 from .own_errors import is_own, suppress_own
@@ -57,6 +58,7 @@ class SpoolFile:
         with path.open("r+b") as file:
             self._map = mapping.shared_bytes(file.fileno(), os.fstat(file.fileno()).st_size)
             self._disk = DiskWatch(path, file.fileno())
+            self._reserve = BlockReserve(path) if mapping.is_on_xfs(file.fileno()) else None
         # An item of this view is read and written by one instruction, so it is never torn.
         self._words = self._map.cast("Q")
         self._fence = [] if _STORES_KEEP_THEIR_ORDER else _fence()
@@ -154,6 +156,7 @@ class SpoolFile:
         return saved
 
     def mark_timing(self, length: int) -> None:
+        self._before_stores()
         if self._lock:
             self._lock.retake_if_due()
         if self._words[TIMING // 8] <= length:
@@ -221,8 +224,15 @@ class SpoolFile:
             os.fdatasync(file.fileno())
 
     def close(self) -> None:
+        reserve, self._reserve = self._reserve, None
+        if reserve:
+            reserve.free()
         if self._lock:
             self._lock.close()
+
+    def _before_stores(self) -> None:
+        if reserve := self._reserve:
+            reserve.tend_if_due()
 
     def _leave_archive(self) -> None:
         """No shipper looks at a spool there."""
@@ -288,6 +298,7 @@ class SpoolFile:
         return partial(setitem, self._map, slice(at, at + len(content)), content)
 
     def _committing(self, state: State) -> list[Step]:
+        self._before_stores()
         counts = state.peers << 32 | state.flags << 3 | state.ended << 2 | state.tainted << 1 | state.dropping
         spare = ~self._words[COMMIT // 8] & 1
         at = STATES + STATE.size * spare
@@ -296,6 +307,7 @@ class SpoolFile:
 
     def _store_now(self, at: int, value: int) -> None:
         """Others see it before any later load of this thread."""
+        self._before_stores()
         self._words[at // 8] = value
         for step in _fence():
             step()

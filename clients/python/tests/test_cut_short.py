@@ -114,7 +114,8 @@ class CutShortTest(unittest.TestCase):
 
         self.addCleanup(signal.signal, signal.SIGUSR1, signal.getsignal(signal.SIGUSR1))
         flag = Probe(self.process.recorder, context=lambda: signal.raise_signal(signal.SIGUSR1)).flag("up")
-        for handler in once, tidy:
+        handlers: list[Callable[..., None]] = [once, tidy]
+        for handler in handlers:
             signal.signal(signal.SIGUSR1, partial(handler))
             self.assertRaises(TimeoutError, flag.set, True)
 

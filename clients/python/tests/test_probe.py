@@ -182,6 +182,7 @@ class ProbeTest(unittest.TestCase):
                     self.probe.keyed_flag("x").set(1, sys.argv[1] == "held")
                 def __del__(self):
                     self.probe.keyed_flag("x").set(1, value=False)
+                    assert self.probe.channel().stamp() == self.probe.stamp()
                     self.write(1, b"released " + self.probe.stamp())
             sys.lease = Lease()
         """

@@ -29,7 +29,9 @@ func turnOffCopyOnWrite(file *os.File) {
 	_, _, _ = syscall.Syscall(syscall.SYS_IOCTL, file.Fd(), setAttributes, uintptr(unsafe.Pointer(&bits)))
 }
 
-func isNearlyFull(path string) bool {
+func isNearlyFull(path string) bool { return hasLessFree(path, leastFreeBytes) }
+
+func hasLessFree(path string, bytes uint64) bool {
 	var disk syscall.Statfs_t
-	return syscall.Statfs(path, &disk) == nil && disk.Bavail*uint64(disk.Frsize) < leastFreeBytes
+	return syscall.Statfs(path, &disk) == nil && disk.Bavail*uint64(disk.Frsize) < bytes
 }

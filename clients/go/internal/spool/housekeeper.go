@@ -11,7 +11,8 @@ import (
 const tendingPeriod = 100 * time.Millisecond
 
 // keepHouse does the work that callers should not wait for, until the sink closes.
-func keepHouse(s *sink, recorder *history.Recorder, process string) {
+func keepHouse(s *sink, recorder *history.Recorder, reserve *blockReserve, process string) {
+	defer reserve.free()
 	ticker := time.NewTicker(tendingPeriod)
 	defer ticker.Stop()
 	for warned := false; ; {
@@ -22,6 +23,7 @@ func keepHouse(s *sink, recorder *history.Recorder, process string) {
 			}
 		case <-ticker.C:
 			s.lock.retakePlain()
+			reserve.tend()
 			s.diskStalls.Store(s.watchesDisk && isNearlyFull(s.path))
 		}
 		if s.isCrowded() {

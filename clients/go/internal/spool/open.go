@@ -33,7 +33,7 @@ func Open(root, run, process string, limitBytes int64) (*history.Recorder, error
 		switch {
 		case err == nil:
 			runtime.SetFinalizer(opened.sink, (*sink).unmap)
-			go keepHouse(opened.sink, opened.recorder, process)
+			go keepHouse(opened.sink, opened.recorder, newBlockReserve(opened.sink.path), process)
 			return opened.recorder, nil
 		case err == errFinished:
 			warn("run %s has finished, so nothing is recorded", run)

@@ -351,6 +351,10 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     }
   }
 
+  public final void whileNoCallWrites(Runnable work) {
+    locked(work);
+  }
+
   /** Lets calls race from now on, as if one had had to sleep. */
   public final void startRacing() {
     locked(this::markCrowded);

@@ -47,9 +47,17 @@ final class CopyOnWrite {
     return file.getUsableSpace() < LEAST_FREE_BYTES && file.exists();
   }
 
+  static boolean hasRoomToSpare(File file) {
+    return file.getUsableSpace() >= 2 * LEAST_FREE_BYTES;
+  }
+
   static boolean isOnBtrfs(Path file) {
+    return isOn("btrfs", file);
+  }
+
+  static boolean isOn(String fileSystem, Path file) {
     try {
-      return Files.getFileStore(file).type().equals("btrfs");
+      return Files.getFileStore(file).type().equals(fileSystem);
     } catch (IOException noListOfMounts) {
       return false;
     }

@@ -299,8 +299,8 @@ final class ProbeOpener {
       file.markEndedAsDouble();
     } else {
       ownFile = file;
+      sink.watchDiskIfNeeded(probe);
     }
-    sink.watchDiskIfNeeded();
     Housekeeper.adopt(sink);
     Housekeeper.wake();
     Rehearsal.once(kind); // Last, since loading a class can undo what has been compiled.

@@ -70,6 +70,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   private @Nullable File watched;
 
   private volatile boolean diskStalls;
+  private @Nullable BlockReserve reserve;
 
   /** Commits wait for the close, as a shipper takes growth before a seal for a sign of life. */
   private boolean ending;
@@ -248,6 +249,9 @@ final class SpoolSink extends SpoolFile implements HistorySink {
       Backoff.pause(failures); // A successor would not know of the pins.
     }
     Housekeeper.dismiss(this);
+    if (reserve != null) {
+      reserve.close();
+    }
     turn.close();
   }
 
@@ -262,7 +266,11 @@ final class SpoolSink extends SpoolFile implements HistorySink {
   }
 
   /** It comes before the housekeeper adopts this sink. */
-  void watchDiskIfNeeded() {
+  void watchDiskIfNeeded(RecordingProbe probe) {
+    if (CopyOnWrite.isOn("xfs", entry.file())) {
+      reserve = new BlockReserve(entry.file(), probe::whileNoCallWrites);
+      reserve.tend();
+    }
     watched = CopyOnWrite.isOnBtrfs(entry.file()) ? entry.file().toFile() : null;
   }
 
@@ -272,6 +280,9 @@ final class SpoolSink extends SpoolFile implements HistorySink {
 
   /** The housekeeper's work here. Returns whether it should come back without being woken. */
   boolean tend() {
+    if (reserve != null) {
+      reserve.tend();
+    }
     if (watched != null) {
       diskStalls = CopyOnWrite.isNearlyFull(watched);
       if (diskStalls) {
@@ -279,7 +290,7 @@ final class SpoolSink extends SpoolFile implements HistorySink {
         return true;
       }
     }
-    return spillAndResume() || watched != null;
+    return spillAndResume() || watched != null || reserve != null;
   }
 
   private boolean spillAndResume() {

@@ -1,0 +1,20 @@
+# A full XFS disk crashed a program whose spool had been copied
+
+Found by the tester of the spools, a model.
+
+**Showed as** SIGBUS, or Java's `InternalError`, after `cp -a` of the workspace and a full disk.
+
+**Cause.** The copy shared the main file's blocks, so a store to its mapping needed a new one. XFS has no attribute that
+turns this off, and a gap would not help, since recording one is a store too.
+
+**Fix.** On XFS a probe keeps 1 MiB in an unlinked file, which no copy can reach. Once under 8 MiB are free, it frees
+that and unshares its main file, with system calls that fail harmlessly. Java and Go look from their own thread, and
+Python before a store.
+
+**Still open.** Another writer can take the freed room first, the disk can fill between two looks, and a copy or a
+restart can come when it is full already. The board, ZFS and Btrfs snapshots are not covered. Only giving up mapped
+files would cure them all, at a system call for each record.
+
+**Cost.** On XFS, 1 MiB of disk for each probe, and a look at the free space every 50 or 100 ms.
+
+**Tests.** `FullXfsTest`, whose second test shows what is still open.
