@@ -129,6 +129,18 @@ func TestBytesAreTheSamePartAsTheirString(t *testing.T) {
 	}
 }
 
+func TestManyGaugeKeysCostAFlagNothing(t *testing.T) {
+	var p scripted
+	p.play("a", "open", strings.Fields("demo direct 1 0"))
+	for key := int64(0); key < 60_000; key++ {
+		p.KeyedGauge("offset").SetInt(key, 1)
+	}
+	p.play("a", "set", strings.Fields("lock[1] true"))
+	if raise := p.play("a", "hold", strings.Fields("lock[2] 0")); raise != "2b0004" {
+		t.Errorf("the hold wrote %s", raise)
+	}
+}
+
 func TestEveryVectorOfADirectProbeGivesItsBytes(t *testing.T) {
 	page, played := string(must(os.ReadFile("../../docs/formats.md"))), 0
 	for _, script := range regexp.MustCompile("(?s)```vectors\n(.*?)\n```").FindAllStringSubmatch(page, -1) {

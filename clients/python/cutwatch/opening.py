@@ -262,17 +262,18 @@ def _doubles_of(taken: Predecessor, earlier: list[Predecessor]) -> dict[Predeces
     """The others that may have been the process.
 
     Those are each that may have outlived it, as a daemon does, and the newest copy, which may have replaced it.
-    One has False if it counts only because no shipper saw when it died. To hear it could hide a race.
+    One has False if nothing shows that it did. To hear it could then hide a race.
     """
     untried = [each for each in earlier[earlier.index(taken) + 1 :] if not each.forked]
     children = [each for each in earlier if each.forked]
-    newest = max([taken, *untried], key=lambda each: each.opened_millis)
+    is_ahead = taken.ahead_micros > _WATCHED_MICROS  # Its times may then be later than a survivor's.
+    newest = max([taken, *untried], key=lambda each: 1000 * each.opened_millis - is_ahead * each.ahead_micros)
     return {
         each: each is newest
         or each.last_alive_micros > taken.last_alive_micros
-        or each.dead_by_micros - each.last_alive_micros <= _WATCHED_MICROS
+        or (not is_ahead and each.dead_by_micros - each.last_alive_micros <= _WATCHED_MICROS)
         for each in children + untried
-        if each is newest or each.dead_by_micros > taken.last_alive_micros
+        if each is newest or is_ahead or each.dead_by_micros > taken.last_alive_micros
     }
 
 

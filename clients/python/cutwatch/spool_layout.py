@@ -41,6 +41,8 @@ class Predecessor(NamedTuple):
     forked: bool
     opened_millis: int
     dead_by_micros: int
+    ahead_micros: int
+    """How far the wall clock has been set back since it was created."""
 
 
 def write_durably(path: Path, content: bytes) -> None:
@@ -98,9 +100,13 @@ def continuable(path: Path, process: str, direct: bool) -> Predecessor | None:
     magic, version, kind, history, opened = _IDENTITY.unpack_from(header)
     if (magic, kind, _text(header, _PROCESS)) != (_MAGIC, direct, process) or not 1 <= version <= VERSION:
         return None
-    if not boot.is_this_one(_text(header, _BOOT), *_BOOT_FACTS.unpack_from(header, _BOOT_FACTS_AT)):
+    seen_in_boot, booted, is_containers = _BOOT_FACTS.unpack_from(header, _BOOT_FACTS_AT)
+    if not boot.is_this_one(_text(header, _BOOT), seen_in_boot, booted, is_containers):
         return None
-    return Predecessor(last_alive_micros(header), history, path, bool(header[FORKED]), opened, _dead_by_micros(header))
+    ahead = 1000 * (booted - boot.start_millis())
+    return Predecessor(
+        last_alive_micros(header), history, path, bool(header[FORKED]), opened, _dead_by_micros(header), ahead
+    )
 
 
 def last_alive_micros(header: bytes) -> int:

@@ -5,14 +5,17 @@ import "cutwatch/internal/format"
 // A program may raise keys and never lower them, so only this much is remembered. Holds always are.
 const (
 	maxTrueKeys     = 1 << 15
+	maxGaugeKeys    = 50_000
 	maxTrueKeyBytes = 1 << 20
 )
 
+type keyCount struct{ keys, bytes int }
+
 type flagTable struct {
-	byName             map[string]*Flag
-	inOrder            []*Flag
-	trueKeys, keyBytes int
-	forgotKeys         bool
+	byName            map[string]*Flag
+	inOrder           []*Flag
+	ofFlags, ofGauges keyCount
+	forgotKeys        bool
 	// The history says that keys were forgotten, or will at the end of its present gap.
 	ownedUpToForgetting bool
 	changedAfterClose   bool
@@ -23,6 +26,7 @@ type Flag struct {
 	recorder    *Recorder
 	name        string
 	number      uint64
+	count       *keyCount
 	keyless     claims
 	byKey       map[format.Key]claims
 	values      map[format.Key]int64 // Of a gauge.
@@ -42,7 +46,7 @@ func (r *Recorder) Flag(name string) *Flag {
 	flag := r.flags.byName[name]
 	if flag == nil {
 		flag = &Flag{recorder: r, name: name, number: none, byKey: map[format.Key]claims{}, values: map[format.Key]int64{}}
-		flag.holdNumbers = map[format.Key]holdNumbers{}
+		flag.holdNumbers, flag.count = map[format.Key]holdNumbers{}, &r.flags.ofFlags
 		r.flags.byName[name], r.flags.inOrder = flag, append(r.flags.inOrder, flag)
 		flag.declare()
 	}
@@ -65,7 +69,7 @@ func (f *Flag) Set(key format.Key, value bool, note string) {
 	before := f.claimsOn(key)
 	isUnlistedKey := before == 0 && key != format.NoKey
 	switch {
-	case isUnlistedKey && value && !r.flags.hasRoomFor(key):
+	case isUnlistedKey && value && !f.count.hasRoomFor(key, maxTrueKeys):
 		f.forgotKeys, r.flags.forgotKeys = true, true
 		f.record(key, true, note)
 	case isUnlistedKey && !value && f.forgotKeys:
@@ -77,8 +81,8 @@ func (f *Flag) Set(key format.Key, value bool, note string) {
 	}
 }
 
-func (t *flagTable) hasRoomFor(key format.Key) bool {
-	return t.trueKeys < maxTrueKeys && t.keyBytes+key.TextBytes() <= maxTrueKeyBytes
+func (c *keyCount) hasRoomFor(key format.Key, maxKeys int) bool {
+	return c.keys < maxKeys && c.bytes+key.TextBytes() <= maxTrueKeyBytes
 }
 
 func (f *Flag) claimsOn(key format.Key) claims {
@@ -101,8 +105,8 @@ func (f *Flag) store(key format.Key, before, after claims) (changed bool) {
 		f.byKey[key] = after
 	}
 	rise := int(bitIf(after != 0, 1)) - int(bitIf(before != 0, 1))
-	f.recorder.flags.trueKeys += rise
-	f.recorder.flags.keyBytes += rise * key.TextBytes()
+	f.count.keys += rise
+	f.count.bytes += rise * key.TextBytes()
 	return rise != 0
 }
 

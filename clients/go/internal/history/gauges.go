@@ -8,13 +8,14 @@ func (f *Flag) SetValue(key format.Key, value int64, note string) {
 	r := f.recorder
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	f.count = &r.flags.ofGauges
 	before, isListed := f.values[key]
 	switch {
 	case isListed && before == value:
 		return
 	case isListed:
 		f.values[key] = value
-	case key == format.NoKey || r.flags.hasRoomFor(key):
+	case key == format.NoKey || f.count.hasRoomFor(key, maxGaugeKeys):
 		f.values[key] = value
 		f.store(key, 0, plainRaise)
 	default:

@@ -71,7 +71,7 @@ func (o *opener) open(root, process string) (life, error) {
 		if candidate.isSet(forkedAt) {
 			continue
 		}
-		doubles := doublesOf(i, earlier)
+		doubles := doublesOf(i, earlier, o.boot)
 		switch continued, err := o.restart(candidate, len(inherited)+len(doubles) > 0, asProbe); err {
 		case nil:
 			for _, double := range doubles {

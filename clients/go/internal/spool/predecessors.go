@@ -69,7 +69,7 @@ func readHeaderAt(path string, leastSize int64) (header image, err error) {
 
 type double struct {
 	predecessor
-	// It counts only because no shipper saw when it died. To hear it could hide a race.
+	// Nothing shows that it outlived the continued one. To hear it could then hide a race.
 	isUnsure bool
 }
 
@@ -78,18 +78,21 @@ const watchedMicros = 1e6
 
 // doublesOf gives the others that may have been the process: each that may have outlived it, as a
 // daemon does, and the newest copy, which may have replaced it.
-func doublesOf(taken int, all []predecessor) (doubles []double) {
+func doublesOf(taken int, all []predecessor, now boot) (doubles []double) {
+	// If the clock has been set back, its times may be later than those of namesakes that outlived it.
+	isAhead := 1000*all[taken].load(bootedAt)-now.startMicros > watchedMicros
+	created := func(i int) int64 { return all[i].load(createdAt) - bitIf(isAhead, all[i].load(bootedAt)) }
 	newest := taken
 	for i := taken + 1; i < len(all); i++ {
-		if !all[i].isSet(forkedAt) && all[i].load(createdAt) > all[newest].load(createdAt) {
+		if !all[i].isSet(forkedAt) && created(i) > created(newest) {
 			newest = i
 		}
 	}
 	for i, other := range all {
 		isUntried := i > taken || other.isSet(forkedAt)
-		if isUntried && (i == newest || other.deadByMicros() > all[taken].lastAliveMicros()) {
+		if isUntried && (i == newest || isAhead || other.deadByMicros() > all[taken].lastAliveMicros()) {
 			seen := other.lastAliveMicros()
-			isUnsure := i != newest && seen <= all[taken].lastAliveMicros() && other.deadByMicros()-seen > watchedMicros
+			isUnsure := i != newest && seen <= all[taken].lastAliveMicros() && (isAhead || other.deadByMicros()-seen > watchedMicros)
 			doubles = append(doubles, double{other, isUnsure})
 		}
 	}

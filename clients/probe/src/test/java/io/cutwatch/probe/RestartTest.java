@@ -7,21 +7,27 @@ import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restart follows its predecessor, however little shows that this has died, or when. */
 @Tag("slow")
 class RestartTest {
   private static final int FORKED_AT = 56;
   private static final int FOUND_DEAD_AT = 120;
+  private static final int OPENED_AT = 24;
+  private static final int BOOT_START_AT = 216;
   private static final String RAISE =
       "import cutwatch, os, sys; cutwatch.open_probe('a').flag('old').set(True); ";
   private static final String WAIT = "print(flush=True); sys.stdin.read()";
@@ -115,10 +121,7 @@ class RestartTest {
       newer.close();
       long together = other.others().get(0).wall;
       other.reader.sighted(together - 1);
-      try (RandomAccessFile header = new RandomAccessFile(other.entry.file().toFile(), "rw")) {
-        header.seek(FOUND_DEAD_AT);
-        header.writeLong(Long.reverseBytes(together + 1));
-      }
+      store(other.entry, FOUND_DEAD_AT, together + 1);
 
       children.add(language.start(root));
 
@@ -157,6 +160,49 @@ class RestartTest {
 
     try (SpoolReader reader = unseen.open()) {
       assertThat(reader.hasUnrecorded()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itHearsAReplacementThoughTheClockWasSetBackBeforeThat(Application language)
+      throws Exception {
+    long hourMillis = 3_600_000;
+    Probe replaced = Shipment.probe(root, "a", StampKind.DEFAULT).open();
+    try (Shipment ahead = new Shipment(root, "a")) {
+      store(ahead.entry, OPENED_AT, ahead.reader.openedMillis() + hourMillis / 2);
+      store(ahead.entry, BOOT_START_AT, ahead.reader.bootStartMillis() + hourMillis);
+      ahead.reader.sighted(1000 * ahead.reader.openedMillis());
+      Process replacement = startPredecessor("");
+      replaced.close();
+      replacement.destroyForcibly().waitFor();
+
+      children.add(language.start(root));
+
+      assertThat(ahead.others().get(0).trueFlags).isEmpty();
+      assertThat(ahead.shipAll().heard.values()).containsExactly(ahead.others().get(0).time);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A paused sealer keeps the turn to write, so the restart waits and then gives up",
+      withExceptions = AssertionError.class)
+  void itContinuesAHistoryThatAPausedShipperWasSealing() throws Exception {
+    startPredecessor("").destroyForcibly().waitFor();
+    Path lockFile = Path.of(Shipment.histories(root).get(0).file() + ".lock");
+    try (FileChannel sealer = FileChannel.open(lockFile, StandardOpenOption.WRITE)) {
+      sealer.lock(0, 1, false);
+      children.add(Application.PYTHON.start(root));
+    }
+
+    assertContinued();
+  }
+
+  private static void store(SpoolEntry history, int at, long field) throws IOException {
+    try (RandomAccessFile header = new RandomAccessFile(history.file().toFile(), "rw")) {
+      header.seek(at);
+      header.writeLong(Long.reverseBytes(field));
     }
   }
 

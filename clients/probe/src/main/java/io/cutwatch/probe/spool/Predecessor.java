@@ -8,9 +8,15 @@ import java.util.stream.Stream;
  * A history that a restart may continue or follow, as its header was found.
  *
  * @param deadByMicros the latest that its process can have lived, if it is dead now
+ * @param aheadMicros how far the wall clock has been set back since the history was created
  */
 record Predecessor(
-    SpoolEntry entry, long openedMillis, boolean forked, long lastAliveMicros, long deadByMicros) {
+    SpoolEntry entry,
+    long openedMillis,
+    boolean forked,
+    long lastAliveMicros,
+    long deadByMicros,
+    long aheadMicros) {
   /** A running shipper finds a death well within this. */
   private static final long WATCHED_MICROS = 1_000_000;
 
@@ -23,23 +29,29 @@ record Predecessor(
   List<Predecessor> doublesAmong(List<Predecessor> all) {
     Predecessor newest = newestAmong(all);
     return Stream.concat(all.stream().filter(Predecessor::forked), untriedAmong(all))
-        .filter(other -> other.equals(newest) || other.deadByMicros > lastAliveMicros)
+        .filter(other -> other.equals(newest) || isAhead() || other.deadByMicros > lastAliveMicros)
         .toList();
   }
 
-  /**
-   * Whether it is a double only because no shipper saw when it died. To hear it could hide a race.
-   */
+  /** Whether nothing shows that a double outlived this one. To hear it could then hide a race. */
   boolean isUnsureOf(Predecessor other, List<Predecessor> all) {
-    return other.deadByMicros - other.lastAliveMicros > WATCHED_MICROS
+    return (isAhead() || other.deadByMicros - other.lastAliveMicros > WATCHED_MICROS)
         && other.lastAliveMicros <= lastAliveMicros
         && !other.equals(newestAmong(all));
   }
 
+  /** Its times may then be later than those of namesakes that outlived it. */
+  private boolean isAhead() {
+    return aheadMicros > WATCHED_MICROS;
+  }
+
   private Predecessor newestAmong(List<Predecessor> all) {
+    Comparator<Predecessor> byCreation =
+        Comparator.comparingLong(
+            each -> 1000 * each.openedMillis - (isAhead() ? each.aheadMicros : 0));
     return untriedAmong(all)
-        .filter(copy -> copy.openedMillis > openedMillis)
-        .max(Comparator.comparingLong(Predecessor::openedMillis))
+        .filter(copy -> byCreation.compare(copy, this) > 0)
+        .max(byCreation)
         .orElse(this);
   }
 

@@ -219,7 +219,8 @@ final class ProbeOpener {
                   file.openedMillis(),
                   file.isForked(),
                   file.lastAliveMicros(),
-                  file.deadByMicros()));
+                  file.deadByMicros(),
+                  1000 * (file.bootStartMillis() - Host.bootStartMillis())));
         }
       } catch (IOException unusable) {
         Warnings.warn("not continuing an earlier history of " + process + ": " + unusable);
