@@ -313,10 +313,18 @@ public sealed interface Command {
    *
    * @param connected the spools under that name whose shippers are connected. They stay registered,
    *     and are abandoned only if the run waits for no other spool of the name
+   * @param stays runs to come must still wait for it. Logs before version 8 lack it
    */
   record AbandonHost(
-      String run, String host, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> connected)
-      implements OfHost {}
+      String run,
+      String host,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> connected,
+      boolean stays)
+      implements OfHost {
+    public AbandonHost(String run, String host, List<Long> connected) {
+      this(run, host, connected, false);
+    }
+  }
 
   /**
    * Those of an instance that has one already, or of a watch that is gone, are dropped. All are

@@ -38,7 +38,9 @@ final class HostChanges {
                   && run.doubtList(host, doubt.cause(), doubt.unlessListed()));
     } else if (command instanceof Command.AbandonHost abandon) {
       catalog.run(abandon.run()).abandonHost(abandon.host(), abandon.connected());
-      catalog.registry.removeAway(abandon.host(), abandon.connected());
+      if (!abandon.stays()) {
+        catalog.registry.removeAway(abandon.host(), abandon.connected());
+      }
       return List.of(abandon.run());
     }
     var forget = (Command.ForgetHost) command;

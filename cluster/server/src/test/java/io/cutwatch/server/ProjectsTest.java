@@ -77,6 +77,26 @@ class ProjectsTest extends HostFixture {
   }
 
   @Test
+  void aProjectIsNotAdvisedToAbandonAnothersHistory() throws Exception {
+    start(RUN);
+    try (Shipper unused = ship("h", "spool")) {
+      liveHarmlessly(RUN, "spool");
+      finish(RUN);
+      finalWatch(RUN);
+      eventually("it is recorded", () -> !cluster.ledger(0).view().confirmedLengths(RUN).isEmpty());
+    }
+    cluster.stop(0);
+    cluster.emptyStore(0);
+    cluster.start(0, NodeConfig.Start.RESTART);
+
+    eventually(
+        "the loss is named", () -> cluster.client.status().toString().contains("abandon " + RUN));
+    try (Debugger pay = client("pay")) {
+      assertThat(pay.status().toString()).doesNotContain(RUN);
+    }
+  }
+
+  @Test
   void aProjectListsAndChangesOnlyWhatIsItsOwn() throws Exception {
     ship("h", "search", "search").close();
     try (Debugger pay = client("pay");

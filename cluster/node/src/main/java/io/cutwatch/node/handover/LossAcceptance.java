@@ -122,7 +122,7 @@ public final class LossAcceptance {
             .filter(host -> host.name().equals(name) && !silent.contains(host))
             .map(HostId::spool)
             .toList();
-    return new Command.AbandonHost(run, name, spared);
+    return new Command.AbandonHost(run, name, spared, /* stays= */ true);
   }
 
   public List<Command> writeOffs() {

@@ -10,6 +10,7 @@ import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HistoryLength;
+import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,6 +132,22 @@ class HandoverTest {
     loss.writeOffs().forEach(cluster::commit);
     assertThat(follow(leave, Duration.ofSeconds(2))).isEqualTo(Leave.State.READY);
     assertThat(view.lengthsOfLost(RUN)).containsOnly(Map.entry(HISTORY, 10L));
+  }
+
+  @Test
+  void aSilentHostThatIsGivenUpWithTheLeaverIsStillAwaitedByLaterRuns() {
+    cluster.commit(new Command.RegisterHost("h", 7, List.of(), ""));
+    cluster.silent.add("c");
+    beginLeaveOfC();
+    Remains remains = Remains.survey(view, RUN, List::of);
+
+    new LossAcceptance(view, "c", List.of(remains), run -> Map.of())
+        .losses()
+        .forEach(cluster::commit);
+    cluster.commit(new Command.StartRun("later", null, List.of(), List.of(), 2));
+
+    assertThat(view.awaitedHosts(RUN)).isEmpty();
+    assertThat(view.awaitedHosts("later")).containsExactly(new HostId("h", 7));
   }
 
   @Test
