@@ -36,10 +36,10 @@ public final class ExportWriter {
   /** After a failure, what has been written lacks its end, so no reader takes it for whole. */
   public void writeTo(OutputStream target) throws IOException {
     Run before = ledger.run(run);
-    long detections = ledger.extent(run).count();
     if (!before.facts().finished()) {
       throw new BadInputException("run " + Names.excerpt(run) + " must be finished first");
     }
+    requireConcludedAs(before);
     byte[] catalog = ledger.catalogOf(run);
     HistoryCensus histories = HistoryCensus.take(ledger, peers, run);
     histories.requireWhole();
@@ -49,16 +49,23 @@ public final class ExportWriter {
     write(out, ExportFormat.CATALOG, catalog);
     writeRows(out);
     Base trimmed = Bases.oldest(ledger, run);
-    if (ledger.extent(run).count() != detections
-        || !Objects.equals(ledger.run(run).retention(), before.retention())) {
-      throw new UnavailableException("the run is still being checked");
-    }
     for (Peer.Held history : histories.stored()) {
       writeHistory(out, history, trimmed.cutoff(history.history()).offset());
     }
+    requireConcludedAs(before);
     out.write(ExportFormat.END);
     out.flush();
     packed.finish();
+  }
+
+  /** Whoever opens the export would check the rest, and number its detections otherwise. */
+  private void requireConcludedAs(Run before) {
+    Run now = ledger.run(run);
+    if (!before.concluded()
+        || now.detections() != before.detections()
+        || !Objects.equals(now.retention(), before.retention())) {
+      throw new UnavailableException("the run is still being checked");
+    }
   }
 
   private void writeRows(DataOutputStream out) throws IOException {
