@@ -82,8 +82,7 @@ final class NotifyCommand implements Callable<Integer> {
     try (Debugger debugger = cluster.connect()) {
       var notifier = new Notifier(debugger, run, hook, cursors).byIncident(incidents);
       Lifetime.onSignal(notifier::stop);
-      notifier.run();
+      return notifier.run() ? ExitStatus.OK : ExitStatus.CUT_SHORT;
     }
-    return ExitStatus.OK;
   }
 }

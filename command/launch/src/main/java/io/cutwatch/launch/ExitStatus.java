@@ -21,6 +21,9 @@ public final class ExitStatus {
   /** The program under {@code run} failed, and nothing was detected. */
   public static final int PROGRAM_FAILED = 5;
 
+  /** As after SIGTERM. The launcher script puts in the number of the signal that it got. */
+  public static final int CUT_SHORT = 143;
+
   private ExitStatus() {}
 
   public static int of(Report report) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * does not sit in the socket of a paused node, to take effect long after the caller has moved on.
  */
 final class Failover {
-  private static final Duration READY_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration TRUST = Duration.ofMillis(200);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final Duration READY_HEAD_START = Duration.ofMillis(300);
@@ -28,11 +28,13 @@ final class Failover {
 
   private record Choice(HttpNode node, long madeNanos) {}
 
+  private final KnownNodes nodes;
   private final Race race;
   private final Duration patience;
   private volatile @Nullable Choice choice;
 
   Failover(KnownNodes nodes, Duration patience, ExecutorService threads) {
+    this.nodes = nodes;
     race = new Race(nodes::list, threads);
     this.patience = patience;
   }
@@ -77,7 +79,7 @@ final class Failover {
     HttpNode ready =
         race.run(
             node -> {
-              node.requireReady(READY_TIMEOUT);
+              nodes.learnFrom(node);
               return node;
             },
             READY_HEAD_START);

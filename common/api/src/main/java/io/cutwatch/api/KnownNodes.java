@@ -32,6 +32,7 @@ final class KnownNodes {
         .toList();
   }
 
+  /** It throws unless the node is in touch with a majority. */
   void learnFrom(HttpNode node) throws IOException {
     List<String> named = node.get(Ready.class, "/api/ready", SILENCE).members();
     // Through a tunnel or a proxy, the members' names may mean other servers here.

@@ -123,6 +123,25 @@ class ClusterClientTest {
   }
 
   @Test
+  void soDoesAClientThatPolls() throws Exception {
+    Address joiner =
+        node(
+            request -> {
+              if (isPage(request)) {
+                answerPacked(request, List.of(reported(1)));
+              } else {
+                answer(request, 200, "{}");
+              }
+            });
+
+    try (var client = new ClusterClient(List.of(nodeThatNames(self -> List.of(self, joiner))))) {
+      assertThat(client.detections("r", null, 0, 1)).isEmpty();
+      servers.remove(servers.size() - 1).close();
+      assertThat(client.detections("r", null, 0, 1)).containsExactly(reported(1));
+    }
+  }
+
+  @Test
   void learnsNoMembersThroughATunnel() throws IOException {
     Address stranger = pausedNode();
     Address tunnel = nodeThatNames(self -> List.of(stranger));
@@ -198,9 +217,13 @@ class ClusterClientTest {
                 request.sendResponseHeaders(500, -1);
                 request.close();
               } else {
-                answer(request, 200, "[]");
+                answer(
+                    request,
+                    200,
+                    request.getRequestURI().getPath().equals("/api/runs") ? "[]" : "{}");
               }
             });
+
     try (var client = new ClusterClient(List.of(stopping))) {
       assertThat(client.runs()).isEmpty();
     }

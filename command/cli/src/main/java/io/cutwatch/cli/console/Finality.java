@@ -12,9 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +23,7 @@ public final class Finality {
   /** {@code finish --roster-seen} sends the roster only once the run has settled without one. */
   private static final Duration ROSTER_GRACE = Duration.ofSeconds(5);
 
-  private static final long SIGN_OF_LIFE_MILLIS = 10_000;
-
+  private final SignsOfLife signsOfLife = new SignsOfLife();
   private final Debugger debugger;
   private final String run;
   private @Nullable Long settledNanos;
@@ -73,8 +70,7 @@ public final class Finality {
     }
     // Nobody knows which histories were that host's, and abandoning it was to end the wait.
     try {
-      Set<String> living = livingHistories();
-      return late.stream().filter(gap -> living.contains(gap.history())).findFirst();
+      return signsOfLife.firstLiving(late, storedProcesses(), System.nanoTime());
     } catch (DebuggerException e) {
       return late.stream().findFirst(); // A status is tried only once; the next slice has patience.
     }
@@ -89,12 +85,10 @@ public final class Finality {
     return gap.lost() && gap.reason().startsWith("host ") && gap.reason().endsWith("abandoned");
   }
 
-  private Set<String> livingHistories() {
+  private List<Status.Process> storedProcesses() {
     return debugger.status().runs().stream()
         .filter(status -> status.name().equals(run))
         .flatMap(status -> status.processes().stream())
-        .filter(each -> each.lagMillis() != null && each.lagMillis() < SIGN_OF_LIFE_MILLIS)
-        .map(Status.Process::history)
-        .collect(Collectors.toSet());
+        .toList();
   }
 }

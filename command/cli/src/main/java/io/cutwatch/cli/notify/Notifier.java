@@ -82,8 +82,12 @@ public final class Notifier {
     stopped.countDown();
   }
 
-  /** Returns once it is stopped, or the only run's verdicts are final and all is delivered. */
-  public void run() throws InterruptedException {
+  /**
+   * Returns once it is stopped, or the only run's verdicts are final and all is delivered.
+   *
+   * @return false if it was stopped before that run's end, or while a delivery was failing
+   */
+  public boolean run() throws InterruptedException {
     if (onlyRun != null) {
       debugger.watches(onlyRun); // Refuses an unknown run.
     } else if (cursors.isNew()) {
@@ -103,7 +107,7 @@ public final class Notifier {
         boolean hadAny =
             onlyRun == null ? deliverForEachRun() : deliverSome(onlyRun, isFinal, pause);
         if (onlyRun != null && isFinal && !hadAny && reread(onlyRun)) {
-          return;
+          return true;
         }
         pause.succeeded();
         pauseMillis = hadAny ? 0 : POLL_MILLIS;
@@ -112,6 +116,7 @@ public final class Notifier {
         pauseMillis = pause.millis();
       }
     }
+    return onlyRun == null && turns.values().stream().allMatch(turn -> turn.pause.millis() == 0);
   }
 
   private void skipTo(String run, long sequence) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,21 @@ class NotifierTest {
       new Notifier(withPagesOfOne(node), "r", delivered::add, Cursors.open(null)).run();
     }
     assertThat(delivered).hasSize(3);
+  }
+
+  @Test
+  void aStopWithADetectionUndeliveredIsNoSuccess() throws Exception {
+    var notifier = new AtomicReference<Notifier>();
+    Hook failing =
+        json -> {
+          notifier.get().stop();
+          throw new IOException("refused");
+        };
+    notifier.set(new Notifier(having("w").debugger(), "r", failing, Cursors.open(null)));
+
+    assertThat(notifier.get().run()).isFalse();
+    assertThat(new Notifier(having("w").debugger(), "r", json -> {}, Cursors.open(null)).run())
+        .isTrue();
   }
 
   @Test
