@@ -176,7 +176,7 @@ public final class Node implements AutoCloseable {
             config.listen(),
             config.credential(),
             List.of(
-                new AccessGuard(config.credential(), debugger, ledger.view()),
+                new AccessGuard(config.credential(), debugger, ledger.view(), serving::get),
                 projects,
                 api,
                 new DetectionStream(debugger, memory, this::isInTouch),

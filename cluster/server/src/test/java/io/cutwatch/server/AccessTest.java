@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.ClusterClient;
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.HttpNode;
+import io.cutwatch.api.Json;
+import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.Act;
@@ -43,6 +46,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
@@ -134,6 +138,65 @@ class AccessTest {
             .isIn(refusal == 0 ? List.of(200, 400) : List.of(refusal));
       }
     }
+  }
+
+  @Test
+  void aKeyThatIsUsedAgainDoesNotReachAnotherProjectsRun() throws IOException {
+    assertThat(startWithOneKey("pay-again")).isEqualTo(204);
+    assertThat(startWithOneKey("pay-again")).isEqualTo(204);
+    cluster.client.deleteRun("pay-again");
+
+    assertThat(startWithOneKey("search")).isEqualTo(400);
+    assertThat(cluster.run("search").spread().size()).isOne();
+  }
+
+  @Test
+  void aWaitGetsNoAnswerOnceItsCredentialIsRevoked() throws Exception {
+    Credential viewer = issue(Role.VIEW, "", Instant.MAX);
+    cluster.client.startRun("awaited", RunStart.watching(List.of()));
+    var wait =
+        new FutureTask<>(
+            () ->
+                status(
+                    viewer.sslContext().getSocketFactory(),
+                    "GET /api/settled?run=awaited&wait_ms=20000"));
+    new Thread(wait).start();
+    eventually(
+        "it waits",
+        () ->
+            Thread.getAllStackTraces().values().stream()
+                .flatMap(Stream::of)
+                .anyMatch(frame -> frame.getMethodName().equals("awaitVerdicts")));
+
+    cluster.client.revoke(viewer.bearer().id());
+    cluster.client.finishRun("awaited", RunFinish.of(null));
+
+    assertThat(wait.get()).isEqualTo(401);
+    cluster.client.deleteRun("awaited");
+  }
+
+  @Test
+  void aNodeThatHasNotCaughtUpSinceItsStartTrustsNoIssuedCredential(@TempDir Path own)
+      throws IOException {
+    Credential viewer = issue(Role.VIEW, "", Instant.MAX);
+    try (var three = new TestCluster(own, 3, OWN)) {
+      three.client.revoke(viewer.bearer().id());
+      List.of(0, 1, 2).forEach(three::stop);
+      three.start(0, NodeConfig.Start.RESTART);
+
+      try (var client = new ClusterClient(three.addresses.subList(0, 1), viewer, PATIENCE)) {
+        assertThatThrownBy(client::status).isInstanceOf(DebuggerException.class);
+      }
+    }
+  }
+
+  private static int startWithOneKey(String run) throws IOException {
+    HttpsURLConnection http =
+        open(BEARERS.get("run").sslContext().getSocketFactory(), "POST /api/runs?run=" + run);
+    http.setRequestProperty(HttpNode.IDEMPOTENCY_KEY, "key");
+    http.setDoOutput(true);
+    Json.MAPPER.writeValue(http.getOutputStream(), RunStart.watching(List.of()).withSpread(2));
+    return http.getResponseCode();
   }
 
   @Test

@@ -13,6 +13,8 @@ import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.HandlerType;
 import io.javalin.http.UnauthorizedResponse;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,8 +58,14 @@ public final class AccessGuard implements Routes {
   private final @Nullable Credential credential;
   private final LocalDebugger debugger;
   private final LedgerView ledger;
+  private final BooleanSupplier serving;
 
-  public AccessGuard(@Nullable Credential credential, LocalDebugger debugger, LedgerView ledger) {
+  public AccessGuard(
+      @Nullable Credential credential,
+      LocalDebugger debugger,
+      LedgerView ledger,
+      BooleanSupplier serving) {
+    this.serving = serving;
     this.credential = credential;
     this.debugger = debugger;
     this.ledger = ledger;
@@ -80,6 +88,35 @@ public final class AccessGuard implements Routes {
     return recheck == null || recheck.getAsBoolean();
   }
 
+  /** The body of the answer. Each write fails once the request's credential has lapsed. */
+  static OutputStream bodyOf(Context request) throws IOException {
+    OutputStream body = request.res().getOutputStream();
+    return new OutputStream() {
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+      }
+
+      @Override
+      public void write(byte[] bytes, int from, int length) throws IOException {
+        requireStillValid(request);
+        body.write(bytes, from, length);
+      }
+
+      @Override
+      public void flush() throws IOException {
+        requireStillValid(request);
+        body.flush();
+      }
+    };
+  }
+
+  private static void requireStillValid(Context request) {
+    if (request.status().isSuccess() && !isStillValid(request)) {
+      throw new UnauthorizedResponse("the credential was revoked, or has expired, meanwhile");
+    }
+  }
+
   @Override
   public void addTo(RoutesConfig routes) {
     Credential own = credential;
@@ -97,8 +134,9 @@ public final class AccessGuard implements Routes {
   }
 
   private void check(Context request, Bearer bearer) {
-    if (!request.method().equals(HandlerType.GET)) {
-      debugger.caughtUp(); // No change may follow a revocation, even on a node that lags.
+    // No change may follow a revocation, and a node that has just started knows of none.
+    if (!request.method().equals(HandlerType.GET) || !serving.getAsBoolean()) {
+      debugger.caughtUp();
     }
     String lapse = lapse(bearer);
     if (lapse != null) {

@@ -137,7 +137,7 @@ public final class ApiRoutes implements Routes {
             r -> EXPORT_BYTES,
             r ->
                 debugger.export(
-                    run(r), r.contentType(ContentType.OCTET_STREAM).res().getOutputStream())));
+                    run(r), AccessGuard.bodyOf(r.contentType(ContentType.OCTET_STREAM)))));
     routes.get("/api/histories", query(r -> debugger.histories(run(r))));
     routes.get("/api/processes", query(r -> debugger.processes(run(r))));
     routes.get("/api/seen-roster", query(r -> debugger.seenRoster(run(r))));
@@ -281,7 +281,7 @@ public final class ApiRoutes implements Routes {
     return name == null ? null : Names.normalize(name, "the " + parameter);
   }
 
-  private void explain(Context request) {
+  private void explain(Context request) throws IOException {
     Question question = Routes.question(request);
     switch (Objects.requireNonNullElse(Routes.optionalText(request, "format"), "json")) {
       case "json" -> answer(request, debugger.explain(question));
@@ -292,8 +292,9 @@ public final class ApiRoutes implements Routes {
     }
   }
 
-  private static void answerWithText(Context request, String text) {
-    request.contentType("text/plain; charset=utf-8").result(text.getBytes(UTF_8));
+  private static void answerWithText(Context request, String text) throws IOException {
+    AccessGuard.bodyOf(request.contentType("text/plain; charset=utf-8"))
+        .write(text.getBytes(UTF_8));
   }
 
   /** On a thread of its own, since waiters would take all of those that serve the port. */
@@ -333,10 +334,9 @@ public final class ApiRoutes implements Routes {
         });
   }
 
-  /** Two teams may well choose the same key. */
+  /** Two teams may well choose the same key, and one may use it again for another request. */
   private static UUID requestId(String key, Context request) {
-    String project = ProjectGuard.project(request);
-    return UUID.nameUUIDFromBytes((project.isEmpty() ? key : project + '\n' + key).getBytes(UTF_8));
+    return UUID.nameUUIDFromBytes((Routes.target(request) + '\n' + key).getBytes(UTF_8));
   }
 
   private Handler granted(ToLongFunction<Context> heapBytes, Handler handler) {

@@ -24,7 +24,7 @@ final class DetectionWriter {
   DetectionWriter(Context request) throws IOException {
     this.request = request;
     packed = PackedDetections.MEDIA_TYPE.equals(request.header(Header.ACCEPT));
-    out = new DataOutputStream(new BufferedOutputStream(request.res().getOutputStream()));
+    out = new DataOutputStream(new BufferedOutputStream(AccessGuard.bodyOf(request)));
   }
 
   /** Writes the whole answer. */

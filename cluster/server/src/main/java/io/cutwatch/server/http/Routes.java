@@ -18,7 +18,10 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharsetEncoder;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.eclipse.jetty.util.Fields;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,13 @@ public interface Routes {
       throw new BadInputException("the query is not percent-encoded UTF-8");
     }
     return fields;
+  }
+
+  /** The same for two requests that differ at most in their bodies, and in how they are spelt. */
+  static String target(Context request) {
+    Map<String, List<String>> parameters = new TreeMap<>(query(request).toMultiMap());
+    parameters.put("project", List.of(ProjectGuard.project(request)));
+    return request.method().name() + " " + request.path() + Json.MAPPER.valueToTree(parameters);
   }
 
   static @Nullable String optionalText(Context request, String name) {
@@ -127,8 +137,7 @@ public interface Routes {
   /** Writes it as it goes, so that no buffer has to hold the whole answer. */
   static void answer(Context request, Object value) {
     try {
-      UNFLUSHED_JSON.writeValue(
-          request.contentType(ContentType.JSON).res().getOutputStream(), value);
+      UNFLUSHED_JSON.writeValue(AccessGuard.bodyOf(request.contentType(ContentType.JSON)), value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -145,6 +154,6 @@ public interface Routes {
     long length = number(request, "length");
     Inputs.checkStretch(offset, length);
     byte[] bytes = reader.read(run(request), history, offset, (int) length);
-    request.contentType(ContentType.OCTET_STREAM).res().getOutputStream().write(bytes);
+    AccessGuard.bodyOf(request.contentType(ContentType.OCTET_STREAM)).write(bytes);
   }
 }
