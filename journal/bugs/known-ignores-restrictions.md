@@ -10,4 +10,4 @@ Found by the tester of the tools, a model.
 
 **Cost.** A search that takes over 1,000 steps for one entry counts as not known.
 
-**Test.** `BindingsTest`.
+**Test.** `BindingsTest`. `KnownTest` holds it to the oracle that judges the checker.

@@ -78,13 +78,14 @@ final class InstanceBindings {
     }
   }
 
-  /** ALL stands for a term on each process, which a variable may give as well. */
+  /** ALL stands for a term on each process, which another term may give as well. */
   private Set<Term> terms() {
     Set<Term> terms = new LinkedHashSet<>(condition.terms());
     for (Term term : condition.terms()) {
-      if (term.process() instanceof Glob glob && isAlsoOnAVariable(term.flag())) {
+      if (term.process() instanceof Glob glob && sharesItsFlag(term)) {
         for (CutEntry entry : detection.cut()) {
           if (glob.matches(entry.processName())) {
+            terms.remove(term);
             var process = new Name(entry.process());
             terms.add(
                 new Term(term.negated(), term.flag(), term.key(), process, term.comparison()));
@@ -95,9 +96,13 @@ final class InstanceBindings {
     return terms;
   }
 
-  private boolean isAlsoOnAVariable(String flag) {
+  private boolean sharesItsFlag(Term term) {
     return condition.terms().stream()
-        .anyMatch(term -> term.process() instanceof Variable && term.flag().equals(flag));
+        .anyMatch(
+            other ->
+                !other.equals(term)
+                    && other.flag().equals(term.flag())
+                    && other.negated() == term.negated());
   }
 
   private static boolean hasVariables(Term term) {

@@ -47,6 +47,7 @@ class BindingsTest {
           term@$a = round@$b => [{a: west}] => false
           size[$k,$j]@$a = size[$j,$k]@$a => [{k: 18, j: 17}] => true
           up@east AND up@north AND up@$a => [{a: north}] => true
+          f[$k]@$a AND ALL f[$j]@e* => [{k: 18, j: 17}] => true
           up@north AND up@$a => [{a: north}] => false
           """)
   void anEntryMayExchangeOnlyVariablesThatGiveTheSameTerms(
