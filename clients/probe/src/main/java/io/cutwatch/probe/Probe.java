@@ -112,6 +112,11 @@ public interface Probe extends AutoCloseable {
    */
   void acceptLostFromNowOn();
 
+  /** For adapters: a number that all probes of a run share, and that tells it from other runs. */
+  default long runId() {
+    return 0;
+  }
+
   /** For adapters: whether this is a sound stamp of another run, which orders nothing here. */
   default boolean isOfAnotherRun(byte[] stamp) {
     return false;

@@ -40,6 +40,11 @@ public interface StampBoard {
     return false;
   }
 
+  /** Whether it is certain that nothing was ever put under this id on this host. */
+  default boolean neverHad(long id) {
+    return false;
+  }
+
   /** Has the probe accept the stamp, or record a doubt if it is not here. */
   default void accept(long id, Probe probe) {
     byte[] stamp = get(id);

@@ -326,6 +326,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   @Override
+  public final long runId() {
+    return keys.direct();
+  }
+
+  @Override
   public final boolean isOfAnotherRun(byte[] stamp) {
     return keys.isOfAnotherRun(stamp, stamp.length);
   }

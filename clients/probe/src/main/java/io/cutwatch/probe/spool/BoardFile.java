@@ -158,6 +158,14 @@ final class BoardFile implements StampBoard {
     return earlier != 0 && get(earlierId) != null && entries(id).anyMatch(end -> end <= earlier);
   }
 
+  /** A bucket with a free place has lost no entry, and a ring in its first round no record. */
+  @Override
+  public boolean neverHad(long id) {
+    return get(id) == null
+        && entries(id).anyMatch(end -> end == 0)
+        && (long) WORDS.getVolatile(map, CLAIMED_AT) < RING_BYTES;
+  }
+
   private LongStream entries(long id) {
     int bucket = bucketOf(id);
     return IntStream.range(0, BUCKET_BYTES / Long.BYTES)
