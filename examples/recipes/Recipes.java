@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -46,6 +47,23 @@ public final class Recipes {
 
   private Probe process(String name) {
     return probes.computeIfAbsent(name, Probe::open);
+  }
+
+  private Probe factsOf(String name) {
+    return probes.computeIfAbsent("facts-" + name, absent -> openFacts(name));
+  }
+
+  private static Probe openFacts(String name) {
+    Probe facts = Probe.open("facts-" + name + "-" + UUID.randomUUID());
+    return facts;
+  }
+
+  /** Restarts a process, which then tells another. */
+  private void restart(String name, String hearer) {
+    process(name).close();
+    factsOf(name).close();
+    probes.keySet().removeAll(Set.of(name, "facts-" + name));
+    process(hearer).accept(process(name).stamp());
   }
 
   /** Broken: the leader names its successor before it has stepped down. */
@@ -123,20 +141,14 @@ public final class Recipes {
 
   /** Keeps one account. Broken: it does not look at tokens. */
   private final class Store {
-    private final KeyedFlag writing = process("store").keyedFlag("writing");
-    private final KeyedFlag wrote = process("store").keyedFlag("wrote");
     private long lastToken;
     private long version;
 
     /** The account's new version, or 0 if the write is refused. */
-    long write(String account, long token) {
+    long write(long token) {
       if (token < lastToken && !broken) {
         return 0;
       }
-      writing.set(Key.of(account, token), true);
-      wrote.set(Key.of(account, lastToken), false);
-      wrote.set(Key.of(account, token), true);
-      writing.set(Key.of(account, token), false);
       lastToken = token;
       return ++version;
     }
@@ -145,13 +157,21 @@ public final class Recipes {
   /** The first client is paused past its lease, and writes again when it wakes. */
   private void fencing() {
     var store = new Store();
+    write(factsOf("client-1"), store, 1);
+    write(factsOf("client-2"), store, 2);
+    restart("client-2", "client-1");
+    write(factsOf("client-1"), store, 1);
+    // Two threads of one client then do the same.
+    write(factsOf("client-2"), store, 4);
+    write(factsOf("client-2"), store, 3);
+  }
+
+  private static void write(Probe facts, Store store, long token) {
+    KeyedFlag accepted = facts.keyedFlag("accepted");
     String account = "acct-3";
-    for (long token : new long[] {1, 2, 1}) {
-      KeyedFlag accepted = process("client-" + token).keyedFlag("accepted");
-      long version = store.write(account, token);
-      if (version > 0) {
-        accepted.set(Key.of(account, token, version), true);
-      }
+    long version = store.write(token);
+    if (version > 0) {
+      accepted.set(Key.of(account, token, version), true);
     }
   }
 
@@ -172,12 +192,13 @@ public final class Recipes {
   /** A follower has an entry of an old term. Broken: it commits that, and not the leader's. */
   private void replicas() {
     List<Integer> leadersTerms = List.of(1, 2, 2);
-    commit(process("n1"), leadersTerms);
-    commit(process("n2"), broken ? List.of(1, 1) : leadersTerms);
+    commit(factsOf("n1"), leadersTerms);
+    restart("n1", "n2");
+    commit(factsOf("n2"), broken ? List.of(1, 1) : leadersTerms);
   }
 
-  private static void commit(Probe probe, List<Integer> terms) {
-    KeyedFlag committed = probe.keyedFlag("committed");
+  private static void commit(Probe facts, List<Integer> terms) {
+    KeyedFlag committed = facts.keyedFlag("committed");
     int index = 0;
     for (int term : terms) {
       index++;
