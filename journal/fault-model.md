@@ -35,4 +35,4 @@ It had, with other content, so the voter rejoined with a log that differed from 
 truncated the rest. Now, if a later era has taken the place of its last entry, it keeps its files. That can be a false alarm, for entries that were never committed. It costs a directory and a line in `status`.
 
 **What is left.** With no new era, the leader can compare only an entry that is still in its log. Keeping a checksum of each of the last 262,144 entries in every snapshot would move that limit, and not remove it.
-Keeping the files of every voter that returns after a snapshot would remove it, but doubles the ledger's room after each long absence, which is often due to a full disk. We did neither, and state the limit.
+Keeping the files of every voter that returns after a snapshot would remove it, but doubles the ledger's room after each long absence, which is often due to a full disk. We did neither. [A checksum for each term](bugs/lost-commits-overwritten-unsaid.md) later took their place.

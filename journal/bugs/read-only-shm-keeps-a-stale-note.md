@@ -11,8 +11,7 @@ B vouched, `cluster leave` of A ended with 0, and the history was gone.
 
 **Cost.** A node with a read-only `/dev/shm` starts as one that has none: its store is in doubt, and its voter waits for those that are away.
 
-**Still open.** If `/dev/shm` becomes writable again and the disk is set back before the next start, the old note matches the old disk.
-For that machine's memory this is a [stand-in that ran elsewhere](replaced-store-vouches.md).
+**Closed later.** If `/dev/shm` became writable again and the disk was set back, [the old note matched the old disk](stale-note-retracts-detections.md).
 
 **Test.** `MemoryNoteTest.aNoteThatCannotBeReplacedIsNotBelieved`, which needs root.
 

@@ -10,6 +10,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,15 +61,24 @@ final class ForceCommand implements Callable<Integer> {
       return ExitStatus.OK;
     }
     outlooks.forEach((node, outlook) -> describe(node, outlook).forEach(Terminal::printLine));
-    outlooks.values().removeIf(outlook -> outlook.log() == null);
-    if (outlooks.isEmpty()) {
-      throw new BadInputException("none of these nodes has a voter's ledger to go on from");
+    LedgerOutlook best =
+        LedgerOutlook.best(outlooks.values())
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "none of these nodes has a voter's ledger to go on from"));
+    LedgerOutlook.Log log = Objects.requireNonNull(best.log());
+    if (outlooks.size() > 1) {
+      Terminal.printLine("They go on from the log of " + best.address() + ", which is the best.");
     }
     if (!acceptLoss) {
       throw new BadInputException(
           "nothing was changed. To give that up and go on, add --accept-loss");
     }
-    outlooks.forEach((node, outlook) -> connect(node).force(Objects.requireNonNull(outlook.log())));
+    // The best is told last, so that the others wait for it by the time that it goes on.
+    outlooks.entrySet().stream()
+        .sorted(Comparator.comparing(node -> node.getValue().equals(best)))
+        .forEach(node -> connect(node.getKey()).force(best.address(), log));
     awaitMajority(outlooks.keySet());
     Terminal.tell("the ledger has a majority again");
     return ExitStatus.OK;

@@ -32,10 +32,19 @@ public final class LedgerClient {
     return retry(() -> node.get(LedgerOutlook.class, "/api/ledger", SILENCE));
   }
 
-  /** Consents, for once, to giving up any commits beyond the log that an outlook has shown. */
+  /** Has the node go on from its own log. */
   public void force(LedgerOutlook.Log shown) {
+    force(null, shown);
+  }
+
+  /**
+   * Consents, for once, to giving up any commits beyond the log that the node {@code from} has
+   * shown.
+   */
+  public void force(@Nullable String from, LedgerOutlook.Log shown) {
     String target =
-        HttpNode.target("/api/ledger/force", "term", shown.term(), "index", shown.index());
+        HttpNode.target(
+            "/api/ledger/force", "term", shown.term(), "index", shown.index(), "from", from);
     retry(
         () -> {
           node.change("POST", target, UUID.randomUUID(), null, SILENCE);

@@ -1,6 +1,7 @@
 package io.cutwatch.os;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -37,26 +38,50 @@ public final class MemoryNote implements AutoCloseable {
    */
   public Optional<byte[]> read(Path home) {
     try {
-      if (Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(home))
-          && Files.isWritable(file)
-          && Files.isWritable(file.resolveSibling("."))) {
+      if (hasOwnerOf(home) && isWritable()) {
         return Optional.of(Files.readAllBytes(file));
       }
     } catch (IOException e) {
-      LOG.log(Level.DEBUG, "No note of an earlier process", e);
+      LOG.log(Level.DEBUG, "The note cannot be read", e);
     }
     return Optional.empty();
   }
 
-  /** Takes the place of any earlier note of this name. */
-  public void begin(byte[] content) {
-    erase();
+  /** There is a note that this process cannot replace, and that a later one might believe. */
+  public boolean isStuck(Path home) {
+    return hasOwnerOf(home) && !isWritable();
+  }
+
+  private boolean hasOwnerOf(Path home) {
     try {
-      open = new RandomAccessFile(Files.createFile(file, OwnerOnly.FILE).toFile(), "rw");
+      return Files.getOwner(file, NOFOLLOW_LINKS).equals(Files.getOwner(home));
+    } catch (IOException e) {
+      LOG.log(Level.DEBUG, "No note of an earlier process", e);
+      return false;
+    }
+  }
+
+  private boolean isWritable() {
+    return Files.isWritable(file) && Files.isWritable(file.resolveSibling("."));
+  }
+
+  /**
+   * Takes the place of any earlier note of this name, unless that {@linkplain #isStuck is stuck}. A
+   * kill leaves one or the other.
+   */
+  public void begin(byte[] content) {
+    close();
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    try {
+      Files.deleteIfExists(draft);
+      open = new RandomAccessFile(Files.createFile(draft, OwnerOnly.FILE).toFile(), "rw");
+      open.write(content);
+      Files.move(draft, file, ATOMIC_MOVE);
     } catch (IOException e) {
       LOG.log(Level.DEBUG, "The note cannot be made", e);
+      erase();
+      delete(draft);
     }
-    update(content);
   }
 
   /** Overwrites the start of a note that has been begun. A kill does not tear up to 4 KiB. */
@@ -75,10 +100,14 @@ public final class MemoryNote implements AutoCloseable {
 
   public void erase() {
     close();
+    delete(file);
+  }
+
+  private static void delete(Path path) {
     try {
-      Files.deleteIfExists(file);
+      Files.deleteIfExists(path);
     } catch (IOException e) {
-      LOG.log(Level.WARNING, "Could not delete {0}: {1}", file, e.toString());
+      LOG.log(Level.WARNING, "Could not delete {0}: {1}", path, e.toString());
     }
   }
 

@@ -2,6 +2,7 @@ package io.cutwatch.server.http;
 
 import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.server.raft.Forcing;
+import io.cutwatch.wire.Address;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.HttpStatus;
 import java.lang.System.Logger.Level;
@@ -14,9 +15,15 @@ public record LedgerRoutes(Forcing forcing) implements Routes {
     routes.post(
         "/api/ledger/force",
         request -> {
-          forcing.force(
+          var shown =
               new LedgerOutlook.Log(
-                  Routes.number(request, "term"), Routes.number(request, "index")));
+                  Routes.number(request, "term"), Routes.number(request, "index"));
+          String from = Routes.optionalText(request, "from");
+          if (from == null) {
+            forcing.force(shown);
+          } else {
+            forcing.force(Address.parse(from), shown);
+          }
           // With no majority, the ledger cannot log it.
           System.getLogger(LedgerRoutes.class.getName())
               .log(

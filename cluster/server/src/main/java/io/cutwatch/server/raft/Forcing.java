@@ -5,19 +5,24 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.server.raft.admission.KnownPeers;
+import io.cutwatch.server.raft.disk.Consent;
 import io.cutwatch.server.raft.log.Eras;
 import io.cutwatch.server.raft.log.PeerState;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.Sighting;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
-/** Lets a user make this node go on from its own log, while the ledger has no majority. */
+/**
+ * Lets a user make this node go on from a log of their choice, while the ledger has no majority.
+ */
 public final class Forcing {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
@@ -38,9 +43,20 @@ public final class Forcing {
         supervisor
             .state()
             .orElseThrow(() -> new UnavailableException("it has yet to read its ledger"));
-    List<Address> voters = new ArrayList<>(self.voters().addresses());
+    Set<Address> voters = new LinkedHashSet<>(self.voters().addresses());
     voters.remove(self.address());
-    List<PeerState> answers = greet(voters);
+    Set<Address> possible = voters.isEmpty() ? knownPeers.possibleVoters() : Set.of();
+    KnownPeers.Survey survey =
+        survey(
+            Stream.of(voters, possible, knownPeers.contacts())
+                .flatMap(Collection::stream)
+                .toList());
+    List<PeerState> answers = survey.answers();
+    // An old log does not name those who have become voters since.
+    survey.silent().stream().filter(possible::contains).forEach(voters::add);
+    answers.stream()
+        .filter(peer -> peer.last().compareTo(self.last()) > 0)
+        .forEach(peer -> voters.add(peer.address()));
     long committed =
         Stream.concat(Stream.of(self), answers.stream())
             .flatMap(peer -> peer.seen().values().stream())
@@ -49,6 +65,7 @@ public final class Forcing {
             .map(Sighting::index)
             .orElse(-1L);
     return new LedgerOutlook(
+        self.address().toString(),
         hasMajority,
         ledger.status().waitingFor(),
         supervisor.disk().exists() ? logOf(self) : null,
@@ -56,19 +73,27 @@ public final class Forcing {
         voters.stream().map(voter -> describe(voter, answers)).toList());
   }
 
+  /** Goes on from this node's own log. */
+  public void force(LedgerOutlook.Log shown) {
+    force(supervisor.self(), shown);
+  }
+
   /**
    * Does nothing if there is a majority after all.
    *
-   * @param shown the end of this node's log in the outlook that the user saw
+   * @param shown the end of the log of {@code from}, in the outlook that the user saw
    */
-  public void force(LedgerOutlook.Log shown) {
+  public void force(Address from, LedgerOutlook.Log shown) {
     if (hasMajority()) {
       return;
     }
-    if (!supervisor.disk().exists()) {
-      throw new BadInputException(supervisor.self() + " has no voter's ledger to go on from");
+    knownPeers.hearOf(List.of(from));
+    if (supervisor.disk().exists()) {
+      var last = new Position(shown.term(), shown.index());
+      supervisor.disk().consent().give(new Consent.Plan(from, last));
+    } else if (from.equals(supervisor.self())) {
+      throw new BadInputException(from + " has no voter's ledger to go on from");
     }
-    supervisor.disk().consent().give(new Position(shown.term(), shown.index()));
   }
 
   /** A leader that has just been lost is still named, so only a commit shows one. */
@@ -84,9 +109,9 @@ public final class Forcing {
     }
   }
 
-  private List<PeerState> greet(List<Address> voters) {
+  private KnownPeers.Survey survey(List<Address> nodes) {
     try {
-      return knownPeers.greet(voters);
+      return knownPeers.survey(nodes);
     } catch (InterruptedException e) {
       throw Threads.interrupted(e);
     }

@@ -67,6 +67,7 @@ public final class RaftLedger implements Ledger {
   private final EarlyElection election;
   private final KnownPeers knownPeers;
   private final Supervisor supervisor;
+  private final Outreach outreach;
   private final CommitTimer timer;
   private final List<Thread> threads = new ArrayList<>();
   private volatile @Nullable Acceptor acceptor;
@@ -96,6 +97,7 @@ public final class RaftLedger implements Ledger {
             reverseForwarder,
             submitter::resendAll,
             stop);
+    outreach = new Outreach(supervisor, knownPeers, rpc, stop);
     Path synced = config.directory().resolve("scratch").resolve("timed-sync");
     timer = new CommitTimer(self, synced, this, this::status, rpc, stop);
     requestHandler =
@@ -125,6 +127,7 @@ public final class RaftLedger implements Ledger {
     ledger.threads.add(Daemons.named("ledger-observe").newThread(ledger.supervisor.observer()));
     ledger.threads.add(Daemons.named("ledger-witness").newThread(ledger::bearWitness));
     ledger.threads.add(Daemons.named("ledger-time").newThread(ledger.timer));
+    ledger.threads.add(Daemons.named("ledger-outreach").newThread(ledger.outreach));
     ledger.threads.forEach(Thread::start);
     return ledger;
   }
@@ -226,7 +229,8 @@ public final class RaftLedger implements Ledger {
   public LedgerStatus status() {
     Optional<Voter> voter = supervisor.voter().filter(Voter::hasFullVote);
     Optional<Address> leader = supervisor.leader();
-    String waitingFor = supervisor.candidacy().waitingFor();
+    String split = outreach.waitingFor();
+    String waitingFor = split.isEmpty() ? supervisor.candidacy().waitingFor() : split;
     return new LedgerStatus(
         voter.map(v -> v.leads() ? Role.LEADER : Role.VOTER).orElse(Role.OBSERVER),
         voter.map(v -> v.identity().seat().id()).orElse(null),

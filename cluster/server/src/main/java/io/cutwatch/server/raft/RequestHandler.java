@@ -91,10 +91,9 @@ final class RequestHandler implements Acceptor.Handler {
     } else if (request instanceof Request.ReadSnapshot read) {
       return CompletableFuture.completedFuture(voter.feed().readSnapshot(read));
     } else if (request instanceof Request.MayHold question) {
-      return CompletableFuture.completedFuture(
-          voter.mayHold(question.entry()) && !voter.feed().contradicts(question.print()));
-    } else if (request instanceof Request.EraAt question) {
-      return CompletableFuture.completedFuture(voter.eraAt(question.index()));
+      return CompletableFuture.completedFuture(voter.mayHold(question));
+    } else if (request instanceof Request.ReadEras) {
+      return CompletableFuture.completedFuture(voter.eras());
     } else if (request instanceof Request.Apply apply) {
       return office.leadership().apply(apply);
     }
@@ -115,6 +114,8 @@ final class RequestHandler implements Acceptor.Handler {
     UUID group = greeting.group();
     if (group != null && knownPeers.group() == null) {
       knownPeers.learn(group, greeting.voters());
+    } else if (group != null && group.equals(knownPeers.group())) {
+      knownPeers.hearOf(greeting.voters().addresses());
     }
     return supervisor.state().orElseThrow(() -> new IOException("still reading its disk"));
   }

@@ -7,6 +7,7 @@ import io.cutwatch.server.raft.admission.Divergence;
 import io.cutwatch.server.raft.admission.KnownPeers;
 import io.cutwatch.server.raft.admission.Observer;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.server.raft.disk.VoteAdmission;
 import io.cutwatch.server.raft.disk.VoterDisk;
 import io.cutwatch.server.raft.log.Identity;
 import io.cutwatch.server.raft.log.PeerState;
@@ -14,6 +15,7 @@ import io.cutwatch.server.raft.log.Replica;
 import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
 import io.cutwatch.server.raft.log.Seat;
+import io.cutwatch.server.raft.log.Sighting;
 import io.cutwatch.server.raft.log.StopSignal;
 import io.cutwatch.server.raft.log.Voters;
 import io.cutwatch.server.raft.voting.Leadership;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +45,9 @@ final class Supervisor implements Runnable {
   private static final Duration LOOK = Duration.ofMillis(100);
   private static final Duration SEATING = Duration.ofSeconds(30);
   private static final Duration REST = Duration.ofSeconds(1);
+
+  /** How long a voter waits for the better log that it was admitted behind to be elected. */
+  private static final Duration FLOOR_STANDS = VoteAdmission.PATIENCE.plusSeconds(5);
 
   private final Address self;
   private final VoterDisk disk;
@@ -184,7 +190,10 @@ final class Supervisor implements Runnable {
     }
   }
 
-  /** Returns if the node has no seat after all, or a user forces it while it has no leader. */
+  /**
+   * Returns if the node has no seat after all. With no leader, it also returns if a user forces it,
+   * or if the log that it must catch up with may be gone.
+   */
   private void serve(Ticket ticket) throws IOException, InterruptedException {
     var events =
         new RatisStateMachine.Events() {
@@ -204,8 +213,14 @@ final class Supervisor implements Runnable {
       office = new Office(voter, leadership);
       routeChanged.run();
       CompletableFuture<Boolean> seating = CompletableFuture.completedFuture(true);
+      long ledNanos = System.nanoTime();
       while (!replica.isDamaged()) {
         voter.maintain();
+        if (voter.leader().isPresent() || voter.hasLogged(ticket.floor())) {
+          ledNanos = System.nanoTime();
+        } else if (System.nanoTime() - ledNanos > FLOOR_STANDS.toNanos()) {
+          return;
+        }
         if (disk.consent().isGiven()) {
           if (voter.leader().isEmpty()) {
             return;
@@ -223,12 +238,27 @@ final class Supervisor implements Runnable {
           }
           seating = applyForSeat(ticket.identity());
         }
-        stop.sleep(LOOK);
+        try {
+          stop.sleep(LOOK);
+        } finally {
+          rememberMembers(voter);
+        }
       }
       throw new IOException("the table of detections has failed");
     } finally {
       office = null;
     }
+  }
+
+  private void rememberMembers(Voter voter) {
+    disk.mark().votesWith(voter.voters());
+    if (!voter.leads() && voter.followedLeader().isEmpty()) {
+      return; // Its replica may show no more than its snapshot.
+    }
+    Identity identity = voter.identity();
+    Set<Address> present =
+        replica.state().members().stream().map(m -> Address.parse(m.name())).collect(toSet());
+    knownPeers.members().update(present, identity.founders().stream().map(Seat::address).toList());
   }
 
   /** Completes with false only if the leader says no. */
@@ -251,6 +281,9 @@ final class Supervisor implements Runnable {
       if (voter.isBeyondMending()) {
         retire(voter, others);
       }
+    } else if (observer.source().isPresent()) {
+      long applied = replica.applied();
+      knownPeers.witnessCommit(new Sighting(replica.eraAt(applied), applied));
     }
   }
 

@@ -68,6 +68,24 @@ class FailedWriteTest extends ClusterFixture {
     cluster.assertComplete(0);
   }
 
+  /** A kill just before that write leaves the same files. */
+  @Test
+  void aStartThatFailsToRecordItsAnchorMakesNoCopy() throws IOException {
+    String before = foundAndStop();
+    Path obstacle = cluster.directory(1).resolve("voter/identity.new");
+    Files.createDirectories(obstacle.resolve("in-the-way"));
+    cluster.start(0, false);
+    cluster.start(1, false);
+    cluster.until(() -> cluster.node(1).status().waitingFor().contains("its disk to work"));
+    cluster.stop(1);
+    Directories.deleteTree(obstacle);
+
+    cluster.start(1, false);
+
+    cluster.assertComplete(1);
+    assertThat(cluster.seated(1)).isEqualTo(before);
+  }
+
   @Test
   void candidatesThatCouldNotStoreTheirVotesStandAgain() throws IOException {
     cluster.found(3);

@@ -3,9 +3,7 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.LedgerOutlook;
-import io.cutwatch.os.Directories;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -60,15 +58,15 @@ class LostMajorityTest extends ClusterFixture {
   void ofBackupsThatShareNoMajorityTheLatestGoesOn() throws IOException {
     found(3);
     for (int node : new int[] {0, 1}) {
-      backUp(node);
+      cluster.backUp(node);
       startEmpty(node);
       cluster.record(node, 10);
       assertWhole(3);
     }
-    backUp(2);
+    cluster.backUp(2);
     cluster.stop(0, 1);
     for (int node = 0; node < 3; node++) {
-      TestCluster.copy(backup(node), cluster.directory(node));
+      TestCluster.copy(cluster.backup(node), cluster.directory(node));
     }
     cluster.start(2, false);
     awaitWaiting(2, "a majority");
@@ -88,9 +86,9 @@ class LostMajorityTest extends ClusterFixture {
   void aBetterBackupThatIsKnownToBeOldIsNotPassedOver() throws IOException {
     found(3);
     String better = cluster.seated(1);
-    backUp(0);
+    cluster.backUp(0);
     cluster.record(1, 10);
-    backUp(1);
+    cluster.backUp(1);
     cluster.stop(2);
     cluster.witness(1, better, 1_000);
     startEmpty(2);
@@ -111,7 +109,7 @@ class LostMajorityTest extends ClusterFixture {
     @BeforeEach
     void loseThem() throws IOException {
       commitWithoutNode0();
-      TestCluster.copy(cluster.directory(1), backup(1));
+      TestCluster.copy(cluster.directory(1), cluster.backup(1));
       startEmpty(1);
       startEmpty(2);
       cluster.start(0, false);
@@ -138,7 +136,7 @@ class LostMajorityTest extends ClusterFixture {
       cluster.force(0);
       IntStream.range(0, 3).forEach(cluster::seated);
       cluster.stop(1);
-      TestCluster.copy(backup(1), cluster.directory(1));
+      TestCluster.copy(cluster.backup(1), cluster.directory(1));
 
       cluster.assertStartKeepsLostEntries(1);
     }
@@ -171,18 +169,8 @@ class LostMajorityTest extends ClusterFixture {
     cluster.until(() -> cluster.node(node).status().waitingFor().contains(awaited));
   }
 
-  private void backUp(int node) throws IOException {
-    cluster.stop(node);
-    TestCluster.copy(cluster.directory(node), backup(node));
-  }
-
-  private Path backup(int node) {
-    return root.resolve("backup-" + node);
-  }
-
   private void startEmpty(int node) throws IOException {
-    cluster.reboot(node);
-    Directories.deleteTree(cluster.directory(node));
+    cluster.wipe(node);
     cluster.start(node, false);
   }
 }

@@ -1,5 +1,7 @@
 package io.cutwatch.server.raft;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command;
@@ -13,14 +15,19 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts.Listed;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.server.raft.disk.MemoryMark;
+import io.cutwatch.server.raft.disk.VoterDisk;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostId;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -31,9 +38,27 @@ class ReleasedLedgerTest extends ClusterFixture {
   private static final Address WRITTEN_BY = Address.parse("127.83.41.7:17400");
   private static final List<String> RUNS = List.of("in-snapshot", "in-log");
 
+  private FileChannel turn;
+  private Path note;
+
+  /** The voter's note in memory from another run of this test would show its files to be old. */
+  @BeforeEach
+  void unpackOnAFreshMachine() throws IOException {
+    unpack("/ledger-0.1.0.zip", root);
+    note = MemoryMark.file(new VoterDisk(root.resolve("voter")).identity().seat().id());
+    turn = FileChannel.open(Path.of(note + ".lock"), CREATE, WRITE);
+    turn.lock();
+    Files.deleteIfExists(note);
+  }
+
+  @AfterEach
+  void endTurn() throws IOException {
+    Files.deleteIfExists(note);
+    turn.close();
+  }
+
   @Test
   void itOpensWholeAndCarriesOn() throws IOException {
-    unpack("/ledger-0.1.0.zip", root);
     try (RaftLedger ledger = open()) {
       LedgerView view = ledger.view();
       assertThat(view.deletedRuns()).containsExactly("deleted");

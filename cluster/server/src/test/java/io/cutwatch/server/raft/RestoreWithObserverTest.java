@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Run;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -64,10 +63,7 @@ class RestoreWithObserverTest extends ClusterFixture {
     observer.haltIfSetBack();
     cutOff.set(true);
     restoreVoters(List.of());
-    while (IntStream.range(0, 3)
-        .anyMatch(node -> mayHaveLogged(node, observer.status().applied()))) {
-      cluster.outgrowTheLog(0, 1, 2);
-    }
+    cluster.purgeLogsBeyond(observer.status().applied(), 0, 1, 2);
 
     cutOff.set(false);
 
@@ -112,16 +108,6 @@ class RestoreWithObserverTest extends ClusterFixture {
     long applied = cluster.node(0).status().applied();
     IntStream.range(0, 3).forEach(node -> cluster.witness(OBSERVER, cluster.seated(node), applied));
     return applied;
-  }
-
-  private boolean mayHaveLogged(int node, long index) {
-    try {
-      return cluster.files(node, "log_(inprogress_\\d+|\\d+-\\d+)").stream()
-          .map(file -> file.toFile().getName().replaceFirst("\\D+(\\d+).*", "$1"))
-          .anyMatch(first -> Long.parseLong(first) <= index);
-    } catch (IOException | UncheckedIOException e) {
-      return true; // A file went while they were being listed.
-    }
   }
 
   private void restoreVoters(List<Integer> peers) throws IOException {

@@ -3,31 +3,25 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.LedgerOutlook;
-import io.cutwatch.ledger.Codec;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.disk.Ballot;
 import io.cutwatch.server.raft.disk.MemoryMark;
 import io.cutwatch.server.raft.disk.SyncGate;
 import io.cutwatch.server.raft.disk.VoteAdmission;
 import io.cutwatch.server.raft.disk.VoterDisk;
-import io.cutwatch.server.raft.log.Identity;
-import io.cutwatch.server.raft.log.PeerState;
 import io.cutwatch.server.raft.log.PeerState.Standing;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.Seat;
-import io.cutwatch.server.raft.log.Sighting;
-import io.cutwatch.server.raft.log.Voters;
-import io.cutwatch.server.transport.Acceptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that are older than they look, while the only voter that could tell is away. */
@@ -54,8 +48,8 @@ class RollbackTest extends ClusterFixture {
   void anOldDiskThatWasLetInElectsNobodyWhoLacksWhatItForgot() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
     cluster.reboot(1);
-    try (var unused = pretend(0, Standing.VOTING, new Position(1_000, 1_000));
-        var unusedToo = pretend(2, Standing.OBSERVING, Position.NONE)) {
+    try (var unused = cluster.pretend(0, Standing.VOTING, new Position(1_000, 1_000));
+        var unusedToo = cluster.pretend(2, Standing.OBSERVING, Position.NONE)) {
       cluster.start(1, false);
       cluster.until(() -> cluster.node(1).status().memberId() != null);
     }
@@ -278,6 +272,31 @@ class RollbackTest extends ClusterFixture {
    */
   @Test
   void commitsThatAMachineForgotWithItsMemoryAreKeptByTheVoterThatHasThem() throws IOException {
+    goOnWithNode1SetBackWithItsMemory();
+
+    cluster.assertStartKeepsLostEntries(0);
+  }
+
+  /** If it is needed for a majority, it votes before any leader can be asked. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void theyAreKeptHoweverFarTheOthersHaveGoneOn(boolean purged, boolean needed) throws IOException {
+    goOnWithNode1SetBackWithItsMemory();
+    if (purged) {
+      cluster.purgeLogsBeyond(cluster.node(1).status().applied(), 1, 2);
+    }
+    if (needed) {
+      cluster.stop(2);
+      cluster.start(0, false);
+      cluster.until(() -> cluster.node(0).status().waitingFor().contains("lacks entries"));
+      cluster.start(2, false);
+      cluster.until(() -> cluster.node(0).status().waitingFor().contains("the cluster has lost"));
+    } else {
+      cluster.assertStartKeepsLostEntries(0);
+    }
+  }
+
+  private void goOnWithNode1SetBackWithItsMemory() throws IOException {
     commitWithoutNode2ThenSetNode1Back();
     var disk = new VoterDisk(cluster.directory(1).resolve("voter"));
     Files.write(MemoryMark.file(disk.identity().seat().id()), markOfTheImage);
@@ -286,8 +305,42 @@ class RollbackTest extends ClusterFixture {
     for (int entry = 0; entry < 200; entry++) {
       cluster.done(cluster.node(1).barrier());
     }
+  }
+
+  @Test
+  void anOldDiskKeepsTheCommitsThatAStillOlderOneWasForcedToGiveUp() throws IOException {
+    commitWithoutNode2ThenSetNode1Back();
+    cluster.reboot(1);
+    cluster.start(1, false);
+    cluster.start(2, false);
+    cluster.force(1, 2);
+    cluster.done(cluster.node(1).barrier());
+    String id = new VoterDisk(cluster.directory(0).resolve("voter")).identity().seat().id();
+    cluster.witness(0, id, 1_000);
 
     cluster.assertStartKeepsLostEntries(0);
+  }
+
+  @Test
+  void disksThatAllGoBackGiveUpKnownCommitsOnlyAtAUsersWord() throws IOException {
+    foundAndReboot();
+    for (int node = 0; node < 3; node++) {
+      TestCluster.copy(cluster.directory(node).resolve("voter/raft"), cluster.backup(node));
+      cluster.start(node, false);
+    }
+    IntStream.range(0, 3).forEach(cluster::seated);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    cluster.stop(0, 1, 2);
+    for (int node = 0; node < 3; node++) {
+      TestCluster.copy(cluster.backup(node), cluster.directory(node).resolve("voter/raft"));
+      Files.delete(cluster.directory(node).resolve("peers"));
+      cluster.start(node, false);
+    }
+    cluster.assertStalled(0, 1, 2);
+
+    cluster.force(0, 1, 2);
+
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
   }
 
   @Test
@@ -340,25 +393,5 @@ class RollbackTest extends ClusterFixture {
     cluster.stop(0, 1);
     TestCluster.copy(root.resolve("image"), storage);
     Files.delete(cluster.directory(1).resolve("peers"));
-  }
-
-  /** Answers greetings for a stopped voter. */
-  private Acceptor pretend(int node, Standing standing, Position last) throws IOException {
-    Identity identity = new VoterDisk(cluster.directory(node).resolve("voter")).identity();
-    var voters = new Voters(identity.founders(), List.of());
-    Seat seat = identity.seat();
-    var state =
-        new PeerState(
-            seat.address(),
-            identity.group(),
-            seat.id(),
-            standing,
-            0,
-            last,
-            Sighting.NONE,
-            voters,
-            Map.of(),
-            null);
-    return new Acceptor(seat.address().ledger(), null, frame -> Codec.encode(state));
   }
 }

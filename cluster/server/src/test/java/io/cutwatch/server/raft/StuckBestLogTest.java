@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.disk.VoteAdmission;
-import io.cutwatch.server.raft.disk.VoterDisk;
-import io.cutwatch.server.raft.log.RaftSnapshots;
-import io.cutwatch.server.raft.log.Voters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +27,7 @@ class StuckBestLogTest extends ClusterFixture {
     IntStream.range(0, 3).forEach(cluster::seated);
     IntStream.range(0, 3).forEach(cluster::assertComplete);
     cluster.stop(0, 1, 2);
-    logAnEntryAlone();
+    cluster.logAlone(STUCK, 100);
     scratch = cluster.directory(STUCK).resolve("scratch");
     Directories.deleteTree(scratch);
     Files.createFile(scratch);
@@ -58,14 +55,5 @@ class StuckBestLogTest extends ClusterFixture {
     cluster.assertComplete(1);
     Files.delete(scratch);
     cluster.assertComplete(STUCK);
-  }
-
-  /** As a leader does that is elected just before the power fails. */
-  private void logAnEntryAlone() throws IOException {
-    try (var disk = new VoterDisk(cluster.directory(STUCK).resolve("voter"))) {
-      VoterDisk.Content content = disk.inspect(RaftSnapshots::check, Voters.NONE);
-      content.log().mend();
-      content.log().append(content.voters(), content.ballot().term() + 100);
-    }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.LedgerOutlook;
+import io.cutwatch.ledger.Codec;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Findings;
 import io.cutwatch.ledger.LedgerView;
@@ -17,8 +18,18 @@ import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.server.raft.disk.MemoryMark;
 import io.cutwatch.server.raft.disk.VoteAdmission;
 import io.cutwatch.server.raft.disk.VoterDisk;
+import io.cutwatch.server.raft.log.Identity;
+import io.cutwatch.server.raft.log.PeerState;
+import io.cutwatch.server.raft.log.PeerState.Standing;
+import io.cutwatch.server.raft.log.Position;
+import io.cutwatch.server.raft.log.RaftSnapshots;
+import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.Seat;
 import io.cutwatch.server.raft.log.Sighting;
+import io.cutwatch.server.raft.log.Voters;
+import io.cutwatch.server.transport.Acceptor;
+import io.cutwatch.server.transport.Frame;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.IOException;
@@ -30,10 +41,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -146,8 +157,10 @@ final class TestCluster implements AutoCloseable {
     return relays.computeIfAbsent(List.of(from, to), pair -> new Relay(to.ledger()));
   }
 
-  void startChild(int node, boolean initialise) throws IOException {
-    List<String> command =
+  /** {@code wrapper} is a command that runs its arguments. */
+  void startChild(int node, boolean initialise, String... wrapper) throws IOException {
+    List<String> command = new ArrayList<>(List.of(wrapper));
+    command.addAll(
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx256m",
@@ -159,7 +172,7 @@ final class TestCluster implements AutoCloseable {
             address(node).toString(),
             directory(node).toString(),
             String.valueOf(initialise),
-            founders.stream().map(Address::toString).collect(Collectors.joining(",")));
+            founders.stream().map(Address::toString).collect(Collectors.joining(","))));
     Process child =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
@@ -253,6 +266,22 @@ final class TestCluster implements AutoCloseable {
         });
   }
 
+  void purgeLogsBeyond(long index, int... nodes) {
+    while (IntStream.of(nodes).anyMatch(node -> mayHaveLogged(node, index))) {
+      outgrowTheLog(nodes);
+    }
+  }
+
+  private boolean mayHaveLogged(int node, long index) {
+    try {
+      return files(node, "log_(inprogress_\\d+|\\d+-\\d+)").stream()
+          .map(file -> file.toFile().getName().replaceFirst("\\D+(\\d+).*", "$1"))
+          .anyMatch(first -> Long.parseLong(first) <= index);
+    } catch (IOException | UncheckedIOException e) {
+      return true; // A file went while they were being listed.
+    }
+  }
+
   boolean hasSnapshot(int node) {
     return has(node, "\\d+_\\d+", true);
   }
@@ -271,11 +300,75 @@ final class TestCluster implements AutoCloseable {
     Files.deleteIfExists(MemoryMark.file(disk.identity().seat().id()));
   }
 
-  /** As a user does with a running node, once it has read its disk. */
-  void force(int... nodes) {
-    for (int node : nodes) {
-      Optional.ofNullable(outlook(node).log()).ifPresent(node(node).forcing()::force);
+  /** Stops the node, and copies its directory. */
+  void backUp(int node) throws IOException {
+    stop(node);
+    copy(directory(node), backup(node));
+  }
+
+  void restore(int node) throws IOException {
+    copy(backup(node), directory(node));
+  }
+
+  Path backup(int node) {
+    return root.resolve("backup-" + node);
+  }
+
+  void wipe(int node) throws IOException {
+    reboot(node);
+    Directories.deleteTree(directory(node));
+  }
+
+  /** Adds an entry of a later term to a stopped voter's log, as if it had just been elected. */
+  void logAlone(int node, long termsLater) throws IOException {
+    try (var disk = new VoterDisk(directory(node).resolve("voter"))) {
+      VoterDisk.Content content = disk.inspect(RaftSnapshots::check, Voters.NONE);
+      content.log().mend();
+      content.log().append(content.voters(), content.last().term() + termsLater);
     }
+  }
+
+  Acceptor pretendEmpty(int node) throws IOException {
+    return pretend(node, Standing.OBSERVING, Position.NONE);
+  }
+
+  /** Answers greetings for a stopped voter. */
+  Acceptor pretend(int node, Standing standing, Position last) throws IOException {
+    Identity identity = new VoterDisk(directory(node).resolve("voter")).identity();
+    var voters = new Voters(identity.founders(), List.of());
+    Seat seat = identity.seat();
+    var state =
+        new PeerState(
+            seat.address(),
+            identity.group(),
+            seat.id(),
+            standing,
+            0,
+            last,
+            Sighting.NONE,
+            voters,
+            Map.of(),
+            null);
+    return new Acceptor(
+        seat.address().ledger(),
+        null,
+        frame -> Codec.encode(asksAboutAnEntry(frame) ? true : state));
+  }
+
+  private static boolean asksAboutAnEntry(Frame frame) {
+    return frame.kind() == Frame.Kind.REQUEST
+        && Codec.decode(frame.body(), Request.class) instanceof Request.MayHold;
+  }
+
+  /** As {@code cluster force} does with running nodes, once they have read their disks. */
+  void force(int... nodes) {
+    Map<Integer, LedgerOutlook> shown = new TreeMap<>();
+    IntStream.of(nodes).forEach(node -> shown.put(node, outlook(node)));
+    LedgerOutlook best = LedgerOutlook.best(shown.values()).orElseThrow();
+    LedgerOutlook.Log log = Objects.requireNonNull(best.log());
+    shown.keySet().stream()
+        .sorted(Comparator.comparing(node -> best.equals(shown.get(node))))
+        .forEach(node -> node(node).forcing().force(Address.parse(best.address()), log));
   }
 
   LedgerOutlook outlook(int node) {

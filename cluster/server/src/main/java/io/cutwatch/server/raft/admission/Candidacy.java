@@ -210,7 +210,9 @@ public final class Candidacy {
       boolean offered =
           worthAsking && rpc.agrees(leader, new Request.Apply(group, config.self(), null));
       // The old files go only once a quorum has shown that it can do without them.
-      if ((offered || disk.exists()) && rpc.agrees(leader, Barriers.newBarrier())) {
+      if ((offered || disk.exists())
+          && rpc.agrees(leader, Barriers.newBarrier())
+          && readmission.keepOldLogIfNeeded(leader)) {
         makeWayFor(group);
         if (offered) {
           return begin(new Identity(group, Seat.fresh(config.self()), List.of()));

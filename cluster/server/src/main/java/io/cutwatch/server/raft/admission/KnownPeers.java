@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +39,17 @@ public final class KnownPeers {
   private static final Duration PATIENCE = Duration.ofMillis(700);
   private static final int MAX_REMEMBERED_IDS = 64;
   private static final int MAX_OTHER_CONTACTS = 5;
+  private static final Duration HEARSAY_LASTS = Duration.ofSeconds(10);
+
+  /** In place of an id, for a commit that is known of no voter in particular. */
+  private static final String ANY_VOTER = "any";
 
   private final RaftLedgerConfig config;
   private final Rpc rpc;
   private final Path file;
   private final Map<String, Sighting> seen = new LinkedHashMap<>();
+  private final Map<Address, Long> heardOfNanos = new HashMap<>();
+  private final KnownMembers members;
   private final Object saving = new Object();
   private @Nullable UUID group;
   private Voters voters = Voters.NONE;
@@ -50,10 +57,19 @@ public final class KnownPeers {
 
   private record Stored(@Nullable UUID group, Voters voters, Map<String, Sighting> seen) {}
 
+  /**
+   * The outcome of greeting some nodes.
+   *
+   * @param answers without those of strangers
+   * @param silent as they were called, which need not be as they call themselves
+   */
+  public record Survey(List<PeerState> answers, List<Address> silent) {}
+
   public KnownPeers(RaftLedgerConfig config, Rpc rpc) {
     this.config = config;
     this.rpc = rpc;
     this.file = config.directory().resolve("peers");
+    this.members = new KnownMembers(config.directory().resolve("members"));
     if (Files.exists(file)) {
       try {
         saved = Codec.decode(CheckedFile.read(file), Stored.class);
@@ -87,6 +103,37 @@ public final class KnownPeers {
     return true;
   }
 
+  public KnownMembers members() {
+    return members;
+  }
+
+  /** Somebody takes these nodes for voters. That may be out of date, or this node may be. */
+  public synchronized void hearOf(Collection<Address> nodes) {
+    nodes.forEach(node -> heardOfNanos.put(node, System.nanoTime()));
+  }
+
+  /** The voters as this node knows them, and then those that it has lately heard of. */
+  public synchronized List<Address> reputedVoters() {
+    heardOfNanos.values().removeIf(then -> System.nanoTime() - then > HEARSAY_LASTS.toNanos());
+    return Stream.of(voters.addresses(), heardOfNanos.keySet())
+        .flatMap(nodes -> shuffledOthers(nodes).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Every other node that may vote by now, if this node's own list of voters is old. */
+  public Set<Address> possibleVoters() {
+    Set<Address> all =
+        members.with(Stream.concat(reputedVoters().stream(), config.peers().stream()).toList());
+    all.remove(config.self());
+    return all;
+  }
+
+  /** Takes note that the cluster has committed so much. */
+  public void witnessCommit(Sighting committed) {
+    witness(ANY_VOTER, committed);
+  }
+
   public synchronized void witness(String id, Sighting durable) {
     // Taking it out first keeps the ids in the order in which they were last heard of.
     Sighting before = seen.remove(id);
@@ -104,8 +151,8 @@ public final class KnownPeers {
    * Whom to ask, in this order: the voters, and then a few of the peers that the user gave, who may
    * be the whole cluster. Each group is shuffled, and this node is left out.
    */
-  List<Address> contacts() {
-    List<Address> voting = shuffledOthers(voters().addresses());
+  public List<Address> contacts() {
+    List<Address> voting = reputedVoters();
     Stream<Address> rest =
         shuffledOthers(config.peers()).stream().filter(peer -> !voting.contains(peer));
     return Stream.concat(voting.stream(), rest.limit(MAX_OTHER_CONTACTS)).toList();
@@ -125,17 +172,27 @@ public final class KnownPeers {
 
   public List<PeerState> greet(Collection<Address> nodes, Duration patience)
       throws InterruptedException {
+    return survey(nodes, patience).answers();
+  }
+
+  public Survey survey(Collection<Address> nodes) throws InterruptedException {
+    return survey(nodes, PATIENCE);
+  }
+
+  private Survey survey(Collection<Address> nodes, Duration patience) throws InterruptedException {
     var greeting = new Request.Greet(group(), voters());
-    List<CompletableFuture<PeerState>> calls =
-        nodes.stream()
-            .filter(node -> !node.equals(config.self()))
-            .map(node -> rpc.call(node, greeting, PeerState.class, patience))
-            .toList();
+    Map<Address, CompletableFuture<PeerState>> calls = new LinkedHashMap<>();
+    nodes.stream()
+        .distinct()
+        .filter(node -> !node.equals(config.self()))
+        .forEach(node -> calls.put(node, rpc.call(node, greeting, PeerState.class, patience)));
     List<PeerState> answers = new ArrayList<>();
-    for (CompletableFuture<PeerState> call : calls) {
+    List<Address> silent = new ArrayList<>();
+    for (Map.Entry<Address, CompletableFuture<PeerState>> call : calls.entrySet()) {
       try {
-        answers.add(call.get());
+        answers.add(call.getValue().get());
       } catch (ExecutionException e) {
+        silent.add(call.getKey());
         LOG.debug("No answer to a greeting", e);
       }
     }
@@ -144,7 +201,7 @@ public final class KnownPeers {
     answers.stream()
         .filter(peer -> peer.standing() == Standing.VOTING)
         .forEach(peer -> witness(peer.id(), peer.durable()));
-    return answers;
+    return new Survey(answers, silent);
   }
 
   /** Writes what has changed. A failure loses only evidence, so it stops nothing. */

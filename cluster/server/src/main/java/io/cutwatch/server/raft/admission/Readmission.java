@@ -2,6 +2,8 @@ package io.cutwatch.server.raft.admission;
 
 import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.server.raft.disk.Ballot;
+import io.cutwatch.server.raft.disk.Consent;
+import io.cutwatch.server.raft.disk.MemoryMark;
 import io.cutwatch.server.raft.disk.VoteAdmission;
 import io.cutwatch.server.raft.disk.VoteAdmission.Proof;
 import io.cutwatch.server.raft.disk.VoterDisk;
@@ -13,7 +15,6 @@ import io.cutwatch.server.raft.log.PeerState.Standing;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
 import io.cutwatch.server.raft.log.Replica;
-import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
 import io.cutwatch.server.raft.log.Sighting;
 import io.cutwatch.server.raft.log.Voters;
@@ -23,12 +24,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,7 @@ final class Readmission {
   private volatile @Nullable Path contradicted;
   private String lostBecause = "";
   private boolean belongsElsewhere;
-  private Position oldLog = Position.NONE;
+  private VoterDisk.@Nullable Content old;
 
   Readmission(
       RaftLedgerConfig config,
@@ -78,7 +78,22 @@ final class Readmission {
 
   /** Where the log that was last read ends, if its only fault is that it is old. */
   Position oldLog() {
-    return oldLog;
+    return old == null ? Position.NONE : old.last();
+  }
+
+  /**
+   * Even an old disk may have commits that the cluster has lost, and is then set aside. Returns
+   * false if the leader does not say.
+   */
+  boolean keepOldLogIfNeeded(Address leader) throws IOException {
+    Optional<Boolean> held = old == null ? Optional.of(true) : holdsOwnCommits(leader, old);
+    if (held.isPresent()) {
+      if (!held.get()) {
+        setAside();
+      }
+      old = null;
+    }
+    return held.isPresent();
   }
 
   /** The disk that was last read has been admitted or replaced. */
@@ -89,7 +104,7 @@ final class Readmission {
 
   /** Returns nothing if the identity is lost. */
   Optional<Ticket> comeBack(boolean failing) throws IOException, InterruptedException {
-    oldLog = Position.NONE;
+    old = null;
     VoterDisk.Content content;
     try {
       Identity identity = disk.identity();
@@ -109,8 +124,30 @@ final class Readmission {
       }
       return lost("cannot be read (" + e.getMessage() + ")");
     }
-    knownPeers.learn(content.identity().group(), content.voters());
+    witnessMark(content);
+    learnVoters(content, new VoteAdmission(postReturning(content), List.of()));
     return awaitAdmission(content, failing);
+  }
+
+  /**
+   * The mark starts afresh with each admission, so what it shows is kept with all other evidence.
+   */
+  private void witnessMark(VoterDisk.Content content) {
+    long committed = disk.mark().committed();
+    Position last = content.last();
+    if (committed > last.index() && !disk.isBackupOfSameVoters(content)) {
+      knownPeers.witnessCommit(new Sighting(Eras.of(last.term()), committed));
+    } else if (content.proof() == Proof.CURRENT) {
+      knownPeers.witness(content.identity().seat().id(), Sighting.of(content.log().at(committed)));
+    }
+  }
+
+  /** The voters that the node remembers may be later than those of an old log. */
+  private void learnVoters(VoterDisk.Content content, VoteAdmission admission) {
+    if (!admission.lacksCommits() || knownPeers.voters().equals(Voters.NONE)) {
+      knownPeers.learn(content.identity().group(), admission.voters());
+    }
+    knownPeers.hearOf(admission.named());
   }
 
   /**
@@ -143,78 +180,72 @@ final class Readmission {
   private Optional<Ticket> awaitAdmission(VoterDisk.Content content, boolean failing)
       throws IOException, InterruptedException {
     Position last = content.last();
-    long quorumSinceNanos = System.nanoTime();
-    long aloneSinceNanos = System.nanoTime();
-    List<Address> named = List.of();
+    var wait = new LeaderlessWait(config.self(), content, disk, knownPeers, rpc);
     while (true) {
       replica.clearIfDamaged();
+      Optional<Consent.Plan> plan = disk.consent().plan();
+      plan.ifPresent(given -> knownPeers.hearOf(List.of(given.from())));
       PeerState self = postReturning(content);
-      List<PeerState> answers =
-          knownPeers.greet(
-              Stream.concat(knownPeers.contacts().stream(), named.stream()).distinct().toList());
+      List<PeerState> answers = wait.greet();
       var admission = new VoteAdmission(self, answers);
-      knownPeers.learn(content.identity().group(), admission.voters());
-      boolean forced = disk.consent().covers(last);
-      boolean alone = forced && admission.lacksDisks();
-      named = alone ? admission.named() : List.of();
+      learnVoters(content, admission);
       Sighting seen = admission.witnessed();
       Optional<PeerState> leader = confirmedLeader(answers);
-      if (seen.isBeyond(last) && (!forced || leader.isPresent())) {
+      if (seen.isBeyond(last) && (plan.isEmpty() || leader.isPresent())) {
         return rolledBack(content, seen);
       }
       if (leader.isPresent()) {
-        Optional<Boolean> agrees = holdsOwnCommits(leader.get(), content);
-        if (agrees.isPresent()) {
-          return agrees.get() ? comeBackUnder(leader.get(), content, failing) : contradicted();
+        disk.consent().spend();
+        Optional<Boolean> agrees = holdsOwnCommits(leader.get().address(), content);
+        if (agrees.isEmpty()) {
+          notice.pause("the leader");
+          continue;
         }
-        aloneSinceNanos = System.nanoTime();
-        notice.pause("the leader");
-        continue;
+        if (agrees.get()) {
+          return comeBackUnder(leader.get(), content, failing);
+        }
+        setAside();
+        return Optional.empty();
       }
-      if (!admission.quorumAnswers()) {
-        quorumSinceNanos = System.nanoTime();
+      Proof proof = proof(content, seen, plan.isPresent());
+      Optional<String> obstacle = wait.obstacle(admission, proof, plan, ownCommits(content));
+      if (obstacle.isEmpty()) {
+        return goOnWithNoLeader(content, admission, proof, plan);
       }
-      Proof proof = proof(content, seen, forced);
-      Optional<String> obstacle =
-          alone
-              ? admission.obstacleToGoingAlone()
-              : admission.obstacle(proof, since(quorumSinceNanos));
-      if (!alone || obstacle.isPresent()) {
-        aloneSinceNanos = System.nanoTime();
-      } else if (since(aloneSinceNanos).compareTo(VoteAdmission.GRACE) < 0) {
-        obstacle = Optional.of("the remaining nodes");
-      }
-      if (obstacle.isPresent()) {
-        notice.pause(obstacle.get());
-        continue;
-      }
-      if (seen.isBeyond(admission.best())) {
-        LOG.warn(
-            "All voters answer, and none has the entries up to {}. They are given up, since this"
-                + " disk is forced",
-            seen.index());
-      }
-      long highest = answers.stream().mapToLong(PeerState::term).max().orElse(0);
-      long lowestTerm = content.termLost() ? highest : 0;
-      // A disk that may be old may have forgotten terms. Were one used again, Raft would take
-      // different entries for the same, and nobody could tell that commits were lost.
-      long era = Math.max(seen.era(), Eras.of(Math.max(highest, content.ballot().term())));
-      long spentTerm = forced || proof != Proof.CURRENT ? Eras.termBeyond(era) : lowestTerm;
-      Position needed = proof == Proof.CURRENT ? last : admission.best();
-      Optional<Ticket> ticket = resume(content, lowestTerm, spentTerm, needed);
-      if (alone) {
-        LOG.warn(
-            "Most voters have lost their disks. This one is forced, so the ledger goes on from"
-                + " its entry {}. Any later commits are lost",
-            last.index());
-        content.log().append(new Voters(List.of(content.identity().seat()), List.of()), spentTerm);
-      }
-      return ticket;
+      notice.pause(obstacle.get());
     }
   }
 
-  private static Duration since(long nanos) {
-    return Duration.ofNanos(System.nanoTime() - nanos);
+  private Optional<Ticket> goOnWithNoLeader(
+      VoterDisk.Content content, VoteAdmission admission, Proof proof, Optional<Consent.Plan> plan)
+      throws IOException {
+    Sighting committed = admission.furthestCommit();
+    if (plan.isPresent() && admission.lacksCommits()) {
+      LOG.warn(
+          "No voter that answers has the entries up to {}. They are given up, since this disk is"
+              + " forced",
+          committed.index());
+    }
+    long lowestTerm = content.termLost() ? admission.highestTerm() : 0;
+    // A disk that may be old may have forgotten terms. Were one used again, Raft would take
+    // different entries for the same, and nobody could tell that commits were lost.
+    long era = Math.max(committed.era(), Eras.of(admission.highestTerm()));
+    long spentTerm = plan.isPresent() || proof != Proof.CURRENT ? Eras.termBeyond(era) : lowestTerm;
+    Position planned = plan.map(Consent.Plan::last).orElse(Position.NONE);
+    Position needed =
+        proof == Proof.CURRENT
+            ? Collections.max(List.of(content.last(), planned))
+            : admission.best();
+    Optional<Ticket> ticket = resume(content, lowestTerm, spentTerm, needed);
+    if (plan.isPresent() && admission.lacksDisks()) {
+      content.log().append(new Voters(List.of(content.identity().seat()), List.of()), spentTerm);
+      LOG.warn(
+          "Too few voters have their disks. This one is forced, so the ledger goes on from"
+              + " its entry {}. Any later commits are lost",
+          content.last().index());
+    }
+    plan.ifPresent(disk.consent()::spend);
+    return ticket;
   }
 
   /** A user's consent does not outweigh evidence. */
@@ -237,47 +268,35 @@ final class Readmission {
     if (confirmed > content.last().index()) {
       return rolledBack(content, new Sighting(Eras.of(content.last().term()), confirmed));
     }
+    if (disk.mark().isStuck()) {
+      return lost("cannot replace " + MemoryMark.file(id));
+    }
     return failing
         ? lost("keeps failing")
         : resume(content, leader.term(), content.termLost() ? leader.term() : 0, content.last());
   }
 
   /** Whether the leader has all that this disk knows to be committed. Empty if it is silent. */
-  private Optional<Boolean> holdsOwnCommits(PeerState leader, VoterDisk.Content content) {
-    Sighting own = knownPeers.seen().getOrDefault(content.identity().seat().id(), Sighting.NONE);
-    long committed = Math.min(own.index(), content.last().index());
-    if (Eras.of(content.log().at(committed).term()) != own.era()) {
-      committed = -1; // A restore has given up what was seen.
-    }
-    if (content.proof() == Proof.CURRENT) {
-      committed = Math.max(committed, disk.mark().committed());
-    }
-    Position entry = content.log().at(Math.min(committed, content.last().index()));
-    var question = new Request.MayHold(entry, content.log().print(entry.index()));
-    Position last = content.last();
+  private Optional<Boolean> holdsOwnCommits(Address leader, VoterDisk.Content content) {
     try {
-      // A disk hears of a commit late, so its last entries count too if a new era has replaced
-      // them.
-      long era =
-          rpc.await(leader.address(), new Request.EraAt(last.index()), Long.class, Rpc.QUESTION);
-      if (last.index() >= 0 && era > Eras.of(last.term())) {
-        return Optional.of(false);
-      }
-      return Optional.of(
-          entry.index() < 0 || rpc.await(leader.address(), question, Boolean.class, Rpc.QUESTION));
+      return Optional.of(ownCommits(content).areHeldBy(leader, rpc));
     } catch (IOException e) {
       LOG.debug("No answer from the leader", e);
       return Optional.empty();
     }
   }
 
-  private Optional<Ticket> contradicted() throws IOException {
+  private OwnCommits ownCommits(VoterDisk.Content content) {
+    String id = content.identity().seat().id();
+    return OwnCommits.of(content, knownPeers.seen().getOrDefault(id, Sighting.NONE));
+  }
+
+  private void setAside() throws IOException {
     contradicted = disk.setAside();
     LOG.error(
         "The cluster has lost entries that this node may have committed, as when an old disk was"
             + " forced. Its files are kept in {}. It will rejoin as a new member",
         contradicted);
-    return Optional.empty();
   }
 
   /**
@@ -295,11 +314,13 @@ final class Readmission {
     }
     disk.resume(content, ballot, needed);
     Position floor = needed.compareTo(content.last()) > 0 ? needed : Position.NONE;
-    return Optional.of(new Ticket(content.identity(), false, lowestTerm, floor));
+    OwnCommits own = ownCommits(content);
+    return Optional.of(
+        new Ticket(content.identity(), false, lowestTerm, floor, own.known().index(), own.terms()));
   }
 
   private Optional<Ticket> rolledBack(VoterDisk.Content content, Sighting seen) {
-    oldLog = content.last();
+    old = content;
     // The witness may be away at the next start.
     knownPeers.witness(content.identity().seat().id(), seen);
     knownPeers.save();

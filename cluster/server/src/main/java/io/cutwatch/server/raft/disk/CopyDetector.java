@@ -1,6 +1,7 @@
 package io.cutwatch.server.raft.disk;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.cutwatch.os.Directories;
 import java.io.IOException;
@@ -9,6 +10,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,7 @@ public final class CopyDetector {
 
   private final Path file;
   private final Path link;
+  private final Path formerLink;
 
   /**
    * What tells a change of owner or mode from a copy.
@@ -35,6 +40,20 @@ public final class CopyDetector {
   public CopyDetector(Path directory) {
     file = directory.resolve("anchor");
     link = directory.resolve("anchor-link");
+    formerLink = directory.resolve("anchor-link.former");
+  }
+
+  /** Lets the recorded origin go on matching until {@link #forgetFormer}, in case of a kill. */
+  void keepFormer(@Nullable Origin recorded) throws IOException {
+    Origin now = origin();
+    if (recorded != null && now != null && now.births().equals(recorded.births())) {
+      Files.move(link, formerLink, ATOMIC_MOVE);
+    }
+  }
+
+  /** The new origin has been recorded. */
+  void forgetFormer() throws IOException {
+    Files.deleteIfExists(formerLink);
   }
 
   /**
@@ -57,14 +76,16 @@ public final class CopyDetector {
     if (!Files.exists(file)) {
       return false;
     }
-    Origin now = origin();
+    List<Origin> found =
+        Stream.of(originBy(link), originBy(formerLink)).filter(Objects::nonNull).toList();
     boolean untouched = fingerprint.equals(fingerprint());
-    if (origin == null || now == null) {
+    if (origin == null || found.isEmpty()) {
       return untouched;
     }
     // A tool that restores only what differs leaves the file alone, and the latest start's link.
-    return now.births().equals(origin.births())
-        && (untouched || !now.ownership().equals(origin.ownership()));
+    return found.stream()
+        .filter(now -> now.births().equals(origin.births()))
+        .anyMatch(now -> untouched || !now.ownership().equals(origin.ownership()));
   }
 
   String fingerprint() throws IOException {
@@ -73,6 +94,10 @@ public final class CopyDetector {
 
   /** Null without the link, or if Java or the file system has no birth times. */
   public @Nullable Origin origin() throws IOException {
+    return originBy(link);
+  }
+
+  private @Nullable Origin originBy(Path link) throws IOException {
     if (!Files.isSymbolicLink(link)) {
       return null;
     }

@@ -1,6 +1,7 @@
 package io.cutwatch.server.raft.disk;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.log.Eras;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
 import io.cutwatch.server.transport.Frame;
@@ -28,11 +29,19 @@ public final class SnapshotReceiver {
   private final RaftSnapshots snapshots;
   private final RaftAnswers ratis;
   private final LongSupplier applied;
+  private final Agreement agreement;
   private volatile @Nullable Transfer current;
 
   private record Transfer(String id, long index) {}
 
-  public SnapshotReceiver(RaftSnapshots snapshots, RaftAnswers ratis, LongSupplier applied) {
+  /** Throws if a snapshot, which ends at this index, lacks what the voter has committed. */
+  public interface Agreement {
+    void check(Eras snapshot, long index) throws IOException;
+  }
+
+  public SnapshotReceiver(
+      RaftSnapshots snapshots, RaftAnswers ratis, LongSupplier applied, Agreement agreement) {
+    this.agreement = agreement;
     this.snapshots = snapshots;
     this.ratis = ratis;
     this.applied = applied;
@@ -62,10 +71,10 @@ public final class SnapshotReceiver {
   /** Ratis has all of the files. At the word that they are all, it purges the log. */
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto last) throws IOException {
     SnapshotChunkProto chunk = last.getSnapshotChunk();
-    Optional<LogEntryProto> voters =
-        snapshots.accept(
-            snapshots.incoming().resolve("snapshot-" + chunk.getRequestId()),
-            new Position(chunk.getTermIndex().getTerm(), chunk.getTermIndex().getIndex()));
+    Path gathered = snapshots.incoming().resolve("snapshot-" + chunk.getRequestId());
+    var end = new Position(chunk.getTermIndex().getTerm(), chunk.getTermIndex().getIndex());
+    Optional<LogEntryProto> voters = snapshots.accept(gathered, end);
+    agreement.check(snapshots.eras(gathered, end), end.index());
     snapshots.moveAside();
     try {
       return ratis.install(last, voters);

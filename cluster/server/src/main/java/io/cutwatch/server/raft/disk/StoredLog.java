@@ -5,6 +5,7 @@ import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.log.EntryPrint;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
+import io.cutwatch.server.raft.log.Terms;
 import io.cutwatch.server.raft.log.Voters;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ public final class StoredLog {
   private final Path directory;
   private final RaftSnapshots snapshots;
   private final Position snapshot;
+  private final Terms termsOfSnapshot;
 
   /** Segments that go on from the snapshot with no hole. */
   private final List<Segment> segments = new ArrayList<>();
@@ -53,6 +55,7 @@ public final class StoredLog {
     this.directory = directory;
     this.snapshots = snapshots;
     this.snapshot = snapshot;
+    this.termsOfSnapshot = snapshots.eras(snapshot).terms();
     for (Path file : Segment.list(directory)) {
       Segment segment = Segment.read(file);
       unreadable |= segment.unreadable();
@@ -208,6 +211,18 @@ public final class StoredLog {
         .map(segment -> segment.prints().get((int) (index - segment.start())))
         .findAny()
         .orElse(null);
+  }
+
+  /** With the checksum of every entry that follows the snapshot. */
+  public Terms terms() {
+    var begun = new TreeMap<>(terms.subMap(snapshot.index(), false, last().index(), true));
+    begun.put(snapshot.index(), snapshot.term());
+    var checksums = new TreeMap<Long, Long>();
+    segments.stream()
+        .flatMap(segment -> segment.prints().stream())
+        .filter(print -> print.index() > snapshot.index())
+        .forEach(print -> checksums.put(print.index(), print.checksum()));
+    return termsOfSnapshot.followedBy(new Terms(begun, checksums));
   }
 
   Optional<Voters> voters() {

@@ -3,6 +3,7 @@ package io.cutwatch.server.raft.disk;
 import io.cutwatch.server.raft.log.PeerState;
 import io.cutwatch.server.raft.log.PeerState.Standing;
 import io.cutwatch.server.raft.log.Position;
+import io.cutwatch.server.raft.log.Seat;
 import io.cutwatch.server.raft.log.Sighting;
 import io.cutwatch.server.raft.log.Voters;
 import io.cutwatch.wire.Address;
@@ -34,8 +35,11 @@ public final class VoteAdmission {
   /** How long it waits for voters that should come in first, or elect a leader, but do not. */
   public static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** {@code cluster force} breaks a tie in the same way. */
   private static final Comparator<PeerState> BEST_FIRST =
-      Comparator.comparing(PeerState::last).reversed().thenComparing(PeerState::id);
+      Comparator.comparing(PeerState::last)
+          .reversed()
+          .thenComparing(peer -> peer.address().toString());
 
   /** What is known of a disk's age, apart from what the other voters have seen. */
   public enum Proof {
@@ -72,6 +76,31 @@ public final class VoteAdmission {
         .orElseThrow();
   }
 
+  /** The furthest commit that anyone knows of. */
+  public Sighting furthestCommit() {
+    return all()
+        .flatMap(peer -> peer.seen().values().stream())
+        .max(Comparator.naturalOrder())
+        .orElse(Sighting.NONE);
+  }
+
+  /** Even the best log is old, so its voters may have been replaced. */
+  public boolean lacksCommits() {
+    return furthestCommit().isBeyond(best());
+  }
+
+  /** The plan's log is at hand. A shorter one would give up more than the user was shown. */
+  public boolean canFollow(Consent.Plan plan) {
+    return all()
+        .filter(peer -> peer.hasUsableDisk() && peer.address().equals(plan.from()))
+        .anyMatch(peer -> peer.last().compareTo(plan.last()) >= 0);
+  }
+
+  /** It needs nobody else for a majority, and so nobody would confirm its list of voters. */
+  public boolean isOnlyVoter() {
+    return voters.isQuorum(Set.of(self.id()));
+  }
+
   private Stream<PeerState> all() {
     return Stream.concat(Stream.of(self), answers.stream());
   }
@@ -88,6 +117,10 @@ public final class VoteAdmission {
   /** The end of the most up-to-date log of all who answer. */
   public Position best() {
     return bestDisk.last();
+  }
+
+  public long highestTerm() {
+    return all().mapToLong(PeerState::term).max().orElseThrow();
   }
 
   public boolean quorumAnswers() {
@@ -111,11 +144,10 @@ public final class VoteAdmission {
     }
     List<Address> missing = silent(voters.addresses());
     if (!missing.isEmpty() && proof != Proof.CURRENT) {
-      return Optional.of(
-          "the voters "
-              + missing
-              + ", as it cannot prove that its disk is current (if they are gone for good, see"
-              + " `cutwatch cluster force`)");
+      return Optional.of(unproven(missing));
+    }
+    if (lacksCommits() && (proof == Proof.NONE || proof == Proof.COPY)) {
+      return Optional.of(lostEntry(furthestCommit().index()));
     }
     if (!missing.isEmpty() && waited.compareTo(GRACE) < 0) {
       return Optional.of("the remaining voters");
@@ -125,12 +157,12 @@ public final class VoteAdmission {
     if (harmless && waited.compareTo(PATIENCE) >= 0) {
       return Optional.empty();
     }
+    // Those before it may be unable to start or to elect. The best log is in already.
+    if (proof != Proof.COPY && waited.compareTo(PATIENCE) >= 0 && bestVoter().isPresent()) {
+      return Optional.empty();
+    }
     if (voters.isQuorum(ids(usable.stream().filter(peer -> peer.standing() == Standing.VOTING)))) {
       return Optional.of("the other voters to elect a leader");
-    }
-    // Those before it may be unable to start, as on a full disk. The best log is in already.
-    if (proof == Proof.NONE && waited.compareTo(PATIENCE) >= 0 && bestLogVotes()) {
-      return Optional.empty();
     }
     PeerState next =
         usable.stream().filter(p -> p.standing() == Standing.RETURNING).findFirst().orElseThrow();
@@ -140,9 +172,23 @@ public final class VoteAdmission {
             next.address() + " to vote first (if it cannot, see `cutwatch cluster force`)");
   }
 
-  /** The disks that answer can form no quorum, with this one or without. */
+  /** What to wait for if these silent nodes may have what the disk has forgotten. */
+  public static String unproven(List<Address> silent) {
+    return "the voters "
+        + silent
+        + ", as it cannot prove that its disk is current (if they are gone for good, see"
+        + " `cutwatch cluster force`)";
+  }
+
+  /** What to wait for if an entry is known that no answering disk has. */
+  public static String lostEntry(long index) {
+    return "a disk that has entry " + index + " (if none is left, see `cutwatch cluster force`)";
+  }
+
+  /** The disks that answer cannot elect the best log, with this one or without. */
   public boolean lacksDisks() {
-    return !voters.isQuorum(ids(usable.stream()));
+    return !voters.current().contains(new Seat(bestDisk.id(), bestDisk.address()))
+        || !voters.isQuorum(ids(usable.stream()));
   }
 
   /** What a disk that is forced must wait for, before it goes on as the only voter. */
@@ -160,10 +206,10 @@ public final class VoteAdmission {
         : Optional.of(bestDisk.address() + ", which has the best log, to be forced");
   }
 
-  /** It may be the best of the backups, and the user may be about to force it. */
+  /** It is the best of the backups, and the user may be about to force it. */
   private Optional<String> oldDisk() {
     return answers.stream()
-        .filter(peer -> !peer.hasUsableDisk() && !peer.last().equals(Position.NONE))
+        .filter(peer -> !peer.hasUsableDisk() && peer.last().compareTo(best()) > 0)
         .findFirst()
         .map(peer -> "the old disk of " + peer.address() + " to be forced, or emptied");
   }
@@ -173,9 +219,12 @@ public final class VoteAdmission {
     return nodes.stream().filter(node -> !heard.contains(node)).toList();
   }
 
-  private boolean bestLogVotes() {
+  /** A node that has the best log, and votes already. */
+  public Optional<Address> bestVoter() {
     return usable.stream()
-        .anyMatch(peer -> peer.standing() == Standing.VOTING && peer.last().equals(best()));
+        .filter(peer -> peer.standing() == Standing.VOTING && peer.last().equals(best()))
+        .map(PeerState::address)
+        .findFirst();
   }
 
   private static Set<String> ids(Stream<PeerState> peers) {

@@ -141,6 +141,16 @@ public final class VoterDisk implements AutoCloseable {
   }
 
   /**
+   * A user has put back a copy whose list of voters still holds. Doing that for every voter
+   * restores the cluster, so the mark does not object.
+   */
+  public boolean isBackupOfSameVoters(Content content) {
+    return content.proof() == Proof.COPY
+        && !content.termLost()
+        && mark.lastVotedWith(content.voters());
+  }
+
+  /**
    * Makes what was inspected durable, for a voter that has been admitted.
    *
    * @param ballot the one with which it goes on
@@ -161,15 +171,19 @@ public final class VoterDisk implements AutoCloseable {
 
   /** Records that the directory, as it is now, is this voter's. */
   public void claim(Identity identity) throws IOException {
+    if (exists()) {
+      anchor.keepFormer(stored().origin());
+    }
     anchor.create();
+    Directories.sync(root);
     Directories.sync(log(identity));
     Directories.sync(log(identity).resolve(".."));
     Directories.sync(storage());
     CheckedFile.write(
         identityFile, Codec.encode(new Stored(identity, anchor.fingerprint(), anchor.origin())));
+    anchor.forgetFormer();
     Directories.sync(root.resolve(".."));
     Directories.sync(root.resolve("../.."));
-    consent.spend();
   }
 
   /** Whether it holds a log that this cluster knows nothing of. */

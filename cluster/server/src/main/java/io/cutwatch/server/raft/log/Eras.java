@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -16,13 +17,18 @@ import java.util.TreeMap;
  *
  * @param byFirstIndex it starts after a snapshot that an older release has taken
  */
-public record Eras(NavigableMap<Long, Long> byFirstIndex) {
-  static final Eras NONE = new Eras(new TreeMap<>());
+public record Eras(NavigableMap<Long, Long> byFirstIndex, Terms terms) {
+  static final Eras NONE = new Eras(new TreeMap<>(), Terms.NONE);
   static final long UNKNOWN = -1;
 
   private static final String FILE = "eras";
   private static final long TERMS = 100_000;
   private static final long ERAS_TO_SKIP = 10;
+
+  /** Releases up to 0.4.0 stored no terms. */
+  public Eras {
+    terms = Objects.requireNonNullElse(terms, Terms.NONE);
+  }
 
   public static long of(long term) {
     return term / TERMS;
@@ -46,14 +52,28 @@ public record Eras(NavigableMap<Long, Long> byFirstIndex) {
     return begun == null ? UNKNOWN : begun.getValue();
   }
 
+  /** Whether this log is known to lack any entry of another, up to this index. */
+  public boolean lacks(Terms other, long index) {
+    long term = other.at(index);
+    return (term != UNKNOWN && differ(at(index), of(term))) || terms.differBy(index, other);
+  }
+
+  /**
+   * Whether this log has a later term of the same era. Its leader was elected by voters that had
+   * forgotten nothing, so it had all that was committed before.
+   */
+  public boolean hasSuccessorOf(long term) {
+    return terms.firstAfter(term).stream().anyMatch(next -> of(next) == of(term));
+  }
+
   /** The eras once the log has this entry too. */
-  Eras with(Position entry) {
-    if (at(entry.index()) == of(entry.term())) {
-      return this;
+  Eras with(Position entry, byte[] content) {
+    NavigableMap<Long, Long> begun = byFirstIndex;
+    if (at(entry.index()) != of(entry.term())) {
+      begun = new TreeMap<>(begun);
+      begun.put(entry.index(), of(entry.term()));
     }
-    var more = new TreeMap<>(byFirstIndex);
-    more.put(entry.index(), of(entry.term()));
-    return new Eras(more);
+    return new Eras(begun, terms.with(entry, content));
   }
 
   static Eras read(Path snapshot) throws IOException {

@@ -177,6 +177,15 @@ public final class RaftSnapshots implements StateMachineStorage {
     }
   }
 
+  public Eras eras(Position position) throws IOException {
+    return eras(root, position);
+  }
+
+  /** Those of a snapshot that is not in place yet. */
+  public Eras eras(Path gathered, Position position) throws IOException {
+    return Eras.read(gathered.resolve(directory(position).getFileName()));
+  }
+
   public Position latestPosition() {
     SnapshotInfo snapshot = latest;
     return snapshot == null ? Position.NONE : Position.of(snapshot.getTermIndex());

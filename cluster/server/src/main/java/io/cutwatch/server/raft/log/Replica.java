@@ -85,6 +85,10 @@ public final class Replica implements AutoCloseable {
     return lastEntry;
   }
 
+  public Eras eras() {
+    return eras;
+  }
+
   public long eraAt(long index) {
     return index > applied ? Eras.UNKNOWN : eras.at(index);
   }
@@ -108,7 +112,7 @@ public final class Replica implements AutoCloseable {
     if (isDamaged() || index != applied + 1) {
       throw new IllegalStateException("entry " + index + " cannot be applied after " + applied);
     }
-    eras = eras.with(position);
+    eras = eras.with(position, bytes);
     noteEraAt(index);
     if (bytes.length == 0) {
       applied = index;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Request.Fetch.class),
   @JsonSubTypes.Type(Request.ReadSnapshot.class),
   @JsonSubTypes.Type(Request.MayHold.class),
-  @JsonSubTypes.Type(Request.EraAt.class),
+  @JsonSubTypes.Type(Request.ReadEras.class),
   @JsonSubTypes.Type(Request.Apply.class),
   @JsonSubTypes.Type(Request.Dismiss.class)
 })
@@ -97,11 +97,14 @@ public sealed interface Request {
   /** Answered with the next bytes of a snapshot's file. */
   record ReadSnapshot(Position snapshot, String file, long offset) implements Request {}
 
-  /** Answered with false if the voter's log shows that it lacks this entry. */
-  record MayHold(Position entry, @Nullable EntryPrint print) implements Request {}
+  /**
+   * Answered with false if the voter's log shows that it lacks this entry of a log with these
+   * terms.
+   */
+  record MayHold(Position entry, @Nullable EntryPrint print, Terms terms) implements Request {}
 
-  /** Answered with the {@linkplain Eras era} of the voter's log at this index, or at its end. */
-  record EraAt(long index) implements Request {}
+  /** Answered with the {@link Eras} of all that the voter has applied. */
+  record ReadEras() implements Request {}
 
   /**
    * Asks the leader for a vote, and is answered with whether there is one to be had.

@@ -15,6 +15,7 @@ import io.cutwatch.server.raft.log.Replica;
 import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Seat;
 import io.cutwatch.server.raft.log.Sighting;
+import io.cutwatch.server.raft.log.Terms;
 import io.cutwatch.server.raft.log.Voters;
 import io.cutwatch.server.transport.Dialer;
 import io.cutwatch.server.transport.Frame;
@@ -38,7 +39,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
@@ -74,7 +74,11 @@ public final class Voter implements AutoCloseable {
   /** At the supervisor's pace, many times as long as a round of an election. */
   private static final int IDLE_CANDIDATE_LOOKS = 20;
 
+  private static final String CONTRADICTED = "the leader lacks entries that were committed";
+
+  private final Ticket ticket;
   private final Identity identity;
+  private final Replica replica;
   private final SyncGate gate;
   private final Scrubber scrubber;
   private final RaftCalls outgoing;
@@ -98,10 +102,18 @@ public final class Voter implements AutoCloseable {
    * @param fresh the identity is new, and so is its storage
    * @param lowestTerm a term that a quorum is known to have reached
    * @param floor the end of a log that has all that this disk may have forgotten
+   * @param committed how far the disk's log, which has these {@code terms}, is known to be
+   *     committed
    */
-  public record Ticket(Identity identity, boolean fresh, long lowestTerm, Position floor) {
+  public record Ticket(
+      Identity identity,
+      boolean fresh,
+      long lowestTerm,
+      Position floor,
+      long committed,
+      Terms terms) {
     public static Ticket fresh(Identity identity) {
-      return new Ticket(identity, true, 0, Position.NONE);
+      return new Ticket(identity, true, 0, Position.NONE, -1, Terms.NONE);
     }
   }
 
@@ -115,6 +127,8 @@ public final class Voter implements AutoCloseable {
       Dialer dialer,
       RatisStateMachine.Events events)
       throws IOException {
+    this.ticket = ticket;
+    this.replica = replica;
     identity = ticket.identity();
     group = RaftGroupId.valueOf(identity.group());
     snapshots = disk.snapshots(identity.group());
@@ -143,7 +157,7 @@ public final class Voter implements AutoCloseable {
             request -> outgoing.ownVote().lend(division, request),
             ticket.lowestTerm(),
             gate);
-    receiver = new SnapshotReceiver(snapshots, answers, machine::applied);
+    receiver = new SnapshotReceiver(snapshots, answers, machine::applied, this::checkAgreement);
   }
 
   public void start() throws IOException {
@@ -166,24 +180,40 @@ public final class Voter implements AutoCloseable {
   }
 
   private byte[] append(AppendEntriesRequestProto request) throws IOException {
-    AppendEntriesReplyProto reply = answers.append(request);
-    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+    RaftRpcRequestProto header = request.getServerRequest();
+    if (header.getReplyId().equals(server.getId().toByteString())) {
       checkAgreement(request);
+      throwIfFailed();
     }
-    return reply.toByteArray();
+    return answers.append(request).toByteArray();
   }
 
-  /** Ratis would only refuse, for ever, a leader whose log contradicts what it has committed. */
+  /**
+   * Ratis would only refuse, for ever, a leader whose log contradicts what it has committed. What
+   * it had committed before this start, it would overwrite.
+   */
   private void checkAgreement(AppendEntriesRequestProto request) {
+    long committed = Math.max(durable(), ticket.committed());
     TermIndexProto previous = request.getPreviousLog();
     Stream<Position> named =
         Stream.concat(
             Stream.of(new Position(previous.getTerm(), previous.getIndex()))
                 .filter(any -> request.hasPreviousLog()),
             request.getEntriesList().stream().map(e -> new Position(e.getTerm(), e.getIndex())));
-    if (named.anyMatch(entry -> entry.index() <= durable() && !mayHold(entry))) {
-      machine.fail(new IOException("the leader lacks entries that were committed"));
+    if (named.anyMatch(entry -> entry.index() <= committed && !mayHold(entry))
+        && request.getLeaderTerm() >= Math.max(term(), ticket.lowestTerm())) {
+      machine.fail(new IOException(CONTRADICTED));
     }
+  }
+
+  /** A snapshot that ends at this index is about to replace the log. */
+  private void checkAgreement(Eras snapshot, long index) throws IOException {
+    long applied = durable();
+    if (snapshot.lacks(ticket.terms(), Math.min(index, ticket.committed()))
+        || snapshot.lacks(eras().terms(), Math.min(index, applied))) {
+      machine.fail(new IOException(CONTRADICTED));
+    }
+    throwIfFailed();
   }
 
   /**
@@ -279,6 +309,14 @@ public final class Voter implements AutoCloseable {
 
   Position lastLogged() {
     return Position.of(division.getRaftLog().getLastEntryTermIndex());
+  }
+
+  public boolean hasLogged(Position entry) {
+    return Collections.max(List.of(lastLogged(), snapshots.latestPosition())).compareTo(entry) >= 0;
+  }
+
+  public long term() {
+    return division.getInfo().getCurrentTerm();
   }
 
   /** Stands as if the leader had handed over. Ratis refuses if that leader's term is over. */
@@ -385,6 +423,13 @@ public final class Voter implements AutoCloseable {
     return scrubber.isBeyondMending();
   }
 
+  public boolean mayHold(Request.MayHold question) throws IOException {
+    long applied = Math.min(durable(), question.entry().index());
+    return !eras().lacks(question.terms(), applied)
+        && mayHold(question.entry())
+        && !feed().contradicts(question.print());
+  }
+
   /**
    * False if the log shows that this entry is not part of it. One in the snapshot can be told only
    * by its era.
@@ -445,8 +490,8 @@ public final class Voter implements AutoCloseable {
                 client, server.getId(), group, calls.incrementAndGet(), to.toPeer().getId(), 500)));
   }
 
-  public long eraAt(long index) {
-    return machine.eraAt(index);
+  public Eras eras() {
+    return replica.eras();
   }
 
   public ObserverFeed feed() {

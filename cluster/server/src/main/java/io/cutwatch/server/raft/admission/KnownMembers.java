@@ -1,0 +1,69 @@
+package io.cutwatch.server.raft.admission;
+
+import io.cutwatch.ledger.Codec;
+import io.cutwatch.os.CheckedFile;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster's members as of this node's last vote, and the nodes that had left. The ledger knows
+ * them too, but not before it has a leader. Thread-safe.
+ */
+public final class KnownMembers {
+  private static final Logger LOG = LoggerFactory.getLogger(KnownMembers.class);
+
+  private final Path file;
+  private volatile Stored stored = new Stored(Set.of(), Set.of());
+
+  private record Stored(Set<Address> present, Set<Address> departed) {}
+
+  KnownMembers(Path file) {
+    this.file = file;
+    if (Files.exists(file)) {
+      try {
+        stored = Codec.decode(CheckedFile.read(file), Stored.class);
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Carrying on without {}: {}", file, e.getMessage());
+      }
+    }
+  }
+
+  public Set<Address> present() {
+    return stored.present();
+  }
+
+  /** The members, and those of these nodes that are not known to have left. */
+  Set<Address> with(Collection<Address> nodes) {
+    Stored known = stored;
+    Set<Address> all = new HashSet<>(nodes);
+    all.removeAll(known.departed());
+    all.addAll(known.present());
+    return all;
+  }
+
+  /** Writes what has changed. After a failure, the next call tries again. */
+  public synchronized void update(Set<Address> present, Collection<Address> founders) {
+    if (present.equals(stored.present())) {
+      return;
+    }
+    Set<Address> departed = new HashSet<>(founders);
+    departed.addAll(stored.departed());
+    departed.addAll(stored.present());
+    departed.removeAll(present);
+    var now = new Stored(present, departed);
+    try {
+      CheckedFile.write(file, Codec.encode(now));
+      stored = now;
+    } catch (IOException e) {
+      LOG.debug("Could not write {}", file, e);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.cutwatch.server.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.LedgerOutlook;
+import io.cutwatch.ledger.Command;
+import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.wire.Address;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk on which a node is the only voter comes back, and the cluster may have grown since. */
+@Tag("slow")
+class OnlyVoterTest extends ClusterFixture {
+  @Test
+  void aFounderWhoseMemoryShowsItsDiskToBeOldWaits() throws IOException {
+    foundAloneAndGrow(3);
+    cluster.stop(0, 1, 2);
+    cluster.restore(0);
+
+    cluster.start(0, false);
+
+    assertWaitsForTheOthers();
+  }
+
+  @Test
+  void afterARebootItWaitsForItsPeersAndNamesThemBeforeAForce() throws IOException {
+    foundAloneAndGrow(3);
+    cluster.stop(0, 1, 2);
+    cluster.restore(0);
+    cluster.reboot(0);
+
+    cluster.start(0, false, List.of(cluster.address(1)));
+
+    assertThat(cluster.outlook(0).otherVoters())
+        .containsExactly(new LedgerOutlook.Voter(cluster.address(1).toString(), false, null));
+    assertWaitsForTheOthers();
+  }
+
+  @Test
+  void aBackupFromJustAfterAForceWaitsForTheMembers() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    cluster.stop(1, 2);
+    cluster.until(() -> cluster.node(0).status().leader() == null);
+    try (var unused = cluster.pretendEmpty(1);
+        var unusedToo = cluster.pretendEmpty(2)) {
+      cluster.force(0);
+      cluster.assertComplete(0);
+    }
+    cluster.backUp(0);
+    cluster.start(0, false);
+    for (int node : List.of(1, 2)) {
+      cluster.wipe(node);
+    }
+    grow(3);
+    cluster.stop(0, 1, 2);
+    cluster.restore(0);
+    cluster.reboot(0);
+
+    cluster.start(0, false, List.of());
+
+    assertWaitsForTheOthers();
+  }
+
+  /** With four nodes, it has lost its vote by the time that it returns. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aFounderThatKnowsOfNobodyHearsOfTheRunningCluster(int nodes) throws IOException {
+    foundAloneAndGrow(nodes);
+    cluster.stop(0);
+    cluster.seated(nodes - 1);
+    cluster.record(1, 10);
+    cluster.restore(0);
+    cluster.reboot(0);
+
+    cluster.start(0, false);
+
+    cluster.assertComplete(0);
+  }
+
+  @Test
+  void ifNothingShowedThatTheDiskWasOldTheSecondLedgerIsReported() throws IOException {
+    foundAloneAndGrow(4);
+    cluster.stop(0);
+    cluster.seated(3);
+    cluster.restore(0);
+    cluster.reboot(0);
+    Address hidden = cluster.address(4);
+    var config =
+        new RaftLedgerConfig(
+            cluster.address(0), hidden, cluster.directory(0), false, List.of(), null);
+    try (var founder = RaftLedger.start(config)) {
+      cluster.done(founder.barrier());
+    }
+
+    cluster.startCutOffWhile(0, () -> true);
+
+    cluster.until(
+        () -> cluster.node(cluster.leader(1)).status().waitingFor().contains("two ledgers"));
+    cluster.assertComplete(1);
+  }
+
+  @Test
+  void aClusterThatHasShrunkToOneNodeStartsByItselfAfterAReboot() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    for (int node : List.of(1, 2)) {
+      RaftLedger asked = cluster.node(0);
+      String leaver = cluster.address(node).toString();
+      Runnable handOver =
+          () ->
+              cluster.done(
+                  asked.submit(new Command.RecordLengths(leaver, Map.of(), asked.view().epoch())));
+      asked.removeNode(UUID.randomUUID(), cluster.address(node), handOver);
+      cluster.stop(node);
+    }
+    cluster.record(0, 10);
+    cluster.stop(0);
+    cluster.reboot(0);
+
+    cluster.start(0, false);
+
+    cluster.assertComplete(0);
+  }
+
+  private void foundAloneAndGrow(int nodes) throws IOException {
+    cluster.found(1);
+    cluster.backUp(0);
+    cluster.start(0, false);
+    grow(nodes);
+  }
+
+  private void grow(int nodes) {
+    for (int node = 1; node < nodes; node++) {
+      cluster.enrol(0, cluster.address(node));
+      cluster.start(node, false);
+      if (node < 3) {
+        cluster.seated(node);
+      }
+    }
+    cluster.record(0, 10);
+    IntStream.range(0, nodes).forEach(cluster::assertComplete);
+  }
+
+  private void assertWaitsForTheOthers() {
+    cluster.assertStalled(0);
+    assertThat(cluster.node(0).status().waitingFor()).contains("cluster force");
+    cluster.start(1, false);
+    cluster.start(2, false);
+    IntStream.range(0, 3).forEach(cluster::assertComplete);
+  }
+}
