@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.cutwatch.model.Act;
+import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.ClockJump;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
@@ -291,14 +292,20 @@ public sealed interface Command {
       @Nullable String run, String host, long spool, String cause, Map<Long, Long> unlessListed)
       implements OfHost {}
 
-  /** As {@link io.cutwatch.wire.HostRequest.ReportClock}. */
+  /**
+   * As {@link io.cutwatch.wire.HostRequest.ReportClock}.
+   *
+   * @param jump only in logs before version 8
+   * @param account null in those
+   */
   record ReportClock(
       String run,
       String host,
       List<Long> references,
       Clocks.@Nullable Breach breach,
       long breachId,
-      @Nullable ClockJump jump)
+      @Nullable ClockJump jump,
+      @Nullable ClockAccount account)
       implements Command {}
 
   /** Records for good that the rest of a history, or a process that never appeared, is lost. */
@@ -329,8 +336,21 @@ public sealed interface Command {
   /**
    * Those of an instance that has one already, or of a watch that is gone, are dropped. All are
    * refused if one names another watch.
+   *
+   * @param factsVersion of the facts that the checker goes by. If that is before {@link
+   *     LedgerView#clocksVersion}, nothing is recorded, and the checker must look again
    */
-  record RecordDetections(String run, long watchId, List<Encoded> detections) implements Command {
+  record RecordDetections(String run, long watchId, List<Encoded> detections, long factsVersion)
+      implements Command {
+    /** Whatever is known of the clocks, as in logs before version 8. */
+    public RecordDetections(String run, long watchId, List<Encoded> detections) {
+      this(run, watchId, detections, 0);
+    }
+
+    boolean predates(long clocksVersion) {
+      return factsVersion != 0 && factsVersion < clocksVersion;
+    }
+
     /**
      * A detection as it is stored, so that no node has to decode it in order to keep it.
      *
@@ -375,6 +395,7 @@ public sealed interface Command {
       long spool,
       long call,
       long throughMicros,
+      boolean unchecked,
       byte[] lengths,
       boolean complete)
       implements Repeatable {}

@@ -22,7 +22,7 @@ public final class DataPath {
           r.host().name(), r.host().spool(), r.earlierSpools(), r.project());
     } else if (request instanceof HostRequest.ReportClock r) {
       return new Command.ReportClock(
-          r.run(), r.host(), r.references(), r.breach(), r.breachId(), r.jump());
+          r.run(), r.host(), r.references(), r.breach(), r.breachId(), null, r.account());
     } else if (request instanceof HostRequest.Retire r) {
       return new Command.RetireHost(r.host().name(), r.host().spool(), r.runs(), r.stays());
     } else if (request instanceof HostRequest.ListHistories r) {
@@ -43,6 +43,7 @@ public final class DataPath {
           r.host().spool(),
           r.call(),
           r.throughMicros(),
+          r.unchecked(),
           HistoryLength.pack(r.lengths()),
           r.complete());
     } else if (request instanceof HostRequest.DoubtList r) {

@@ -91,7 +91,7 @@ public final class LedgerState implements LedgerView {
         watch = run == null ? null : run.findWatch(found.watchId());
       }
       try {
-        if (run != null && watch != null) {
+        if (run != null && watch != null && !found.predates(run.clocksVersion)) {
           parts.add(new DetectionTable.Part(run, watch, found));
         }
       } catch (RuntimeException e) {
@@ -367,6 +367,12 @@ public final class LedgerState implements LedgerView {
   public synchronized long factsVersion(String run) {
     RunRecord record = shown().runs.get(run);
     return record == null ? 0 : record.factsVersion();
+  }
+
+  @Override
+  public synchronized long clocksVersion(String run) {
+    RunRecord record = shown().runs.get(run);
+    return record == null ? 0 : record.clocksVersion;
   }
 
   @Override

@@ -43,6 +43,9 @@ public interface LedgerView {
   /** The version of the run's facts, which costs less than the run; 0 if there is no such run. */
   long factsVersion(String run);
 
+  /** The first version of the run's facts that has all that hosts have said of their clocks. */
+  long clocksVersion(String run);
+
   /** Cheaper than {@link #run}. Throws a {@link BadInputException} if there is no such run. */
   DetectionExtent extent(String run);
 

@@ -2,31 +2,50 @@ package io.cutwatch.ledger;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.ClockJump;
+import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.watch.Names;
+import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the hosts of a run have said of their clocks. The fields are a stored format. */
 final class RunClocks {
   /** Beyond so many, the oldest two become one. */
   private static final int MAX_ENDED = 64;
 
-  private record Lasting(long id, Breach breach) {}
+  /**
+   * A breach that a shipper has yet to end.
+   *
+   * @param reporter null if the run did not wait for it, or before version 8
+   */
+  private record Lasting(long id, Breach breach, @Nullable HostId reporter, long marginMicros) {
+    Breach endedAt(long toMicros) {
+      return new Breach(breach.fromMicros(), toMicros, breach.cause());
+    }
+  }
+
+  /** Between a host's name and the key of its clock. No name has it. */
+  private static final String KEY_MARK = "\n";
 
   private final long toleranceMicros;
   private final Map<String, Lasting> lastingByHost = new TreeMap<>();
   private List<Breach> ended = List.of();
   private List<ClockJump> jumps = List.of();
+  private final Map<Long, ClockSettings> settingsByClock = new TreeMap<>();
 
   /** Two hosts have been compared if they share one of these, or each does with a third. */
   private final Map<String, TreeSet<Long>> referencesByHost = new TreeMap<>();
@@ -36,28 +55,75 @@ final class RunClocks {
     this.toleranceMicros = toleranceMicros;
   }
 
-  void take(Command.ReportClock report) {
+  /** {@code awaited} is true of the hosts that the run waits for. */
+  void take(Command.ReportClock report, Predicate<HostId> awaited) {
+    ClockAccount account = report.account();
+    // One boot, or one spool root, cannot vouch for another of the same name.
+    String host = report.host() + (account == null ? "" : KEY_MARK + account.clock());
     if (!report.references().isEmpty()) {
-      referencesByHost
-          .computeIfAbsent(report.host(), host -> new TreeSet<>())
-          .addAll(report.references());
+      referencesByHost.computeIfAbsent(host, key -> new TreeSet<>()).addAll(report.references());
     }
     if (report.jump() != null && !jumps.contains(report.jump())) {
       add(report.jump());
+    }
+    HostId reporter = null;
+    long marginMicros = 0;
+    if (account != null) {
+      takeSettings(report.host(), account);
+      reporter =
+          Optional.of(new HostId(report.host(), account.spool())).filter(awaited).orElse(null);
+      marginMicros = account.marginMicros();
     }
     Breach breach = report.breach();
     if (breach == null) {
       return;
     }
-    Lasting lasting = lastingByHost.get(report.host());
+    Lasting lasting = lastingByHost.get(host);
     if (breach.toMicros() == Long.MAX_VALUE) {
-      // It takes the place of one that an earlier shipper of the host never ended.
-      Breach whole = lasting == null ? breach : lasting.breach().join(breach);
-      lastingByHost.put(report.host(), new Lasting(report.breachId(), whole));
+      if (lasting != null) {
+        // It takes the place of one that an earlier shipper of the host never ended.
+        breach = lasting.breach().join(breach);
+        marginMicros = Math.max(marginMicros, lasting.marginMicros());
+      }
+      lastingByHost.put(host, new Lasting(report.breachId(), breach, reporter, marginMicros));
     } else if (lasting != null && lasting.id() == report.breachId()) {
-      lastingByHost.remove(report.host());
-      end(new Breach(lasting.breach().fromMicros(), breach.toMicros(), lasting.breach().cause()));
+      lastingByHost.remove(host);
+      end(lasting.endedAt(breach.toMicros()));
     }
+  }
+
+  private void takeSettings(String host, ClockAccount account) {
+    ClockSettings before = settingsByClock.getOrDefault(account.clock(), ClockSettings.UNKNOWN);
+    ClockSettings all = before.with(account.settings().sightings());
+    List<ClockSettings.Change> known = before.changes();
+    for (ClockSettings.Change change : all.changes()) {
+      if (known.stream().noneMatch(each -> each.covers(change))) {
+        add(change.toJump(host, account.keys()));
+      }
+      if (change.isUnseenBreach(toleranceMicros)) {
+        end(change.toBreach(host, toleranceMicros));
+      }
+    }
+    settingsByClock.put(account.clock(), all.recent());
+  }
+
+  /** Some host has just been calm, so what those that have gone could not end is over. */
+  void endBreachesOfThoseGone(Predicate<HostId> awaited) {
+    for (var each = lastingByHost.values().iterator(); each.hasNext(); ) {
+      Lasting lasting = each.next();
+      if (lasting.reporter() != null && !awaited.test(lasting.reporter())) {
+        each.remove();
+        end(lasting.endedAt(latestWallMicros() + lasting.marginMicros()));
+      }
+    }
+  }
+
+  /** The latest of the times that the hosts' clocks showed at their last reports. */
+  long latestWallMicros() {
+    return settingsByClock.values().stream()
+        .mapToLong(ClockSettings::lastWallMicros)
+        .max()
+        .orElse(-Clocks.FOREVER);
   }
 
   private void add(ClockJump jump) {
@@ -86,12 +152,16 @@ final class RunClocks {
     if (!apart.isEmpty()) {
       String cause =
           "the clock of host "
-              + Names.excerpt(Collections.min(apart))
+              + firstNameOf(apart)
               + " was never compared with that of host "
-              + Names.excerpt(Collections.min(referencesByHost.keySet()));
+              + firstNameOf(referencesByHost.keySet());
       all.add(new Breach(-Clocks.FOREVER, Long.MAX_VALUE, cause));
     }
     return new Clocks(toleranceMicros, joined(all), jumps);
+  }
+
+  private static String firstNameOf(Set<String> hosts) {
+    return Names.excerpt(Collections.min(hosts).split(KEY_MARK, 2)[0]);
   }
 
   private Set<String> notComparedWithTheFirst() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
@@ -66,6 +67,10 @@ final class RunRecord {
   private final List<Loss> losses = new ArrayList<>();
   private final RemovedWatches removed = new RemovedWatches();
   private long factsVersion = 1;
+
+  /** As {@link LedgerView#clocksVersion}. Logs before version 8 leave it, as their snapshots do. */
+  long clocksVersion;
+
   private long lastWatchId;
   private int spread = 1;
 
@@ -388,9 +393,15 @@ final class RunRecord {
   void reportClock(Command.ReportClock report) {
     if (clocks != null) {
       Clocks before = clocks();
-      clocks.take(report);
+      ClockAccount account = report.account();
+      Set<HostId> awaited = new HashSet<>(awaitedHosts());
+      clocks.take(report, awaited::contains);
+      if (account != null && account.calm() && finishedMicros == null) {
+        clocks.endBreachesOfThoseGone(awaited::contains);
+      }
       if (!clocks().equals(before)) {
         factsChanged();
+        clocksVersion = account == null ? clocksVersion : factsVersion;
       }
     }
   }
@@ -438,7 +449,7 @@ final class RunRecord {
 
   void answerRoll(Command.AnswerRoll answer) {
     if (roll != null) {
-      roll.take(answer);
+      roll.take(answer, this);
       rollCall = null;
     }
   }

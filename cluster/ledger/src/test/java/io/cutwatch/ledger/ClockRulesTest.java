@@ -2,16 +2,25 @@ package io.cutwatch.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.ClockJump;
+import io.cutwatch.model.ClockSettings;
+import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
+import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.wire.HistoryLength;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockRulesTest {
+  private static final long SECOND = 1_000_000;
   private static final long LASTS = Long.MAX_VALUE;
   private static final List<String> HOSTS = List.of("a", "b", "c");
 
@@ -25,7 +34,8 @@ class ClockRulesTest {
   @Test
   void aRunFromAnOlderLogTakesClocksToAgree() {
     commit(new Command.StartRun("old", null, HOSTS, List.of(), 1));
-    commit(new Command.ReportClock("old", "a", List.of(), new Breach(1, LASTS, "set"), 1, null));
+    commit(
+        new Command.ReportClock("old", "a", List.of(), new Breach(1, LASTS, "set"), 1, null, null));
 
     assertThat(state.run("old").facts().clocks()).isEqualTo(Clocks.EXACT);
     assertThat(facts().clocks()).isEqualTo(new Clocks(5_000, List.of()));
@@ -97,19 +107,131 @@ class ClockRulesTest {
   void jumpsTakeBoundedRoomAndNoneIsLostOrCountedTwice() {
     for (long at = 100; at <= 50_000; at += 100) {
       var jump = new ClockJump(new Breach(at, at + 10, "set"), 3, List.of(7L));
-      commit(new Command.ReportClock("r", "a", List.of(), null, 0, jump));
-      commit(new Command.ReportClock("r", "a", List.of(), null, 0, jump));
+      commit(new Command.ReportClock("r", "a", List.of(), null, 0, jump, null));
+      commit(new Command.ReportClock("r", "a", List.of(), null, 0, jump, null));
     }
 
     assertThat(facts().clocks().jumps()).hasSizeLessThan(100);
     assertThat(facts().clocks().latest(0, 60_000, Clocks.Distance.SAME_HOST)).isEqualTo(61_500);
   }
 
+  @Test
+  void aNewBootDoesNotVouchForTheClockOfTheOld() {
+    commit(new Command.ReportClock("r", "a", List.of(1L), null, 0, null, account(7)));
+    commit(new Command.ReportClock("r", "a", List.of(2L), null, 0, null, account(8)));
+    finishWith(List.of(List.of(), List.of(2L), List.of(2L)));
+
+    assertThat(facts().clocks().breaches())
+        .singleElement()
+        .matches(breach -> breach.cause().contains("never compared"));
+  }
+
+  @Test
+  void aClockThatIsSetBetweenTwoShippersHasAJumpAndABreach() {
+    saw(Sighting.of(10 * SECOND, 0), Sighting.of(20 * SECOND, 0));
+    saw(Sighting.of(31 * SECOND, SECOND));
+
+    assertThat(facts().clocks().jumps())
+        .singleElement()
+        .matches(jump -> jump.sizeMicros() >= SECOND && jump.stretch().contains(25 * SECOND))
+        .matches(jump -> !jump.stretch().contains(19 * SECOND));
+    assertThat(facts().clocks().breaches())
+        .singleElement()
+        .matches(breach -> breach.contains(10 * SECOND) && breach.contains(31 * SECOND));
+  }
+
+  @Test
+  void aJumpThatALaterShipperFindsInASpoolIsNotCountedAgain() {
+    saw(Sighting.of(20 * SECOND, 0), Sighting.of(22 * SECOND, SECOND).asJustSet());
+    Clocks before = facts().clocks();
+    saw(Sighting.of(5 * SECOND, 0), Sighting.of(90 * SECOND, SECOND));
+
+    assertThat(before.jumps()).hasSize(1);
+    assertThat(facts().clocks()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void theBreachOfAShipperThatHasGoneEndsOnceAnotherIsCalm(Command goes) {
+    commit(new Command.RegisterHost("a", 1, List.of()));
+    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false);
+    commit(
+        new Command.ReportClock(
+            "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
+    calmAt(100);
+    assertThat(facts().clocks().breaches()).containsExactly(new Breach(1, LASTS, "off"));
+
+    commit(goes);
+    calmAt(200);
+
+    assertThat(facts().clocks().breaches()).containsExactly(new Breach(1, 230, "off"));
+  }
+
+  static List<Command> theBreachOfAShipperThatHasGoneEndsOnceAnotherIsCalm() {
+    return List.of(
+        new Command.RetireHost("a", 1, List.of("r"), false),
+        new Command.RegisterHost("a", 2, List.of(1L)),
+        new Command.AbandonHost("r", "a", List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 600 * SECOND})
+  void anIdleHostsAnswerIsDatedByTheCheckedClocks(long itsOwnMicros) {
+    commit(new Command.CallRoll("r", 1));
+    for (int call = 1; call <= 2; call++) {
+      assertThat(roll().number()).isEqualTo(call);
+      answer("a", call * SECOND, false);
+      answer("b", call * SECOND, false);
+      answer("c", itsOwnMicros + call, true);
+    }
+    assertThat(roll().number()).isEqualTo(2);
+    assertThat(roll().throughMicros()).isEqualTo(SECOND);
+
+    commit(new Command.CallRoll("r", 3));
+    answer("a", 9 * SECOND, false);
+    answer("b", 9 * SECOND, false);
+
+    assertThat(roll().throughMicros()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void timePassesThoughOnlyIdleHostsAreLeft() {
+    saw(Sighting.of(20 * SECOND, 0));
+    commit(new Command.CallRoll("r", 1));
+    HOSTS.forEach(host -> answer(host, 700 * SECOND, true));
+    HOSTS.forEach(host -> answer(host, 703 * SECOND, true));
+
+    assertThat(roll().throughMicros()).isEqualTo(23 * SECOND);
+  }
+
+  private void answer(String host, long micros, boolean unchecked) {
+    byte[] none = HistoryLength.pack(List.of());
+    commit(new Command.AnswerRoll("r", host, 0, roll().number(), micros, unchecked, none, true));
+  }
+
+  private RollCall roll() {
+    return state.run("r").rollCall();
+  }
+
+  private void calmAt(long wallMicros) {
+    var settings = new ClockSettings(List.of(Sighting.of(wallMicros, 0)));
+    var calm = new ClockAccount(0, List.of(8L), settings, 0, true);
+    commit(new Command.ReportClock("r", "b", List.of(), null, 0, null, calm));
+  }
+
+  private void saw(Sighting... sightings) {
+    commit(new Command.ReportClock("r", "a", List.of(), null, 0, null, account(7, sightings)));
+  }
+
+  private static ClockAccount account(long clock, Sighting... sightings) {
+    return new ClockAccount(0, List.of(clock), new ClockSettings(List.of(sightings)), 0, false);
+  }
+
   private void finishWith(List<List<Long>> references) {
     commit(new Command.FinishRun("r", null, List.of(), 2));
     for (int i = 0; i < HOSTS.size(); i++) {
       assertThat(facts().clocks().breaches()).isEmpty();
-      commit(new Command.ReportClock("r", HOSTS.get(i), references.get(i), null, 0, null));
+      commit(new Command.ReportClock("r", HOSTS.get(i), references.get(i), null, 0, null, null));
       commit(new Command.ListHistories("r", HOSTS.get(i), List.of(), true));
     }
   }
@@ -117,7 +239,7 @@ class ClockRulesTest {
   private void report(String host, long id, long from, long to) {
     commit(
         new Command.ReportClock(
-            "r", host, List.of(), new Breach(from, to, "of " + host), id, null));
+            "r", host, List.of(), new Breach(from, to, "of " + host), id, null, null));
   }
 
   private RunFacts facts() {

@@ -1,23 +1,29 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.history.Provenance;
+import io.cutwatch.model.ClockSettings;
+import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
 import io.cutwatch.wire.ClockOffset;
 import io.cutwatch.wire.ClockReading;
 import io.cutwatch.wire.ClusterView;
+import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Link;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Redialer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +44,9 @@ final class ClockWatch {
   /** As {@link Requests#add(HostRequest, Runnable)}. */
   final BiConsumer<HostRequest, Runnable> requests;
 
+  /** The id under which runs wait for this shipper. */
+  final LongSupplier spool;
+
   private final Supplier<@Nullable Provenance> source;
   private final Redialer<TimekeeperLink> timekeepers;
   private final Map<String, RunClock> runs = new LinkedHashMap<>();
@@ -45,7 +54,12 @@ final class ClockWatch {
   /** Null if the histories are not from a clock, and then there is nothing to watch. */
   private @Nullable Provenance latest;
 
-  private long lookedAtWallMicros;
+  private Sighting lastLook;
+
+  /** The jumps that it has seen, since a process may be older than its run. */
+  private ClockSettings jumps = ClockSettings.UNKNOWN;
+
+  private List<HostId> hosts = List.of();
   private String cluster = "";
   private long lookAtMillis;
   private long widenAtMillis;
@@ -53,16 +67,18 @@ final class ClockWatch {
 
   ClockWatch(
       String host,
+      LongSupplier spool,
       Clock clock,
       Supplier<@Nullable Provenance> source,
       Link.Dialer dialer,
       BiConsumer<HostRequest, Runnable> requests) {
     this.host = host;
+    this.spool = spool;
     this.clock = clock;
     this.source = source;
     this.requests = requests;
     latest = source.get();
-    lookedAtWallMicros = clock.wallMicros();
+    lastLook = Sighting.of(clock.wallMicros(), latest == null ? 0 : latest.bootMicros());
     timekeepers = new Redialer<>(host, clock, to -> new TimekeeperLink(this, clock, dialer, to));
   }
 
@@ -76,9 +92,30 @@ final class ClockWatch {
         runs.computeIfAbsent(
             run.name(), name -> new RunClock(this, name, run.clockToleranceMicros()));
     if (creation != null) {
-      watched.spoolWasCreated(creation.wallMicros(), creation.bootMicros());
+      watched.wasSeen(sightingsSince(creation));
     }
     links().forEach(link -> link.askIfDue(!watched.wasComparedBy(link)));
+  }
+
+  /** A spool's header is a sighting, so a jump shows though no shipper ran at the time. */
+  private List<Sighting> sightingsSince(Spools.Creation creation) {
+    Sighting created = Sighting.of(creation.wallMicros(), creation.bootMicros());
+    if (created.uptimeMicros() > lastLook.uptimeMicros() + ClockSettings.ERROR_MICROS) {
+      // The probe had another monotonic clock, so only the wall clock can place it.
+      long uptimeMicros = creation.wallMicros() - lastLook.bootMicros();
+      created = new Sighting(uptimeMicros, creation.wallMicros(), creation.bootMicros(), false);
+    }
+    List<Sighting> since = new ArrayList<>(jumps.after(created));
+    if (!since.isEmpty() || !created.agreesWith(lastLook)) {
+      since.addAll(List.of(created, lastLook));
+    }
+    return since;
+  }
+
+  /** Whether the run's other hosts are held to this clock, and the ledger has been told so. */
+  boolean isCheckedIn(String run) {
+    RunClock watched = runs.get(run);
+    return latest == null || (watched != null && watched.hasReported());
   }
 
   /**
@@ -111,6 +148,10 @@ final class ClockWatch {
       lookAtMillis = clock.millis() + LOOK_MILLIS;
       lookForJump();
       dial(stores);
+      if (!hosts.equals(view.hosts())) {
+        hosts = view.hosts();
+        runs.values().forEach(RunClock::hostsChanged);
+      }
     }
     for (TimekeeperLink link : timekeepers.links()) {
       link.askIfDue(isAwaited(link));
@@ -146,15 +187,28 @@ final class ClockWatch {
   }
 
   void lookForJump() {
-    long beforeWallMicros = lookedAtWallMicros;
-    lookedAtWallMicros = clock.wallMicros();
+    if (latest == null) {
+      return;
+    }
+    long wallMicros = clock.wallMicros();
     Provenance now = Objects.requireNonNull(source.get());
-    if (!now.sharesClock(provenance())) {
-      long earlierBootMicros = provenance().bootMicros();
-      latest = now;
-      runs.values().forEach(run -> run.clockWasSet(beforeWallMicros, earlierBootMicros));
+    Sighting before = lastLook;
+    boolean wasSet = !now.sharesClock(latest);
+    // The time may have been read before the clock was set.
+    wallMicros = wasSet ? clock.wallMicros() : wallMicros;
+    long uptimeMicros = Math.max(wallMicros - now.bootMicros(), before.uptimeMicros() + 1);
+    lastLook = new Sighting(uptimeMicros, wallMicros, now.bootMicros(), false);
+    // The spool root may be a new one. Steps that are too small to notice must add up.
+    latest = wasSet ? now : new Provenance(now.machine(), now.spool(), latest.bootMicros());
+    if (wasSet) {
+      jumps = jumps.with(List.of(before, lastLook)).recent();
+      runs.values().forEach(run -> run.clockWasSet(before));
       timekeepers.links().forEach(TimekeeperLink::clockWasSet);
     }
+  }
+
+  Sighting lastLook() {
+    return lastLook;
   }
 
   /** As of the last look. */
@@ -167,17 +221,19 @@ final class ClockWatch {
     return timekeepers.links().stream().filter(TimekeeperLink::isUp).toList();
   }
 
-  /** Whether pages should wait a moment, lest a checker trust times that are in a breach. */
-  boolean holdsBackPages() {
+  /** The runs whose pages must wait, since the ledger lacks something of their clock. */
+  Set<String> heldRuns() {
     if (!runs.isEmpty()) {
       lookForJump();
     }
+    Set<String> held = new HashSet<>();
     for (RunClock run : runs.values()) {
+      run.reportIfDue();
       if (run.holdsBackPages()) {
-        return true;
+        held.add(run.name);
       }
     }
-    return false;
+    return held;
   }
 
   @Nullable ClockOffset offset() {
@@ -193,7 +249,7 @@ final class ClockWatch {
   }
 
   Message question(@Nullable ClockReading reading, List<String> runNames) {
-    return new Message.ClockQuestion(host, provenance().machine(), reading, runNames);
+    return new Message.ClockQuestion(host, provenance().host(), reading, runNames);
   }
 
   List<String> runsToCompare(TimekeeperLink link) {

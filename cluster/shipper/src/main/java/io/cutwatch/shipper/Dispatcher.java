@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +100,17 @@ public final class Dispatcher {
     spools = world.spools();
     spoolTrouble = new Warnings(clock);
     requests = new Requests(clock, Requests.Lane.CHANGES);
-    clockWatch = new ClockWatch(host, clock, spools::clock, world.dialer(), requests::add);
     views = new Views(new ViewListener(), requests, clock);
     registration =
         new Registration(host, project, onlyRun == null, spools, requests, clock, this::greet);
+    clockWatch =
+        new ClockWatch(
+            host,
+            () -> registration.id().spool(),
+            clock,
+            spools::clock,
+            world.dialer(),
+            requests::add);
     intake = new RunIntake(this, spools, onlyRun, world.endedKept());
     retirement = new Retirement(this, intake);
     lengthReports = new LengthReports(this, intake);
@@ -162,13 +170,16 @@ public final class Dispatcher {
       routed = true;
       router.route(placement, streams.all());
     }
-    if (mayShip && !clockWatch.holdsBackPages()) {
-      streams.write(clock);
+    if (mayShip) {
+      streams.write(clock, clockWatch.heldRuns());
     }
+    Set<String> held = clockWatch.heldRuns(); // The clock may have been set while it wrote.
     long lazyTurn = wallMillis / Message.Hints.LAZY_MILLIS;
     long now = clock.millis();
     for (StreamWriter stream : streams.all()) {
-      stream.send(lazyTurn != lastLazyTurn, now);
+      if (!held.contains(stream.id.run())) {
+        stream.send(lazyTurn != lastLazyTurn, now);
+      }
     }
     lastLazyTurn = lazyTurn;
     router.links().forEach(StoreLink::flush);
@@ -240,9 +251,10 @@ public final class Dispatcher {
     }
     List<ClusterView.Run> calling = rollAnswers.calling(view);
     if (!calling.isEmpty()) {
-      long throughMicros = clock.wallMicros();
+      var through = new RollAnswers.Moment(clock.wallMicros(), clock.micros());
+      clockWatch.lookForJump();
       findRuns(Depth.FRESH);
-      calling.forEach(run -> attempt(() -> rollAnswers.answer(run, view, throughMicros)));
+      calling.forEach(run -> attempt(() -> rollAnswers.answer(run, view, through)));
     }
   }
 

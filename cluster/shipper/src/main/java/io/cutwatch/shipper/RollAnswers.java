@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers each roll call of a live run with this host's new histories, also if there are none. */
 final class RollAnswers {
+  /** One moment on the wall clock and on the monotonic one. */
+  record Moment(long wallMicros, long uptimeMicros) {}
+
   private record Given(long call, Set<Shipment> named) {}
 
   private static final Given NOTHING = new Given(0, Set.of());
@@ -52,19 +55,19 @@ final class RollAnswers {
    * Call it once the runs' directories have been listed afresh, after this time. It says nothing
    * while some spool may be unknown.
    */
-  void answer(ClusterView.Run run, ClusterView view, long throughMicros) throws IOException {
+  void answer(ClusterView.Run run, ClusterView view, Moment through) throws IOException {
     RunShipping shipping = intake.run(run.name());
     if (shipping != null) {
       shipping.discover(true);
       if (shipping.knowsEverySpool()) {
-        send(run, throughMicros, shipping.shipments());
+        send(run, through, shipping.shipments());
       }
     } else if (intake.absentRuns(view).contains(run.name())) {
-      send(run, throughMicros, List.of());
+      send(run, through, List.of());
     }
   }
 
-  private void send(ClusterView.Run run, long throughMicros, Collection<Shipment> shipments) {
+  private void send(ClusterView.Run run, Moment through, Collection<Shipment> shipments) {
     Set<Shipment> before = byRun.getOrDefault(run.name(), NOTHING).named();
     Set<Shipment> named = new HashSet<>();
     List<HistoryLength> news = new ArrayList<>();
@@ -80,13 +83,15 @@ final class RollAnswers {
     }
     List<List<HistoryLength>> parts = HistoryLength.inParts(news);
     HostId host = dispatcher.registration.id();
+    boolean checked = dispatcher.clockWatch.isCheckedIn(run.name());
     for (int i = 0; i < parts.size(); i++) {
       dispatcher.requests.add(
           new HostRequest.AnswerRoll(
               run.name(),
               host,
               run.rollCall(),
-              throughMicros,
+              checked ? through.wallMicros() : through.uptimeMicros(),
+              !checked,
               parts.get(i),
               i == parts.size() - 1));
     }

@@ -1,13 +1,13 @@
 package io.cutwatch.shipper;
 
 import io.cutwatch.history.Provenance;
-import io.cutwatch.model.ClockJump;
+import io.cutwatch.model.ClockAccount;
+import io.cutwatch.model.ClockSettings;
+import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
 import io.cutwatch.wire.HostRequest;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds a host's clock to one run's tolerance, and tells the ledger when a breach begins and ends.
- * Only what is proved is a breach.
+ * Holds a host's clock to one run's tolerance. It tells the ledger how the clock was set, and when
+ * a breach begins and ends, before any page that depends on that. Only what is proved is a breach.
  */
 final class RunClock {
   private static final Logger LOG = LoggerFactory.getLogger(RunClock.class);
@@ -31,19 +31,10 @@ final class RunClock {
   /** A timekeeper compares readings that are up to this old. */
   private static final long READING_AGE_MICROS = 4_000_000;
 
-  private static final long HOLD_BACK_MILLIS = 1_000;
   private static final long SECOND_ANSWER_MILLIS = 2_000;
-
-  /** A spool's header has whole milliseconds, and older probes rounded both clocks. */
-  private static final long JUMP_ERROR_MICROS = 2_000;
 
   /** Those who share a clock almost always have its time of boot in one such span. */
   private static final long BOOT_SPAN_MICROS = 100_000;
-
-  /** A probe goes on by the old setting for up to 10 ms. */
-  private static final long PROBE_LAG_MICROS = 20_000;
-
-  private static final int JUMPS_REMEMBERED = 64;
 
   final String name;
 
@@ -59,9 +50,7 @@ final class RunClock {
 
   private final Set<Long> references = new LinkedHashSet<>();
 
-  /** Every spool from before a jump shows it, and it is reported once. */
-  private final List<Long> bootsBeforeJumps = new ArrayList<>();
-
+  private ClockSettings settings;
   private int referencesReported;
   private long uncomparedSinceMillis;
 
@@ -73,12 +62,19 @@ final class RunClock {
   /** The most by which another host's clock may have differed during the breach. */
   private long marginMicros;
 
+  private long reportedMarginMicros;
+  private long reportedSpool;
   private long breachId;
-  private long breachShownAtMillis;
+  private long calmSinceMillis;
+  private boolean calmIsDue = true;
+  private boolean accountIsDue = true;
   private boolean wasCompared;
   private boolean metAnother;
-  private int uncommittedBreaches;
-  private long holdBackUntilMillis;
+
+  /** It has found something that pages must wait for, and has yet to report it. */
+  private boolean hasNews = true;
+
+  private int uncommittedNews;
 
   RunClock(ClockWatch watch, String name, long toleranceMicros) {
     this.watch = watch;
@@ -86,63 +82,44 @@ final class RunClock {
     this.toleranceMicros = toleranceMicros;
     clock = watch.clock;
     bootMicros = watch.provenance().bootMicros();
+    settings = new ClockSettings(List.of(watch.lastLook()));
     uncomparedSinceMillis = clock.millis();
-    holdBackUntilMillis = clock.millis() + HOLD_BACK_MILLIS;
   }
 
-  /** It was set at some time after this one. */
-  void clockWasSet(long beforeWallMicros, long earlierBootMicros) {
-    reportJump(beforeWallMicros, earlierBootMicros);
+  /** It was set between that look and the last. */
+  void clockWasSet(Sighting before) {
+    wasSeen(List.of(before, watch.lastLook().asJustSet()));
     comparedBy.clear();
     uncomparedSinceMillis = clock.millis();
-    // A clock that has been compared with no other may have been wrong until now.
-    checkJumpSince(metAnother ? beforeWallMicros : -Clocks.FOREVER, bootMicros);
-  }
-
-  /** A spool's header gives these too, so a jump shows though no shipper ran at the time. */
-  void spoolWasCreated(long wallMicros, long earlierBootMicros) {
-    if (bootsBeforeJumps.stream()
-        .allMatch(boot -> Math.abs(boot - earlierBootMicros) > JUMP_ERROR_MICROS)) {
-      reportJump(wallMicros, earlierBootMicros);
+    long jump = watch.provenance().bootMicros() - bootMicros;
+    if (ClockSettings.isBreach(jump, toleranceMicros)) {
+      // A clock that has been compared with no other may have been wrong until now.
+      breached(
+          metAnother ? before.wallMicros() : -Clocks.FOREVER,
+          Math.abs(jump) + toleranceMicros,
+          ClockSettings.causeOf(watch.host, jump));
     }
-    checkJumpSince(wallMicros, earlierBootMicros);
+    reportIfDue();
   }
 
-  /** The host's own times have no tolerance, so this tells of a jump that is no breach too. */
-  private void reportJump(long sinceWallMicros, long earlierBootMicros) {
-    long jump = watch.provenance().bootMicros() - earlierBootMicros;
-    if (Math.abs(jump) <= JUMP_ERROR_MICROS) {
-      return;
-    }
-    bootsBeforeJumps.add(earlierBootMicros);
-    if (bootsBeforeJumps.size() > JUMPS_REMEMBERED) {
-      bootsBeforeJumps.remove(0);
-    }
-    long from = sinceWallMicros + Math.min(0, jump) - JUMP_ERROR_MICROS;
-    long to = clock.wallMicros() - Math.min(0, jump) + PROBE_LAG_MICROS;
-    var found =
-        new ClockJump(
-            new Clocks.Breach(from, to, causeOf(jump)),
-            Math.abs(jump) + JUMP_ERROR_MICROS,
-            List.of(watch.provenance().host(), Provenance.ANY_NAMED_HOST));
-    holdBackUntilMillis = clock.millis() + HOLD_BACK_MILLIS;
-    report(null, found);
+  void wasSeen(List<Sighting> sightings) {
+    List<ClockSettings.Change> known = settings.changes();
+    settings = settings.with(sightings);
+    hasNews |= !settings.changes().equals(known);
   }
 
-  private String causeOf(long jumpMicros) {
-    String how = jumpMicros > 0 ? " was set forward by " : " was set back by ";
-    return "the clock of " + host(watch.host) + how + inMillis(jumpMicros);
-  }
-
-  private void checkJumpSince(long sinceWallMicros, long earlierBootMicros) {
-    long jump = watch.provenance().bootMicros() - earlierBootMicros;
-    if (Math.abs(jump) > Math.max(toleranceMicros, JUMP_ERROR_MICROS)) {
-
-      breached(sinceWallMicros, Math.abs(jump) + toleranceMicros, causeOf(jump));
+  /** The ledger ends the breach of a host that has gone by what the others say afterwards. */
+  void hostsChanged() {
+    if (breach != null && reportedSpool != watch.spool.getAsLong()) {
+      hasNews = true;
+    } else if (breach == null && breachId != 0 && !calmIsDue) {
+      calmIsDue = true;
+      calmSinceMillis = clock.millis();
     }
   }
 
   void compared(TimekeeperLink link, long timekeeper, ClockDifference difference) {
+    calmSinceMillis = wasCompared ? calmSinceMillis : clock.millis();
     wasCompared = true;
     metAnother |= difference.mostMicros() > 0;
     comparedBy.retainAll(watch.links());
@@ -154,27 +131,29 @@ final class RunClock {
     references.add(timekeeper);
     if (difference.leastMicros() > toleranceMicros) {
       Long sound = soundAtMicros.get(link);
-      String hosts = host(watch.host) + " and " + host(difference.otherHost());
       breached(
           sound == null ? -Clocks.FOREVER : sound - READING_AGE_MICROS,
           difference.mostMicros(),
-          "the clocks of " + hosts + " differed by at least " + inMillis(difference.leastMicros()));
-      return;
+          "the clocks of host \"%s\" and host \"%s\" differed by at least %s"
+              .formatted(
+                  watch.host,
+                  difference.otherHost(),
+                  ClockSettings.inMillis(difference.leastMicros())));
+    } else if (breach == null && difference.mostMicros() <= toleranceMicros) {
+      soundAtMicros.put(link, watch.lastLook().wallMicros());
     }
-    if (breach == null && difference.mostMicros() <= toleranceMicros) {
-      soundAtMicros.put(link, clock.wallMicros());
-    }
-    if (breach != null && clock.millis() - breachShownAtMillis >= CALM_MILLIS) {
-      long toMicros = clock.wallMicros() + marginMicros;
-      report(new Clocks.Breach(breach.fromMicros(), toMicros, breach.cause()), null);
-      breach = null;
-      marginMicros = 0;
+    if (calmIsDue && clock.millis() - calmSinceMillis >= CALM_MILLIS) {
+      reportCalm();
+    } else if (hasNews || (!calmIsDue && referencesReported < references.size())) {
+      report(breach, false);
     }
   }
 
   private void breached(long sinceWallMicros, long byMicros, String cause) {
-    breachShownAtMillis = clock.millis();
+    calmIsDue = true;
+    calmSinceMillis = clock.millis();
     marginMicros = Math.max(marginMicros, byMicros);
+    hasNews |= marginMicros > reportedMarginMicros;
     // Each change has the checkers start again, so the start leaves room for the difference to
     // grow.
     if (breach == null
@@ -182,20 +161,50 @@ final class RunClock {
       if (breach == null) {
         LOG.warn("In run {}, {}", name, cause);
         breachId = clock.wallMicros();
-        holdBackUntilMillis = clock.millis() + HOLD_BACK_MILLIS;
       }
       long fromMicros = Math.max(-Clocks.FOREVER, sinceWallMicros - 2 * byMicros);
       breach =
           new Clocks.Breach(fromMicros, Long.MAX_VALUE, breach == null ? cause : breach.cause());
-      report(breach, null);
+      hasNews = true;
     }
   }
 
-  private void report(Clocks.@Nullable Breach found, @Nullable ClockJump jump) {
-    uncommittedBreaches++;
+  private void reportCalm() {
+    long toMicros = watch.lastLook().wallMicros() + marginMicros;
+    report(
+        breach == null ? null : new Clocks.Breach(breach.fromMicros(), toMicros, breach.cause()),
+        true);
+    calmIsDue = false;
+    breach = null;
+    marginMicros = 0;
+  }
+
+  /** The first report waits for a comparison, so that it has references. */
+  void reportIfDue() {
+    if (hasNews && wasCompared) {
+      report(breach, false);
+    }
+  }
+
+  private void report(Clocks.@Nullable Breach found, boolean calm) {
+    wasSeen(List.of(watch.lastLook()));
+    int news = hasNews ? 1 : 0;
+    hasNews = false;
+    uncommittedNews += news;
+    referencesReported = references.size();
+    reportedMarginMicros = 2 * marginMicros;
+    reportedSpool = watch.spool.getAsLong();
+    var keys = List.of(watch.provenance().host(), Provenance.ANY_NAMED_HOST);
+    var account = new ClockAccount(reportedSpool, keys, settings, reportedMarginMicros, calm);
+    settings = settings.recent();
     watch.requests.accept(
-        new HostRequest.ReportClock(name, watch.host, List.of(), found, breachId, jump),
-        () -> uncommittedBreaches--);
+        new HostRequest.ReportClock(
+            name, watch.host, List.copyOf(references), found, breachId, account),
+        () -> uncommittedNews -= news);
+  }
+
+  boolean hasReported() {
+    return wasCompared;
   }
 
   boolean wasComparedBy(TimekeeperLink link) {
@@ -203,7 +212,7 @@ final class RunClock {
   }
 
   boolean holdsBackPages() {
-    return (!wasCompared || uncommittedBreaches > 0) && clock.millis() < holdBackUntilMillis;
+    return hasNews || uncommittedNews > 0;
   }
 
   /** As {@link ClockWatch#giveAccount}. */
@@ -212,21 +221,10 @@ final class RunClock {
     if (comparedBy.isEmpty() || (patient && !comparedBy.containsAll(watch.links()))) {
       return false;
     }
-    if (referencesReported < references.size()) {
-      referencesReported = references.size();
-      watch.requests.accept(
-          new HostRequest.ReportClock(name, watch.host, List.copyOf(references), null, 0, null),
-          () -> {});
+    if (accountIsDue || hasNews || referencesReported < references.size()) {
+      accountIsDue = false;
+      report(breach, false);
     }
     return true;
-  }
-
-  private static String host(String name) {
-    return "host \"" + name + '"';
-  }
-
-  private static String inMillis(long micros) {
-    return BigDecimal.valueOf(Math.abs(micros) / 100, 1).stripTrailingZeros().toPlainString()
-        + " ms";
   }
 }

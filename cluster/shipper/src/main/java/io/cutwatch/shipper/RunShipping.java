@@ -138,7 +138,9 @@ final class RunShipping {
       shipment.wasDeliveredAt(end);
     }
     shipments.put(id, shipment);
-    dispatcher.clockWatch.spoolOpened(dispatcher.views.run(name), spool.creation());
+    if (!shipment.isOfEarlierBoot()) {
+      dispatcher.clockWatch.spoolOpened(dispatcher.views.run(name), spool.creation());
+    }
     if (shipment.isShippable() && dispatcher.streams.add(shipment, spools)) {
       dispatcher.routeSoon();
     }

@@ -73,6 +73,10 @@ final class Shipment {
     }
   }
 
+  boolean isOfEarlierBoot() {
+    return state == State.EARLIER_BOOT;
+  }
+
   private void startAt(long offset) {
     released = offset;
     confirmed = offset;

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class TimekeeperLink extends DialledLink {
   private static final long PERIOD_MILLIS = 1_000;
 
+  /** While a clock is slewed, only readings that are close in time can be compared well. */
+  private static final long SHORTEST_PERIOD_MILLIS = 50;
+
   /** The first round trips are slow, so a reading counts only after so many in a row. */
   private static final int WARM_UP_TRIPS = 8;
 
@@ -25,6 +28,7 @@ final class TimekeeperLink extends DialledLink {
   private @Nullable ClockReading reading;
   private @Nullable ClockOffset offset;
   private int tripsToWarmUp = WARM_UP_TRIPS;
+  private long periodMillis = PERIOD_MILLIS;
   private boolean asking;
   private long askedAtMillis;
   private long askedAtWallMicros;
@@ -41,7 +45,7 @@ final class TimekeeperLink extends DialledLink {
 
   /** {@code urgently}: some run waits for an answer. */
   void askIfDue(boolean urgently) {
-    if (isUp() && !asking && (urgently || clock.millis() - askedAtMillis >= PERIOD_MILLIS)) {
+    if (isUp() && !asking && (urgently || clock.millis() - askedAtMillis >= periodMillis)) {
       ask();
     }
   }
@@ -84,6 +88,8 @@ final class TimekeeperLink extends DialledLink {
     watch.lookForJump();
     var trip = ClockReading.ofRoundTrip(askedAtWallMicros, answer.micros(), heardAtWallMicros);
     reading = reading == null ? trip : reading.then(trip);
+    periodMillis =
+        reading.hasJustMoved() ? SHORTEST_PERIOD_MILLIS : Math.min(PERIOD_MILLIS, 2 * periodMillis);
     long errorMicros = (reading.highMicros() - reading.lowMicros()) / 2;
     long aheadMicros = reading.lowMicros() + errorMicros + answer.micros() - answer.wallMicros();
     offset = new ClockOffset(address.nodeOfStore().toString(), aheadMicros, errorMicros);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.history.Provenance;
 import io.cutwatch.model.ClockJump;
+import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Breach;
 import io.cutwatch.store.Timekeeper;
@@ -25,8 +26,10 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real watches and timekeepers, with simulated clocks and links. The tolerance is 10 ms. */
@@ -92,7 +95,7 @@ class ClockWatchTest {
     pass(10 * SECOND);
     Host other = new Host("other", -11_000).inRun();
     while (other.reports.isEmpty()) {
-      assertThat(other.watch.holdsBackPages()).isTrue();
+      assertThat(other.watch.heldRuns()).containsExactly("r");
       assertThat(other.watch.giveAccount("r")).isFalse();
       pass(100);
     }
@@ -202,7 +205,7 @@ class ClockWatchTest {
     pass(10 * SECOND + 5_000);
 
     one.aheadMicros = byMicros;
-    one.watch.holdsBackPages();
+    one.watch.heldRuns();
 
     assertThat(one.jumps()).hasSize(1);
     ClockJump jump = one.jumps().get(0);
@@ -220,6 +223,7 @@ class ClockWatchTest {
     for (int spool = 0; spool < 5; spool++) {
       one.watch.spoolOpened(RUN, new Spools.Creation(EPOCH + spool, EPOCH));
     }
+    passWhileHeld(one);
 
     assertThat(one.jumps()).singleElement().matches(it -> it.stretch().contains(EPOCH + SECOND));
   }
@@ -233,6 +237,97 @@ class ClockWatchTest {
 
     assertThat(one.breaches()).isNotEmpty();
     assertThat(one.watch.giveAccount("r")).isTrue();
+  }
+
+  @Test
+  void pagesWaitForAsLongAsTheLedgerLacksAJump() {
+    Host one = new Host("one", 0).inRun();
+    pass(10 * SECOND);
+    List<Runnable> commits = new ArrayList<>();
+    one.ledger = commits::add;
+    one.aheadMicros = 30 * SECOND;
+    pass(60 * SECOND);
+    assertThat(one.watch.heldRuns()).containsExactly("r");
+
+    commits.forEach(Runnable::run);
+
+    assertThat(one.watch.heldRuns()).isEmpty();
+  }
+
+  @Test
+  void pagesWaitForAsLongAsNoTimekeeperAnswers() {
+    nodes.forEach(node -> node.down = true);
+    Host one = new Host("one", 0).inRun();
+    pass(10 * SECOND);
+
+    assertThat(one.watch.heldRuns()).containsExactly("r");
+    assertThat(one.watch.isCheckedIn("r")).isFalse();
+  }
+
+  @Test
+  void aClockThatWasSetAndSetBackBeforeTheRunStartedHasItsJumps() {
+    Host one = new Host("one", 0);
+    pass(10 * SECOND);
+    one.aheadMicros = 30 * SECOND;
+    pass(SECOND);
+    one.aheadMicros = 0;
+    pass(SECOND);
+    one.watch.spoolOpened(RUN, new Spools.Creation(one.wallMicros(), EPOCH));
+    passWhileHeld(one);
+    assertThat(one.jumps()).isEmpty();
+
+    one.watch.spoolOpened(RUN, new Spools.Creation(EPOCH + SECOND, EPOCH));
+    passWhileHeld(one);
+
+    assertThat(one.jumps()).hasSize(2).allMatch(jump -> jump.sizeMicros() >= 30 * SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "83333, 500000",
+    "-83333, 25000",
+    "83333, 25000",
+    "1000, 13000",
+    "83333, 0",
+    "-83333, 9000",
+    "1000, 9000"
+  })
+  void hostsAreComparedWhileTheNodesClocksAreSlewed(long perMillion, long apartMicros) {
+    nodes.forEach(node -> node.slewPerMillion = perMillion);
+    Host one = new Host("one", 0);
+    pass(SECOND / 3);
+    Host other = new Host("other", apartMicros);
+    pass(5 * SECOND);
+    one.inRun();
+    pass(5 * SECOND);
+    passWhileHeld(other.inRun());
+    boolean differ = apartMicros > RUN.clockToleranceMicros();
+    assertThat(!other.breaches().isEmpty()).isEqualTo(differ);
+
+    pass(30 * SECOND);
+
+    assertThat(breaches()).allMatch(breach -> differ && breach.contains(Clocks.FOREVER));
+  }
+
+  @Test
+  void aNewSpoolRootIsComparedWithTheOldOneOfItsName() {
+    Host early = new Host("one", 0).inRun();
+    pass(5 * SECOND);
+    hosts.remove(early);
+    pass(SECOND);
+    Host late = new Host("one", 600 * SECOND);
+    late.spoolRoot++;
+    passWhileHeld(late.inRun());
+
+    assertThat(late.breaches()).first().matches(breach -> breach.contains(EPOCH));
+  }
+
+  private void passWhileHeld(Host host) {
+    long limit = nowMicros + 10 * SECOND;
+    while (!host.watch.heldRuns().isEmpty()) {
+      assertThat(nowMicros).isLessThan(limit);
+      pass(100);
+    }
   }
 
   private List<Breach> breaches() {
@@ -256,6 +351,7 @@ class ClockWatchTest {
   private class Machine implements Clock {
     long aheadMicros;
     long monotonicAheadMicros;
+    long slewPerMillion;
 
     @Override
     public long millis() {
@@ -264,7 +360,7 @@ class ClockWatchTest {
 
     @Override
     public long micros() {
-      return nowMicros + monotonicAheadMicros;
+      return nowMicros + monotonicAheadMicros + nowMicros * slewPerMillion / 1_000_000;
     }
 
     @Override
@@ -289,18 +385,21 @@ class ClockWatchTest {
   private final class Host extends Machine {
     final List<HostRequest.ReportClock> reports = new ArrayList<>();
     final ClockWatch watch;
+    Consumer<Runnable> ledger = Runnable::run;
+    long spoolRoot;
 
     Host(String name, long ahead) {
       aheadMicros = ahead;
       watch =
           new ClockWatch(
               name,
+              () -> 1,
               this,
-              () -> new Provenance(name.hashCode(), 0, wallMicros() - micros()),
+              () -> new Provenance(name.hashCode(), spoolRoot, wallMicros() - micros()),
               ClockWatchTest.this::dial,
               (request, onCommit) -> {
                 reports.add((HostRequest.ReportClock) request);
-                onCommit.run();
+                ledger.accept(onCommit);
               });
       hosts.add(this);
       tick();
@@ -319,14 +418,21 @@ class ClockWatchTest {
     }
 
     List<Breach> breaches() {
-      return reports.stream()
-          .map(HostRequest.ReportClock::breach)
-          .filter(Objects::nonNull)
+      long tolerance = RUN.clockToleranceMicros();
+      return Stream.concat(
+              changes()
+                  .filter(it -> it.isUnseenBreach(tolerance))
+                  .map(it -> it.toBreach(watch.host, tolerance)),
+              reports.stream().map(HostRequest.ReportClock::breach).filter(Objects::nonNull))
           .toList();
     }
 
     List<ClockJump> jumps() {
-      return reports.stream().map(HostRequest.ReportClock::jump).filter(Objects::nonNull).toList();
+      return changes().map(it -> it.toJump(watch.host, reports.get(0).account().keys())).toList();
+    }
+
+    private Stream<ClockSettings.Change> changes() {
+      return reports.stream().flatMap(it -> it.account().settings().changes().stream()).distinct();
     }
 
     Set<Long> references() {

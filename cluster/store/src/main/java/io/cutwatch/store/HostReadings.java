@@ -6,18 +6,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The latest clock reading of each of a run's hosts. Each is compared with all others every second,
- * so they lie in a list, where the cache misses overlap.
+ * The recent clock readings of a run's hosts. Each host's latest is compared with all others every
+ * second, so those lie in a list, where the cache misses overlap.
  */
 final class HostReadings {
-  record Host(String name, long machine) {}
+  /** {@code clock} is as in {@link io.cutwatch.wire.Message.ClockQuestion}. */
+  record Host(String name, long clock) {}
 
   private final String run;
   private final Map<Host, Integer> places = new HashMap<>();
   private final List<Host> hosts = new ArrayList<>();
   private final List<ClockReading> readings = new ArrayList<>();
+  private final List<NavigableMap<Long, ClockReading>> trails = new ArrayList<>();
 
   HostReadings(String run) {
     this.run = run;
@@ -25,27 +30,59 @@ final class HostReadings {
 
   /**
    * Keeps a host's reading, and compares it with those of the others that are no older than this.
+   *
+   * @param sinceMicros {@link Long#MIN_VALUE} for a host that has just come
+   * @return null if such a host cannot yet be compared with every other
    */
-  ClockDifference compare(Host host, ClockReading reading, long sinceMicros) {
-    int own = places.computeIfAbsent(host, added -> hosts.size());
-    if (own == hosts.size()) {
-      hosts.add(host);
-      readings.add(reading);
-    }
-    readings.set(own, reading);
+  @Nullable ClockDifference compare(Host host, ClockReading reading, long sinceMicros) {
+    int own = keep(host, reading);
     int furthest = own;
     long least = 0;
     long most = 0;
     for (int other = 0; other < readings.size(); other++) {
+      ClockReading ours = reading;
       ClockReading theirs = readings.get(other);
-      if (other != own && theirs.atMicros() >= sinceMicros && reading.isComparableTo(theirs)) {
-        most = Math.max(most, reading.mostDifference(theirs));
-        if (reading.leastDifference(theirs) > least) {
-          least = reading.leastDifference(theirs);
+      if (other == own || theirs.atMicros() < sinceMicros) {
+        continue;
+      }
+      if (!ours.isComparableTo(theirs)) {
+        long moment = Math.min(ours.atMicros(), theirs.atMicros());
+        ours = readingAt(own, moment);
+        theirs = readingAt(other, moment);
+      }
+      if (ours != null && theirs != null) {
+        most = Math.max(most, ours.mostDifference(theirs));
+        if (ours.leastDifference(theirs) > least) {
+          least = ours.leastDifference(theirs);
           furthest = other;
         }
+      } else if (ours == null && sinceMicros == Long.MIN_VALUE) {
+        return null; // Of two hosts, the one that came later waits.
       }
     }
     return new ClockDifference(run, furthest == own ? "" : hosts.get(furthest).name(), least, most);
+  }
+
+  private int keep(Host host, ClockReading reading) {
+    int place = places.computeIfAbsent(host, added -> hosts.size());
+    if (place == hosts.size()) {
+      hosts.add(host);
+      readings.add(reading);
+      trails.add(new TreeMap<>());
+    }
+    readings.set(place, reading);
+    NavigableMap<Long, ClockReading> trail = trails.get(place);
+    trail.put(reading.atMicros(), reading);
+    trail.headMap(reading.atMicros() - ClockReading.SETTLING_MICROS).clear();
+    return place;
+  }
+
+  /** Null if the host's recent readings do not reach back so far. */
+  private @Nullable ClockReading readingAt(int place, long atMicros) {
+    var before = trails.get(place).floorEntry(atMicros);
+    var after = trails.get(place).ceilingEntry(atMicros);
+    return before == null || after == null
+        ? null
+        : before.getValue().onTheWayTo(after.getValue(), atMicros);
   }
 }

@@ -9,10 +9,11 @@ import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the clocks of each run's hosts, by way of its own monotonic clock. So it does not matter
@@ -66,14 +67,20 @@ public final class Timekeeper {
       List<ClockDifference> differences = new ArrayList<>();
       ClockReading reading = question.reading();
       if (reading != null) {
-        var host = new HostReadings.Host(question.host(), question.machine());
-        question.runs().forEach(run -> differences.add(compare(run, host, reading)));
-        compared = new HashSet<>(question.runs());
+        var host = new HostReadings.Host(question.host(), question.clock());
+        for (String run : question.runs()) {
+          ClockDifference difference = compare(run, host, reading);
+          if (difference != null) {
+            differences.add(difference);
+          }
+        }
+        compared = differences.stream().map(ClockDifference::run).collect(Collectors.toSet());
       }
       link.send(new Message.ClockAnswer(id, clock.micros(), clock.wallMicros(), differences));
     }
 
-    private ClockDifference compare(String run, HostReadings.Host host, ClockReading reading) {
+    private @Nullable ClockDifference compare(
+        String run, HostReadings.Host host, ClockReading reading) {
       long since = compared.contains(run) ? reading.atMicros() - PRESENT_MICROS : Long.MIN_VALUE;
       return readingsByRun.computeIfAbsent(run, HostReadings::new).compare(host, reading, since);
     }

@@ -1,6 +1,8 @@
 package io.cutwatch.wire;
 
-import io.cutwatch.model.ClockJump;
+import io.cutwatch.model.ClockAccount;
+import io.cutwatch.model.ClockSettings;
+import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +12,7 @@ final class ClockCodec {
 
   static void write(Message.ClockQuestion question, Encoder out) {
     ClockReading reading = question.reading();
-    out.text(question.host()).signed(question.machine()).flag(reading != null);
+    out.text(question.host()).signed(question.clock()).flag(reading != null);
     if (reading != null) {
       out.signed(reading.atMicros()).signed(reading.lowMicros());
       out.signed(reading.highMicros()).signed(reading.jumpedMicros());
@@ -48,12 +50,29 @@ final class ClockCodec {
     if (breach != null) {
       write(breach, out);
     }
-    ClockJump jump = report.jump();
-    out.signed(report.breachId()).flag(jump != null);
-    if (jump != null) {
-      write(jump.stretch(), out);
-      out.signed(jump.sizeMicros()).list(jump.hosts(), out::signed);
-    }
+    write(report.account(), out.signed(report.breachId()));
+  }
+
+  private static void write(ClockAccount account, Encoder out) {
+    out.signed(account.spool()).list(account.keys(), out::signed);
+    out.list(
+        account.settings().sightings(),
+        s ->
+            out.signed(s.uptimeMicros())
+                .signed(s.wallMicros())
+                .signed(s.bootMicros())
+                .flag(s.justSet()));
+    out.signed(account.marginMicros()).flag(account.calm());
+  }
+
+  private static ClockAccount account(Decoder in) {
+    return new ClockAccount(
+        in.signed(),
+        in.list(in::signed),
+        new ClockSettings(
+            in.list(() -> new Sighting(in.signed(), in.signed(), in.signed(), in.flag()))),
+        in.signed(),
+        in.flag());
   }
 
   private static void write(Clocks.Breach breach, Encoder out) {
@@ -71,7 +90,7 @@ final class ClockCodec {
         in.list(in::signed),
         in.flag() ? breach(in) : null,
         in.signed(),
-        in.flag() ? new ClockJump(breach(in), in.signed(), in.list(in::signed)) : null);
+        account(in));
   }
 
   static void write(@Nullable ClockOffset offset, Encoder out) {

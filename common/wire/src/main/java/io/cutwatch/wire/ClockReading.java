@@ -14,7 +14,7 @@ public record ClockReading(long atMicros, long lowMicros, long highMicros, long 
   private static final long MICROS_PER_DRIFT = 10_000;
 
   /** A jump of the timekeeper's own clock shows in every host's readings within this time. */
-  private static final long SETTLING_MICROS = 5_000_000;
+  public static final long SETTLING_MICROS = 5_000_000;
 
   /** Of a question that was sent and answered at these wall times of the host. */
   public static ClockReading ofRoundTrip(long sentMicros, long timekeeperMicros, long heardMicros) {
@@ -34,9 +34,23 @@ public record ClockReading(long atMicros, long lowMicros, long highMicros, long 
         : new ClockReading(later.atMicros, later.lowMicros, later.highMicros, later.atMicros);
   }
 
-  /** False if one is from just before a jump that the other has seen, whose clock is unknown. */
+  /** At a time between the two, when a clock was being slewed or had jumped. */
+  public ClockReading onTheWayTo(ClockReading later, long betweenMicros) {
+    return new ClockReading(
+        betweenMicros,
+        Math.min(lowMicros, later.lowMicros) - driftTo(later),
+        Math.max(highMicros, later.highMicros) + driftTo(later),
+        later.jumpedMicros);
+  }
+
+  /** Whether the two clocks had just moved against each other by more than they drift. */
+  public boolean hasJustMoved() {
+    return jumpedMicros == atMicros;
+  }
+
+  /** False if a clock may have moved between the two, since it may be the timekeeper's. */
   public boolean isComparableTo(ClockReading other) {
-    return Math.min(atMicros, other.atMicros) >= Math.max(jumpedMicros, other.jumpedMicros)
+    return Math.min(atMicros, other.atMicros) > Math.max(jumpedMicros, other.jumpedMicros)
         || Math.abs(atMicros - other.atMicros) > SETTLING_MICROS;
   }
 

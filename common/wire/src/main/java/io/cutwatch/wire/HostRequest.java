@@ -1,6 +1,6 @@
 package io.cutwatch.wire;
 
-import io.cutwatch.model.ClockJump;
+import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.RunFacts;
 import java.util.List;
@@ -58,6 +58,7 @@ public sealed interface HostRequest {
   /**
    * The answer to a run's roll call.
    *
+   * @param unchecked nobody checks the host's wall clock in this run, so the time is its uptime
    * @param lengths of the histories that the host had at this time on its clock, but for those that
    *     it has named or listed
    * @param complete this is the last part
@@ -67,6 +68,7 @@ public sealed interface HostRequest {
       HostId host,
       long call,
       long throughMicros,
+      boolean unchecked,
       List<HistoryLength> lengths,
       boolean complete)
       implements OfRun {}
@@ -86,7 +88,7 @@ public sealed interface HostRequest {
       implements HostRequest {}
 
   /**
-   * What the host has found out about its clock. It comes before the host's list.
+   * What the host has found out about its clock. It comes before the host's pages and list.
    *
    * @param references ids of the timekeepers that have compared it, and of the clock itself
    * @param breach one that lasts, or the end of the one with this id
@@ -97,7 +99,7 @@ public sealed interface HostRequest {
       List<Long> references,
       Clocks.@Nullable Breach breach,
       long breachId,
-      @Nullable ClockJump jump)
+      ClockAccount account)
       implements OfRun {}
 
   /**

@@ -142,14 +142,14 @@ public sealed interface Message {
   /**
    * Asks a store for its time, and to compare the host's clock with those of other hosts.
    *
-   * @param machine tells hosts of one name apart
+   * @param clock tells apart the boots and spool roots of one name
    * @param reading from the link's earlier round trips. Without one, nothing is compared
    */
-  record ClockQuestion(String host, long machine, @Nullable ClockReading reading, List<String> runs)
+  record ClockQuestion(String host, long clock, @Nullable ClockReading reading, List<String> runs)
       implements Message {}
 
   /**
-   * A store's two clocks, and a difference for each run that it was asked about.
+   * A store's two clocks, and a difference for each run in which it could compare the host.
    *
    * @param timekeeper the id under which it remembers readings
    */

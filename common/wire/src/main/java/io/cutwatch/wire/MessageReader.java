@@ -118,7 +118,13 @@ public final class MessageReader {
 
   private HostRequest answerToRoll() {
     return new HostRequest.AnswerRoll(
-        in.text(), host(), in.length(), in.signed(), HistoryLength.unpack(in.bytes()), in.flag());
+        in.text(),
+        host(),
+        in.length(),
+        in.signed(),
+        in.flag(),
+        HistoryLength.unpack(in.bytes()),
+        in.flag());
   }
 
   private Decoder versioned() {

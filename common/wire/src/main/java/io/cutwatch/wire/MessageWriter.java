@@ -7,7 +7,7 @@ package io.cutwatch.wire;
 @SuppressWarnings("EnumOrdinal") // The order of both enums is part of the protocol.
 public final class MessageWriter {
   /** Sent in the first message of a link. */
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   private final Encoder out;
 
@@ -144,7 +144,7 @@ public final class MessageWriter {
       out.flag(r.complete()).list(r.undelivered(), out::number);
     } else if (request instanceof HostRequest.AnswerRoll r) {
       type(MessageType.ANSWER_ROLL).number(id).text(r.run());
-      host(r.host()).number(r.call()).signed(r.throughMicros());
+      host(r.host()).number(r.call()).signed(r.throughMicros()).flag(r.unchecked());
       out.bytes(HistoryLength.pack(r.lengths())).flag(r.complete());
     } else if (request instanceof HostRequest.ReportLengths r) {
       type(MessageType.REPORT_LENGTHS).number(id).text(r.run());

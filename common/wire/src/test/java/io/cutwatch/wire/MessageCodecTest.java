@@ -3,7 +3,9 @@ package io.cutwatch.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutwatch.model.ClockJump;
+import io.cutwatch.model.ClockAccount;
+import io.cutwatch.model.ClockSettings;
+import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.RunFacts;
@@ -15,6 +17,9 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
+  private static final ClockAccount ACCOUNT =
+      new ClockAccount(
+          -3, List.of(-7L), new ClockSettings(List.of(new Sighting(1, 2, -4, true))), 9, true);
   private static final HostId HOST = new HostId("host", 1L << 62);
   private static final long NOW = 1_800_000_000_000_000L;
   private static final Page PAGE =
@@ -83,7 +88,7 @@ class MessageCodecTest {
           new Message.Request(
               9,
               new HostRequest.AnswerRoll(
-                  "a", HOST, 3, 77, List.of(new HistoryLength(2, 0, 7)), true)),
+                  "a", HOST, 3, 77, true, List.of(new HistoryLength(2, 0, 7)), true)),
           new Message.Request(
               4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
           new Message.Request(
@@ -94,16 +99,11 @@ class MessageCodecTest {
               "h", -7, new ClockReading(5, -3, 9, ClockReading.NEVER), List.of("r")),
           new Message.ClockAnswer(-1, 2, 3, List.of(new ClockDifference("r", "g", 4, 5))),
           new Message.Request(
-              3, new HostRequest.ReportClock("r", "h", List.of(-1L, 2L), null, 0, null)),
+              3, new HostRequest.ReportClock("r", "h", List.of(-1L, 2L), null, 0, ACCOUNT)),
           new Message.Request(
               3,
               new HostRequest.ReportClock(
-                  "r",
-                  "h",
-                  List.of(),
-                  new Clocks.Breach(-5, Long.MAX_VALUE, "set"),
-                  8,
-                  new ClockJump(new Clocks.Breach(3, 9, "back"), 4, List.of(-7L, 0L)))),
+                  "r", "h", List.of(), new Clocks.Breach(-5, Long.MAX_VALUE, "set"), 8, ACCOUNT)),
           new Message.SpoolUse(600, 1L << 33, 12, "no access", new ClockOffset("n", -4, 1)));
 
   @Test
@@ -150,7 +150,7 @@ class MessageCodecTest {
     byte[] frame = encode(new Message.Ship("host"));
     frame[1] = 1;
 
-    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 6");
+    assertThatThrownBy(() -> MessageReader.read(frame)).hasMessageContaining("version 1, not 7");
   }
 
   @Test

@@ -223,13 +223,16 @@ public final class Checker {
     run.grew(history, confirmedLength, aliveMicros);
   }
 
-  /** If the clocks have changed, the watches that go by them are checked again from their base. */
-  public void factsChanged(RunFacts facts) {
+  /**
+   * If the clocks have changed, the watches that go by them are checked again from their base.
+   * Returns their names.
+   */
+  public List<String> factsChanged(RunFacts facts) {
     Clocks before = run.clocks();
     run.setFacts(facts);
-    if (!before.equals(facts.clocks())) {
-      watches.restartThose(WatchChecker::dependsOnClocks);
-    }
+    return before.equals(facts.clocks())
+        ? List.of()
+        : watches.restartThose(WatchChecker::dependsOnClocks);
   }
 
   /**

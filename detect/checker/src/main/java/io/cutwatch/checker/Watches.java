@@ -339,9 +339,11 @@ final class Watches {
         .toList();
   }
 
-  void restartThose(Predicate<WatchChecker> outdated) {
-    restart(
-        all().filter(w -> w.shares.stream().anyMatch(outdated)).map(w -> w.assignment).toList());
+  List<String> restartThose(Predicate<WatchChecker> outdated) {
+    List<Assignment> those =
+        all().filter(w -> w.shares.stream().anyMatch(outdated)).map(w -> w.assignment).toList();
+    restart(those);
+    return those.stream().map(Assignment::key).toList();
   }
 
   void restart(List<Assignment> stragglers) {

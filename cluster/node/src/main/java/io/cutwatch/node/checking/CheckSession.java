@@ -159,7 +159,7 @@ final class CheckSession {
 
   private void followFacts(Run state) {
     if (run == null || state.facts().version() != run.facts().version()) {
-      checker.factsChanged(state.facts());
+      outbox.factsAreNow(state.facts(), checker.factsChanged(state.facts()));
       checker.storesHold(context.ledger().view().lengthsOfLost(job.run()));
     }
     checker.rollIsNow(state.rollCall());

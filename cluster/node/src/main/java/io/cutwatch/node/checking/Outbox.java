@@ -8,11 +8,13 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.watch.KnownBindings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +73,9 @@ public final class Outbox implements Findings, AutoCloseable {
   private volatile long totalLimit = TOTAL_BYTES;
   private volatile long totalBytes;
 
+  /** All that waits is sound under these. */
+  private RunFacts facts = RunFacts.NONE;
+
   /** The checker has been told that there is no room. */
   private volatile boolean refused;
 
@@ -108,6 +113,23 @@ public final class Outbox implements Findings, AutoCloseable {
   /** Takes no more than a small part of the checker's memory. */
   public void fitInto(long grantedBytes) {
     totalLimit = Math.min(TOTAL_BYTES, 1 + grantedBytes / GRANT_DIVISOR);
+  }
+
+  /**
+   * The checker goes by these facts from now on.
+   *
+   * @param restarted the watches that go by the clocks, if those have changed
+   * @throws ClocksChangedException if a detection waits that may no longer be true
+   */
+  synchronized void factsAreNow(RunFacts latest, List<String> restarted) {
+    if (!latest.clocks().equals(facts.clocks())) {
+      Set<Waiting> sound = new HashSet<>(byWatch.values());
+      restarted.forEach(watch -> sound.remove(byWatch.get(watch)));
+      if (pending.stream().anyMatch(each -> !sound.contains(each) && each.holdsADetection())) {
+        throw new ClocksChangedException();
+      }
+    }
+    facts = latest;
   }
 
   boolean isOpen(String watch) {
@@ -259,6 +281,7 @@ public final class Outbox implements Findings, AutoCloseable {
     private final Queue<Finding> queue = new ArrayDeque<>();
 
     private int sent;
+    private long sentFactsVersion;
     private @Nullable CompletableFuture<Void> piece;
     private @Nullable Throwable failure;
     private volatile long done;
@@ -282,6 +305,11 @@ public final class Outbox implements Findings, AutoCloseable {
       pending.add(this);
       bytes += finding.bytes();
       totalBytes += finding.bytes();
+    }
+
+    boolean holdsADetection() {
+      return queue.stream()
+          .anyMatch(each -> each.detection() != null && !isSettled(each.detection().instance()));
     }
 
     /** Decides how long the queue is held: after a failure, or while a rival works through it. */
@@ -374,6 +402,7 @@ public final class Outbox implements Findings, AutoCloseable {
           return null;
         }
         dropWhatOthersCommitted();
+        sentFactsVersion = facts.version();
         List<Encoded> detections = new ArrayList<>();
         int pieceBytes = 0;
         for (Finding next : queue) {
@@ -389,13 +418,17 @@ public final class Outbox implements Findings, AutoCloseable {
           pieceBytes += next.bytes();
         }
         sent = detections.size();
-        return sent == 0 ? null : new Command.RecordDetections(run, watchId, detections);
+        return sent == 0
+            ? null
+            : new Command.RecordDetections(run, watchId, detections, sentFactsVersion);
       }
     }
 
     /** Takes the outcome of the piece, and returns whether the checker should hear of it. */
-    private boolean ended(@Nullable Throwable cause) {
+    private boolean ended(@Nullable Throwable thrown) {
       synchronized (Outbox.this) {
+        boolean outdated = thrown == null && sentFactsVersion < ledger.view().clocksVersion(run);
+        Throwable cause = outdated ? new ClocksChangedException() : thrown;
         if (cause != null) {
           failure = cause instanceof CompletionException ? cause.getCause() : cause;
         }

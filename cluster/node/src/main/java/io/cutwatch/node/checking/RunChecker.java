@@ -402,6 +402,7 @@ final class RunChecker implements Agent {
     boolean unreadable =
         cause instanceof HistoryUnreadable
             || transferBroke
+            || cause instanceof ClocksChangedException
             || cause instanceof UnknownBaseException
             || cause instanceof TrimmedUnreadException;
     int count = unreadable ? failures.get() : failures.incrementAndGet();

@@ -427,6 +427,7 @@ final class SnapshotResumption implements Resumption {
       erase();
     } else if (!(cause instanceof IOException
         || cause instanceof UncheckedIOException
+        || cause instanceof ClocksChangedException
         || cause instanceof UnknownBaseException)) {
       failures++;
     }

@@ -7,7 +7,11 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.Timing;
 import io.cutwatch.api.Verdict;
+import io.cutwatch.history.Provenance;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.model.ClockAccount;
+import io.cutwatch.model.ClockSettings;
+import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.DataDirectory;
@@ -38,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job's checker on a made-up clock: when it commits, what it saves, and when it waits. */
@@ -68,6 +73,46 @@ class RunCheckerTest {
     time.settle();
 
     assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"up@a FOR 20s, 0", "up@a FOR 1s, 1", "up@a, 1"})
+  void whatWasFoundBeforeTheNewsOfAJumpIsRecordedOnlyIfItStillHolds(String condition, int count) {
+    var watches = List.of(new WatchSpec("w", condition, null));
+    ledger
+        .real
+        .submit(
+            new Command.StartRun("set", List.of("a"), List.of(), watches, 0, false, null, 0L, ""))
+        .join();
+    RunChecker lagging = open("set", true);
+    time.settle();
+    var set =
+        new ClockSettings(List.of(Sighting.of(2_000_000, 0), Sighting.of(32_001_000, 30_000_000)));
+    var account = new ClockAccount(0, List.of(Provenance.ANY_NAMED_HOST), set, 0, false);
+    ledger
+        .real
+        .submit(new Command.ReportClock("set", "h", List.of(), null, 0, null, account))
+        .join();
+    ScriptedProbe script = ScriptedProbe.open("set", "a", 1, StampKind.DIRECT);
+    script.setWall(1_000_000);
+    script.probe().flag("up").set(true);
+    script.setWall(34_000_000);
+    script.probe().flag("up").set(false);
+    histories.append("set", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
+    lagging.historyGrew(1, script.bytes().length, 0);
+    time.pass(Duration.ofSeconds(1));
+    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+
+    lagging.runIsNow(ledger.view().run("set"), true);
+    for (int second = 0; second < 3; second++) {
+      time.pass(Duration.ofSeconds(1));
+      while (!ledger.held.isEmpty()) {
+        ledger.commitNext();
+      }
+    }
+
+    assertThat(ledger.view().run("set").detections()).isEqualTo(count);
+    assertThat(lagging.health().problem()).isNull();
   }
 
   @Test

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * cold code, so those are packed. The others are in the {@link Codec}'s form.
  *
  * <pre>
- * 66 | request | (run, watch id, (instance, detection, known)...)...
+ * 66 | request | (run, watch id, (instance, detection, known)..., facts version)...
  * </pre>
  *
- * <p>Form 65, which releases up to 0.4.0 wrote, does not say what is known.
+ * <p>Form 65, which releases up to 0.4.0 wrote, says neither what is known nor by which facts.
  *
  * @param command null for a barrier
  */
@@ -55,6 +55,9 @@ public record LogEntry(UUID request, @Nullable Command command) {
           out.flag(Boolean.TRUE.equals(found.known()));
         }
       }
+      if (decided) {
+        out.number(part.factsVersion());
+      }
     }
     return out.toBytes();
   }
@@ -83,7 +86,10 @@ public record LogEntry(UUID request, @Nullable Command command) {
       for (long left = in.number(); left > 0; left--) {
         detections.add(new Encoded(in.text(MAX_BYTES), in.bytes(), decided ? in.flag() : null));
       }
-      parts.add(new RecordDetections(run, watchId, detections));
+      parts.add(
+          decided
+              ? new RecordDetections(run, watchId, detections, in.number())
+              : new RecordDetections(run, watchId, detections));
     }
     return new LogEntry(request, new RecordAll(parts));
   }

@@ -32,9 +32,9 @@ class LogEntryTest {
 
   @Test
   void soDoThoseThatSayWhetherTheyAreKnown() {
-    var part = new RecordDetections("r", 3, List.of(new Encoded("i", new byte[] {7, 8}, true)));
+    var part = new RecordDetections("r", 3, List.of(new Encoded("i", new byte[] {7, 8}, true)), 5);
     var decided = new LogEntry(entry.request(), new RecordAll(List.of(part)));
-    byte[] stored = HexFormat.of().parseHex("42ffffffffffffffffff01020101720301016902070801");
+    byte[] stored = HexFormat.of().parseHex("42ffffffffffffffffff0102010172030101690207080105");
 
     assertThat(decided.encode()).isEqualTo(stored);
     assertThat(LogEntry.decode(stored)).usingRecursiveComparison().isEqualTo(decided);
