@@ -9,3 +9,6 @@ Found by the tester of the checking, a model.
 **Fix and cost.** Those of [the key that the racers lost](twice-waiting-key-lost-by-racers.md). The pair is now detected.
 
 **Test.** `TrimmedTwiceTest.aWatchThatIsAddedAgainWithASinceFindsThem`, with numbers and with short and long texts.
+`HoldsTest.aWatchThatComesAfterATrimMissesNothingWithoutAGap` holds random watches with holds to the oracle.
+
+**The same elsewhere.** Under `TWICE settled[$p]@* AND $p > 5`, a key that is no number is a gap. A new arming lost that gap once the key was trimmed, and now gets it from the base: `aTrimmedKeyThatAnOrderCannotCompareIsAGapForANewArmingToo`.

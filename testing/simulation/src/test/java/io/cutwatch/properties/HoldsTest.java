@@ -8,6 +8,7 @@ import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Scenarios;
@@ -79,6 +80,33 @@ class HoldsTest {
           var trial = new Trial(scenario, Recording.of(scenario, stampsFor(seed)), seed);
           assertThat(trial.trimmed(host -> host.play(0, scenario.steps().size(), 8)))
               .isEqualTo(trial.inShares(1));
+        });
+  }
+
+  @Test
+  void aWatchThatComesAfterATrimMissesNothingWithoutAGap() {
+    Kind[] kinds = Kind.values();
+    check(
+        200,
+        seed -> Timed.of(kinds[(int) (seed / 4 % kinds.length)].generator.apply(seed)),
+        (plain, seed) -> {
+          int middle = Seeds.random(seed).nextInt(plain.steps().size());
+          long since = plain.steps().get(middle).wallMicros();
+          List<Watch> watches =
+              plain.watches().stream()
+                  .map(w -> w.withLimits(w.withinMicros(), w.forMicros(), w.whileAlive(), since))
+                  .toList();
+          var scenario = new Scenario(LateWatchesTest.withOpeningTimes(plain.steps()), watches);
+          var trial = new Trial(scenario, Recording.of(scenario, stampsFor(seed)), seed);
+          trial.isWhole = false;
+          trial.trimmed(
+              Judge.watches(scenario).stream().filter(w -> trial.random.nextBoolean()).toList(),
+              host -> {
+                host.play(0, middle, 4);
+                trial.found.clear();
+                Judge.watches(scenario).forEach(host::addWatch);
+                host.play(middle, scenario.steps().size(), 3);
+              });
         });
   }
 
@@ -201,10 +229,14 @@ class HoldsTest {
     }
 
     Set<String> trimmed(Consumer<TrimmingHost> play) {
+      return trimmed(Judge.watches(scenario), play);
+    }
+
+    Set<String> trimmed(List<WatchSpec> fromTheStart, Consumer<TrimmingHost> play) {
       var host = new TrimmingHost(random, scenario, recording, found::add);
       host.trim(TrimmingHost.Trimming.values()[random.nextInt(3)]);
       host.tell(Runs.facts(recording).get(0));
-      Judge.watches(scenario).forEach(host::addWatch);
+      fromTheStart.forEach(host::addWatch);
       play.accept(host);
       host.finish(Runs.abandoned(recording));
       scenario.watches().forEach(watch -> conclusions.addAll(host.conclusions(watch.name())));

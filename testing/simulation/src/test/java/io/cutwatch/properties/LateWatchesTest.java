@@ -62,7 +62,7 @@ class LateWatchesTest {
   }
 
   /** A history that begins with a restart opens at no time, unlike any live one. */
-  private static List<Step> withOpeningTimes(List<Step> steps) {
+  static List<Step> withOpeningTimes(List<Step> steps) {
     Set<String> opened = new HashSet<>();
     return steps.stream()
         .map(

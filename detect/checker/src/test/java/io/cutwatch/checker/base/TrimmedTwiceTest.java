@@ -50,6 +50,18 @@ class TrimmedTwiceTest extends ScriptedBases {
     assertFound(key);
   }
 
+  @Test
+  void aTrimmedKeyThatAnOrderCannotCompareIsAGapForANewArmingToo() {
+    String ordered = TWICE + " AND $p > 5";
+    add(new WatchSpec("w", ordered, null));
+    markTwiceAndTrim("seven");
+    add(new WatchSpec("w", ordered, 1_000L));
+    finish();
+    assertThat(conclusions)
+        .flatMap(Conclusion::gaps)
+        .anyMatch(gap -> gap.reason().contains("whole number"));
+  }
+
   /** Release 0.4.0 made this base, with the first arming of the watch. */
   @Test
   void aTextThatAnOlderFormatLacksIsAGapForANewArmingOnly() throws IOException {

@@ -13,6 +13,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.pattern.Atom;
+import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.results.Flaw;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.Loader;
@@ -56,8 +57,10 @@ final class BegunHolds extends HoldTable {
   /** Null if the term's key has a variable. */
   private final @Nullable Key onlyKey;
 
-  /** Each pair in the base's cut has had its detection. */
-  private final boolean reportedTrimmed;
+  private final Pattern pattern;
+
+  /** The arming has been through the base's cut, and has the detections and gaps of that. */
+  private final boolean sawTrimmed;
 
   private @Nullable TrimmedHolds unread;
   private boolean isRereading;
@@ -80,8 +83,8 @@ final class BegunHolds extends HoldTable {
             ? null
             : term.key() instanceof Name name ? Key.of(name.text()) : Key.NONE;
     Base base = watch.origin().base();
-    reportedTrimmed =
-        context.pattern().looseAtoms().size() == 1 && base.covers(watch.assignment().arming());
+    pattern = context.pattern();
+    sawTrimmed = base.covers(watch.assignment().arming());
     unread = new TrimmedHolds(base, term);
     unpassed.addAll(unread.histories());
     withheld = !unpassed.isEmpty();
@@ -240,6 +243,12 @@ final class BegunHolds extends HoldTable {
       if (key != null) {
         crowd(first, key);
       }
+      if (key != null
+          && onlyKey == null
+          && !sawTrimmed
+          && pattern.shapeOf(atom).lacksOnlyANumber(key, pattern.constraints())) {
+        watch.note(Flaw.UNORDERED_KEY);
+      }
     }
   }
 
@@ -263,7 +272,7 @@ final class BegunHolds extends HoldTable {
   @Override
   void release() {
     withheld = false;
-    if (unnamed > 0 && !reportedTrimmed) {
+    if (unnamed > 0 && !(sawTrimmed && pattern.allAtoms().count() == 1)) {
       watch.note(Flaw.UNNAMED_KEY);
     }
   }
