@@ -12,4 +12,4 @@ Found by the tester of users' first attempts, a model.
 
 **Cost.** Going back from the newest process's interval, as before, and checking the namesakes for each cut. An interval's start then depends on the rest of the cut, and every forked child reports the same outage again.
 
-**Test.** Every `NOT` part under `FOR` now waits for the roll call, even while its process lives, since a namesake could have started on any host. That takes about a second, and lasts for as long as any shipper is away. After a move, the detection names the old process and not the new one.
+**Test.** Every `NOT` part under `FOR` now waits for the roll call, even while its process lives, since a namesake could have started on any host. That takes about a second, and lasts for as long as any shipper is away. After a move, the detection names the old process and not the new one. A process whose history ends in a loss may have the flag for ever after, so later outages of its name are gaps. After a reboot that is needless, but a loss carries no time: `aProcessThatARebootKilledHidesNoLaterOutage` is expected to fail.

@@ -1,5 +1,7 @@
 package io.cutwatch.checker;
 
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.Clocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
@@ -143,5 +145,32 @@ class CombinedFormsTest {
     b.probe().keyedGauge("limit").set("none", 1);
 
     assertThat(run.conclude(a, b).gaps()).isEmpty();
+  }
+
+@ParameterizedTest
+  @ValueSource(strings = {"AT LEAST 2 f@* WITHIN 0ms", "AT LEAST 2 f@* FOR 1ms", "AT LEAST 2 HOLDS f@* WITHIN 0ms"})
+  void aCountsWorkInABreachGrowsWithItsIntervalsAndNotTheirSquare(String condition) {
+    assertThat(effortAfterABreach(condition, 200)).isLessThan(6 * effortAfterABreach(condition, 50));
+  }
+
+  private static long effortAfterABreach(String condition, int intervals) {
+    var run = new ScriptedRun(16 << 20, condition);
+    ScriptedProbe a = run.openLive("a", "first");
+    ScriptedProbe b = run.openLive("b", "second");
+    run.goBy(new Clocks(10_000, List.of(new Clocks.Breach(SECOND, 9 * SECOND, "a clock was fast"))));
+    long wall = 2 * SECOND;
+    for (ScriptedProbe each : List.of(a, b)) {
+      for (int change = 0; change < 2 * intervals; change++) {
+        each.setWall(wall++);
+        each.probe().flag("f").set(change % 2 == 0);
+      }
+      each.setWall(10 * SECOND);
+      each.probe().flag("f").set(true);
+      each.setWall(11 * SECOND);
+    }
+
+    assertThat(run.conclude(a, b).gaps()).isNotEmpty().allMatch(Gap::blamesClocks);
+    assertThat(run.detections).singleElement().satisfies(found -> assertThat(found.afterGaps()).isNotEmpty());
+    return run.checker.effort();
   }
 }

@@ -1,5 +1,7 @@
 package io.cutwatch.checker;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.cutwatch.model.RunFacts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Clocks;
@@ -145,6 +147,21 @@ class NamesakeOutagesTest {
         .singleElement()
         .asString()
         .contains("can never hold");
+  }
+
+  @Test
+  @ExpectedToFail("a loss does not say by when its process was dead")
+  void aProcessThatARebootKilledHidesNoLaterOutage() {
+    begin(CONDITIONS[0]);
+    run.sight(5 * SECOND, first);
+    var loss = new RunFacts.Loss(first.id(), "db-1", "its host rebooted");
+    run.checker.factsChanged(new RunFacts(2, List.of("db-1", "db-2", "driver"), false, List.of(), List.of(), List.of(loss), run.clocks));
+    ScriptedProbe successor = namesake(10);
+    lead(successor, 11 * SECOND, true);
+    lead(successor, 20 * SECOND, false);
+    run.sight(50 * SECOND, successor, other, driver);
+
+    assertThat(run.detections).hasSize(1);
   }
 
   private void begin(String condition) {

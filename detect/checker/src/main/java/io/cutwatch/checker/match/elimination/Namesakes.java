@@ -113,7 +113,7 @@ final class Namesakes {
       return null;
     }
     effort.spend(SEARCH_EFFORT);
-    long before = lastTimeBefore(namesake, fromMicros);
+    long before = Times.lastBefore(namesake, fromMicros);
     Lived lived = lives.at(namesake, before);
     if (lived != null && !lived.life().isOver() && lived.life().aliveMicros() < fromMicros) {
       return null;
@@ -138,19 +138,7 @@ final class Namesakes {
     return lived == null || (lived.life().isOver() && lived.deadBy().micros() < wallMicros);
   }
 
-  /** 0 if it has none. */
-  private static long lastTimeBefore(Timeline process, long wallMicros) {
-    long low = 0;
-    long high = process.wallAt(0) < wallMicros ? process.known() : 0;
-    for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
-      if (process.wallAt(probe) < wallMicros) {
-        low = probe;
-      } else {
-        high = probe - 1;
-      }
-    }
-    return low;
-  }
+  
 
   private static long firstUnknown(Intervals head, Timeline namesake, long time) {
     Breaks breaks = namesake.breaks();

@@ -85,7 +85,9 @@ final class CandidateSources {
     return demands;
   }
 
-  List<Source> of(int demand) {
+  List<Timeline> processes() { return parties.stream().map(Party::process).distinct().toList(); }
+
+List<Source> of(int demand) {
     return sources.get(demand);
   }
 
@@ -339,8 +341,8 @@ final class CandidateSources {
 
   /** The missing history in which other processes may have had a match before this one. */
   List<Gap> gapsBefore(List<? extends Intervals> heads) {
-    List<Timeline> processes = parties.stream().map(Party::process).distinct().toList();
-    List<Gap> gaps = new ArrayList<>(MatchPast.gapsIn(watch, heads, processes));
+    
+    List<Gap> gaps = new ArrayList<>(MatchPast.gapsIn(watch, heads, processes()));
     gaps.addAll(Gaps.unseen(watch.run(), watch.origin().participants()::admits));
     return gaps;
   }
