@@ -24,7 +24,7 @@ package io.cutwatch.history;
  * OPEN       OPEN_ bits   version, id, process, host, signed wall;        no
  *                         with OPEN_PROVENANCE, the three signed numbers of a {@link Provenance}
  * PEER       0            id; takes the next peer number                  no
- * FLAG       0            name; takes the next flag number                no
+ * FLAG       its shape    name; takes the next flag number                no
  * RAISE      flag         wall                                            yes
  * LOWER      flag         wall                                            yes
  * RAISE_KEY  flag         wall, key                                       yes
@@ -163,6 +163,11 @@ public final class HistoryFormat {
 
   public static final int ID_BYTES = 6;
   public static final long ID_MASK = (1L << 48) - 1;
+
+  /** FLAG's argument: the name is declared without a key. With 0, it stands for both shapes. */
+  public static final int FLAG_PLAIN = 1;
+
+  public static final int FLAG_KEYED = 2;
 
   /** The most UTF-8 bytes in a name, a note or one part of a key. */
   public static final int MAX_TEXT_BYTES = 1024;

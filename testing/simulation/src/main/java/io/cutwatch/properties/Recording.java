@@ -175,9 +175,8 @@ public final class Recording {
 
   private static void declare(Probe probe, String name) {
     if (GaugeTest.named(name) == null) {
-      probe.flag(name);
-    } else {
-      GaugeTest.sourcesOf(new FlagId(name, null)).forEach(gauge -> probe.gauge(gauge.name()));
+      probe.flag(name); probe.keyedFlag(name); } else {
+      for (FlagId gauge : GaugeTest.sourcesOf(new FlagId(name, null))) { probe.gauge(gauge.name()); probe.keyedGauge(gauge.name()); }
     }
   }
 

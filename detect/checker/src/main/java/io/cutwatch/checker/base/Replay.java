@@ -25,6 +25,10 @@ final class Replay {
   final LongArrayList peers = new LongArrayList();
   final List<String> flags = new ArrayList<>();
 
+ /** For each of the flags, the argument of its record. */
+ final LongArrayList shapes = new LongArrayList();
+
+
   private final HistorySource source;
   private final long history;
 
@@ -127,6 +131,7 @@ final class Replay {
       peers.addLong(record.id());
     } else if (type == FLAG) {
       flags.add(record.text());
+ shapes.addLong(record.argument());
       kinds.add(new FlagKind(record.text(), false));
       kinds.add(new FlagKind(record.text(), true));
     }

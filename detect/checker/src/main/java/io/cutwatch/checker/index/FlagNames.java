@@ -1,5 +1,6 @@
 package io.cutwatch.checker.index;
 
+import java.util.Arrays;
 import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.scratch.Loader;
@@ -27,13 +28,27 @@ public final class FlagNames {
   /** By half their numbers. It is replaced whole, since histories are decoded on many threads. */
   private volatile BitSet gauges = new BitSet();
 
-  public static boolean isKeyed(int flag) {
+  /** The flags, plain or keyed, that some process has declared in that very shape. */
+private final BitSet declared = new BitSet();
+
+ private volatile int declarations;
+
+public static boolean isKeyed(int flag) {
     return (flag & 1) != 0;
   }
 
   public int find(String name, boolean keyed) {
     int plain = numbers.getOrDefault(name, NONE);
     return plain != NONE && keyed ? plain + 1 : plain;
+  }
+
+  public synchronized boolean isDeclared(String name, boolean keyed) {
+    return declared.get(find(name, keyed));
+  }
+
+  /** It rises whenever a further flag {@link #isDeclared}. */
+  public int declarations() {
+    return declarations;
   }
 
   public String name(int flag) {
@@ -54,10 +69,23 @@ public final class FlagNames {
     FlagsOnly.derived(condition).terms().stream()
         .map(Term::flag)
         .filter(name -> DerivedFlag.isDerived(name) && find(name, false) == NONE)
-        .forEach(this::declare);
+        .forEach(this::number);
   }
 
-  synchronized int declare(String name) {
+  /** {@code shapes} is the argument of a FLAG record. */
+  synchronized int declare(String name, long shapes) {
+    int plain = number(name);
+    if (shapes != HistoryFormat.FLAG_KEYED) { markDeclared(plain); }
+    if (shapes != HistoryFormat.FLAG_PLAIN) { markDeclared(plain + 1); }
+    return plain;
+  }
+
+  private synchronized void markDeclared(int flag) {
+    declarations += declared.get(flag) ? 0 : 1;
+    declared.set(flag);
+  }
+
+  private synchronized int number(String name) {
     return numbers.computeIfAbsent(
         name,
         added -> {
@@ -74,11 +102,12 @@ public final class FlagNames {
   void save(Saver out) {
     out.put(names.size());
     names.forEach(out::put);
+ out.put(declared.stream().toArray(), declarations);
   }
 
   void load(Loader in) {
     for (int left = in.nextInt(); left > 0; left--) {
-      declare(in.nextText());
-    }
+      number(in.nextText()); }
+ Arrays.stream(in.nextInts()).forEach(this::markDeclared);
   }
 }

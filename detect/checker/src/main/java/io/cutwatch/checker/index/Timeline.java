@@ -75,7 +75,8 @@ public final class Timeline extends IndexedRecords {
     switch (type) {
       case OPEN -> open(record, endOffset);
       case FLAG -> {
-        declared.addFlag(run.flagNames().declare(record.text()));
+        // In a trace, a flag of another shape is simply false.
+ declared.addFlag(run.flagNames().declare(record.text(), scripted ? 0 : record.argument()));
         fileOmitted(declared.flagCount() - 1);
       }
       case NOTE -> expectNotedEvent();

@@ -49,17 +49,14 @@ public final class HistoryChoices {
   public HistoryChoices(RunIndex run, Condition condition) {
     this.run = run;
     processCount = run.opened().size();
-    flagCount = run.flagNames().all().size();
+    flagCount = run.flagNames().declarations();
     factsVersion = run.facts().version();
     List<Term> terms = FlagsOnly.recorded(condition).terms();
     List<String> names =
         terms.stream().flatMap(t -> run.namedBy(t.process()).stream()).distinct().sorted().toList();
     List<String> undeclared =
         terms.stream()
-            .map(Term::flag)
-            .distinct()
-            .filter(flag -> run.flagNames().find(flag, false) == FlagNames.NONE)
-            .toList();
+            .filter(term -> !run.flagNames().isDeclared(term.flag(), term.key() != null)).map(this::describeUndeclared).distinct().toList();
     flagsUndeclared = undeclared;
     List<Term> unmatched = terms.stream().filter(this::matchesNobody).toList();
     if (run.facts().roster() != null) {
@@ -84,7 +81,7 @@ public final class HistoryChoices {
     absent = names.stream().filter(name -> run.named(name).isEmpty()).toList();
     awaitsProcess = undeclared.isEmpty() && !absent.isEmpty();
     if (!undeclared.isEmpty()) {
-      waitingFor = "a process to declare " + describe(undeclared.get(0));
+      waitingFor = "a process to declare " + undeclared.get(0);
     } else if (awaitsProcess) {
       waitingFor = "a process to appear";
     } else if (!unmatched.isEmpty()) {
@@ -95,9 +92,12 @@ public final class HistoryChoices {
     }
   }
 
-  private static String describe(String flag) {
-    return (HistoryFormat.isGaugeFlag(flag) ? "the gauge " : "the flag ")
-        + HistoryFormat.shownName(flag);
+  private String describeUndeclared(Term term) {
+    String flag = term.flag();
+    boolean keyed = term.key() != null;
+    String shape = keyed ? " with keys" : " without a key";
+    return (HistoryFormat.isGaugeFlag(flag) ? "the gauge " : "the flag ") + HistoryFormat.shownName(flag)
+        + (run.flagNames().isDeclared(flag, !keyed) ? shape : "");
   }
 
   private boolean matchesNobody(Term term) {
@@ -149,7 +149,7 @@ public final class HistoryChoices {
 
   /** Takes note of new processes, at a cost that follows how many they are and not the roster. */
   public boolean isOutdated() {
-    boolean mayHaveFlag = !flagsUndeclared.isEmpty() && flagCount != run.flagNames().all().size();
+    boolean mayHaveFlag = !flagsUndeclared.isEmpty() && flagCount != run.flagNames().declarations();
     if (mayHaveFlag || factsVersion != run.facts().version()) {
       return true;
     }
@@ -211,7 +211,7 @@ public final class HistoryChoices {
                 .map(
                     flag ->
                         Gap.late(
-                            Gap.WHOLE_RUN, "no process has declared " + describe(flag) + doubt)),
+                            Gap.WHOLE_RUN, "no process has declared " + flag + doubt)),
             gaps.stream())
         .toList();
   }

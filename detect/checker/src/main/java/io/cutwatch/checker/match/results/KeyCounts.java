@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +43,9 @@ public final class KeyCounts {
   /** The change that makes a term hold. Its key is a {@link Key}, or else {@link KeyParts}. */
   private record Onset(int flag, Object key, boolean raises) {}
 
-  private record Divided(Onset onset, KeyShape shape, Long2LongHashMap byTimeline) {}
+  /** {@code partCounts}: how many parts the keys of its flag have had. */
+  private record Divided(
+      Onset onset, KeyShape shape, Long2LongHashMap byTimeline, BitSet partCounts) {}
 
   /** The events of a process that were read before these flags were followed. */
   private record Scan(Timeline process, BitSet flags, EventCursor cursor, long lastPosition) {}
@@ -121,7 +124,7 @@ public final class KeyCounts {
   private void startCount(Term term) {
     var byTimeline = new Long2LongHashMap(0);
     if (counts.putIfAbsent(onsetOf(term), byTimeline) == null && term.key() instanceof KeyParts) {
-      divided.add(new Divided(onsetOf(term), KeyShape.of(term), byTimeline));
+      divided.add(new Divided(onsetOf(term), KeyShape.of(term), byTimeline, new BitSet()));
     }
   }
 
@@ -147,6 +150,9 @@ public final class KeyCounts {
       byTimeline.put(timeline, byTimeline.get(timeline) + 1);
     }
     for (Divided each : divided) {
+      if (each.onset.flag == flag && !each.partCounts.get(each.shape.size())) {
+        each.partCounts.set(key.partCount());
+      }
       if (each.onset.flag == flag && each.onset.raises == raises && each.shape.fits(key)) {
         each.byTimeline.put(timeline, each.byTimeline.get(timeline) + 1);
       }
@@ -179,6 +185,13 @@ public final class KeyCounts {
     return sum[0];
   }
 
+  /** For a term whose key has parts: whether a key of its flag had such a number of them. */
+  boolean sawParts(Term term, IntPredicate count) {
+    return divided.stream()
+        .anyMatch(
+            each -> each.onset.flag == flagOf(term) && each.partCounts.stream().anyMatch(count));
+  }
+
   public boolean hasPassed(Base base) {
     return terms.stream()
             .mapToInt(this::flagOf)
@@ -197,6 +210,9 @@ public final class KeyCounts {
       out.put(byTimeline.size());
       byTimeline.forEachLong((timeline, onsets) -> out.put(timeline).put(onsets));
     }
+    for (Divided each : dividedInOrder()) {
+      out.put(each.partCounts.stream().toArray(), each.partCounts.cardinality());
+    }
     out.put(scans.size());
     for (Scan scan : scans) {
       out.put(scan.process.number()).put(scan.flags.stream().toArray(), scan.flags.cardinality());
@@ -212,22 +228,28 @@ public final class KeyCounts {
         .toList();
   }
 
+  /** Flags come to be followed in any order. */
+  private List<Divided> dividedInOrder() {
+    return divided.stream().sorted(Comparator.comparingInt(each -> each.onset.flag)).toList();
+  }
+
   public void load(Loader in) {
-    follow(loadFlags(in)::get);
+    follow(loadBits(in)::get);
     for (Long2LongHashMap byTimeline : inOrderOfTerms()) {
       for (int left = in.nextInt(); left > 0; left--) {
         byTimeline.put(in.nextLong(), in.nextLong());
       }
     }
+    dividedInOrder().forEach(each -> each.partCounts.or(loadBits(in)));
     for (int left = in.nextInt(); left > 0; left--) {
       Timeline process = run.numbered(in.nextInt());
-      var scan = new Scan(process, loadFlags(in), new EventCursor(process, 0), in.nextLong());
+      var scan = new Scan(process, loadBits(in), new EventCursor(process, 0), in.nextLong());
       scan.cursor.load(in);
       scans.add(scan);
     }
   }
 
-  private static BitSet loadFlags(Loader in) {
+  private static BitSet loadBits(Loader in) {
     var flags = new BitSet();
     Arrays.stream(in.nextInts()).forEach(flags::set);
     return flags;

@@ -1,5 +1,7 @@
 package io.cutwatch.checker.match.results;
 
+import io.cutwatch.model.Gap;
+import java.util.Optional;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -8,6 +10,7 @@ import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import java.util.List;
@@ -69,6 +72,23 @@ public final class Tally {
       suggested = suggestions.of(term);
     }
     return suggested;
+  }
+
+  /** For a term whose live processes raised keys, but none with its number of parts. */
+  public Optional<Gap> gapOfOtherParts(boolean blind) {
+    if (!(term.key() instanceof KeyParts key) || !hasOnlyOtherParts(key.parts().size(), blind)) {
+      return Optional.empty();
+    }
+    String flag = HistoryFormat.shownName(term.flag());
+    return Optional.of(Gap.late(Gap.WHOLE_RUN, "none of the keys of " + flag + " has " + key.parts().size() + " parts"));
+  }
+
+  private boolean hasOnlyOtherParts(int parts, boolean blind) {
+    // Of trimmed keys, a base counts only those that made the term hold.
+    boolean countsEach = !blind && !term.negated() && term.keyVariables().size() == parts;
+    return uncounted == 0 && !keys.sawParts(term, count -> count == parts)
+        && (countsEach || keys.sawParts(term, any -> true))
+        && processes().stream().anyMatch(process -> !process.isScripted() && process.totalChanges(flag(), true) > 0);
   }
 
   public boolean wasRaised() {
