@@ -52,9 +52,10 @@ final class GapAdvice {
               "no process has declared the flag .*, but some history is missing",
               "The declaration may be in history that is late or lost: see the other gaps. If it is not,"
                   + " check the flag's spelling in the watch."),
-          rule("no process has declared the (flag|gauge) .* (with keys|without a key)|none of the keys of .* parts",
- "Give the term the kind of key that the program uses, and add the watch again."),
- rule(
+          rule(
+              "no process has declared the (flag|gauge) .* (with keys|without a key)|none of the keys of .* parts",
+              "Give the term the kind of key that the program uses, and add the watch again."),
+          rule(
               "no process has declared the flag .*",
               "Check the flag's spelling in the watch, or declare it as the process starts, with"
                   + " `probe.flag(NAME)`."),

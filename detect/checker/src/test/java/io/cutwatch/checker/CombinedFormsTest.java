@@ -1,11 +1,11 @@
 package io.cutwatch.checker;
 
-import io.cutwatch.model.Gap;
-import io.cutwatch.model.Clocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -147,17 +147,24 @@ class CombinedFormsTest {
     assertThat(run.conclude(a, b).gaps()).isEmpty();
   }
 
-@ParameterizedTest
-  @ValueSource(strings = {"AT LEAST 2 f@* WITHIN 0ms", "AT LEAST 2 f@* FOR 1ms", "AT LEAST 2 HOLDS f@* WITHIN 0ms"})
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "AT LEAST 2 f@* WITHIN 0ms",
+        "AT LEAST 2 f@* FOR 1ms",
+        "AT LEAST 2 HOLDS f@* WITHIN 0ms"
+      })
   void aCountsWorkInABreachGrowsWithItsIntervalsAndNotTheirSquare(String condition) {
-    assertThat(effortAfterABreach(condition, 200)).isLessThan(6 * effortAfterABreach(condition, 50));
+    assertThat(effortAfterABreach(condition, 200))
+        .isLessThan(6 * effortAfterABreach(condition, 50));
   }
 
   private static long effortAfterABreach(String condition, int intervals) {
     var run = new ScriptedRun(16 << 20, condition);
     ScriptedProbe a = run.openLive("a", "first");
     ScriptedProbe b = run.openLive("b", "second");
-    run.goBy(new Clocks(10_000, List.of(new Clocks.Breach(SECOND, 9 * SECOND, "a clock was fast"))));
+    run.goBy(
+        new Clocks(10_000, List.of(new Clocks.Breach(SECOND, 9 * SECOND, "a clock was fast"))));
     long wall = 2 * SECOND;
     for (ScriptedProbe each : List.of(a, b)) {
       for (int change = 0; change < 2 * intervals; change++) {
@@ -170,7 +177,9 @@ class CombinedFormsTest {
     }
 
     assertThat(run.conclude(a, b).gaps()).isNotEmpty().allMatch(Gap::blamesClocks);
-    assertThat(run.detections).singleElement().satisfies(found -> assertThat(found.afterGaps()).isNotEmpty());
+    assertThat(run.detections)
+        .singleElement()
+        .satisfies(found -> assertThat(found.afterGaps()).isNotEmpty());
     return run.checker.effort();
   }
 }

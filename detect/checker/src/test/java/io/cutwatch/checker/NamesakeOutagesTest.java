@@ -1,19 +1,19 @@
 package io.cutwatch.checker;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.cutwatch.model.RunFacts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** For an outage, a name has a flag while any living process of that name has it. */
 class NamesakeOutagesTest {
@@ -155,7 +155,15 @@ class NamesakeOutagesTest {
     begin(CONDITIONS[0]);
     run.sight(5 * SECOND, first);
     var loss = new RunFacts.Loss(first.id(), "db-1", "its host rebooted");
-    run.checker.factsChanged(new RunFacts(2, List.of("db-1", "db-2", "driver"), false, List.of(), List.of(), List.of(loss), run.clocks));
+    run.checker.factsChanged(
+        new RunFacts(
+            2,
+            List.of("db-1", "db-2", "driver"),
+            false,
+            List.of(),
+            List.of(),
+            List.of(loss),
+            run.clocks));
     ScriptedProbe successor = namesake(10);
     lead(successor, 11 * SECOND, true);
     lead(successor, 20 * SECOND, false);

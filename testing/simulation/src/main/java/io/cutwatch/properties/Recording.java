@@ -175,8 +175,13 @@ public final class Recording {
 
   private static void declare(Probe probe, String name) {
     if (GaugeTest.named(name) == null) {
-      probe.flag(name); probe.keyedFlag(name); } else {
-      for (FlagId gauge : GaugeTest.sourcesOf(new FlagId(name, null))) { probe.gauge(gauge.name()); probe.keyedGauge(gauge.name()); }
+      probe.flag(name);
+      probe.keyedFlag(name);
+    } else {
+      for (FlagId gauge : GaugeTest.sourcesOf(new FlagId(name, null))) {
+        probe.gauge(gauge.name());
+        probe.keyedGauge(gauge.name());
+      }
     }
   }
 

@@ -323,7 +323,9 @@ final class Prelude {
   /** Call once, after the last record. */
   byte[] finish() {
     replay.peers.forEachOrderedLong(peer -> head(PEER, 0).fixed(peer, ID_BYTES));
-    for (int flag = 0; flag < replay.flags.size(); flag++) { head(FLAG, replay.shapes.getLong(flag)).text(replay.flags.get(flag)); }
+    for (int flag = 0; flag < replay.flags.size(); flag++) {
+      head(FLAG, replay.shapes.getLong(flag)).text(replay.flags.get(flag));
+    }
     List<Kept> all = new ArrayList<>(rare);
     changes.all().forEach(flag -> flag.addTo(all));
     all.addAll(values.all());

@@ -25,9 +25,8 @@ final class Replay {
   final LongArrayList peers = new LongArrayList();
   final List<String> flags = new ArrayList<>();
 
- /** For each of the flags, the argument of its record. */
- final LongArrayList shapes = new LongArrayList();
-
+  /** For each of the flags, the argument of its record. */
+  final LongArrayList shapes = new LongArrayList();
 
   private final HistorySource source;
   private final long history;
@@ -131,7 +130,7 @@ final class Replay {
       peers.addLong(record.id());
     } else if (type == FLAG) {
       flags.add(record.text());
- shapes.addLong(record.argument());
+      shapes.addLong(record.argument());
       kinds.add(new FlagKind(record.text(), false));
       kinds.add(new FlagKind(record.text(), true));
     }

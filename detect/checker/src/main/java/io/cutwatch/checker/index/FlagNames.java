@@ -1,6 +1,5 @@
 package io.cutwatch.checker.index;
 
-import java.util.Arrays;
 import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.scratch.Loader;
@@ -9,6 +8,7 @@ import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -29,11 +29,11 @@ public final class FlagNames {
   private volatile BitSet gauges = new BitSet();
 
   /** The flags, plain or keyed, that some process has declared in that very shape. */
-private final BitSet declared = new BitSet();
+  private final BitSet declared = new BitSet();
 
- private volatile int declarations;
+  private volatile int declarations;
 
-public static boolean isKeyed(int flag) {
+  public static boolean isKeyed(int flag) {
     return (flag & 1) != 0;
   }
 
@@ -75,8 +75,12 @@ public static boolean isKeyed(int flag) {
   /** {@code shapes} is the argument of a FLAG record. */
   synchronized int declare(String name, long shapes) {
     int plain = number(name);
-    if (shapes != HistoryFormat.FLAG_KEYED) { markDeclared(plain); }
-    if (shapes != HistoryFormat.FLAG_PLAIN) { markDeclared(plain + 1); }
+    if (shapes != HistoryFormat.FLAG_KEYED) {
+      markDeclared(plain);
+    }
+    if (shapes != HistoryFormat.FLAG_PLAIN) {
+      markDeclared(plain + 1);
+    }
     return plain;
   }
 
@@ -102,12 +106,13 @@ public static boolean isKeyed(int flag) {
   void save(Saver out) {
     out.put(names.size());
     names.forEach(out::put);
- out.put(declared.stream().toArray(), declarations);
+    out.put(declared.stream().toArray(), declarations);
   }
 
   void load(Loader in) {
     for (int left = in.nextInt(); left > 0; left--) {
-      number(in.nextText()); }
- Arrays.stream(in.nextInts()).forEach(this::markDeclared);
+      number(in.nextText());
+    }
+    Arrays.stream(in.nextInts()).forEach(this::markDeclared);
   }
 }

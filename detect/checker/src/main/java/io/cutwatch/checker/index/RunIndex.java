@@ -217,7 +217,11 @@ public final class RunIndex {
 
   /** Rises when a process comes or goes, a flag is first declared, or the facts change. */
   public long outlineVersion() {
-    return opened.size() + endsAndRestarts + flagNames.all().size() + flagNames.declarations() + facts.version();
+    return opened.size()
+        + endsAndRestarts
+        + flagNames.all().size()
+        + flagNames.declarations()
+        + facts.version();
   }
 
   /** Whether some confirmed history has yet to be read. */

@@ -76,7 +76,7 @@ public final class Timeline extends IndexedRecords {
       case OPEN -> open(record, endOffset);
       case FLAG -> {
         // In a trace, a flag of another shape is simply false.
- declared.addFlag(run.flagNames().declare(record.text(), scripted ? 0 : record.argument()));
+        declared.addFlag(run.flagNames().declare(record.text(), scripted ? 0 : record.argument()));
         fileOmitted(declared.flagCount() - 1);
       }
       case NOTE -> expectNotedEvent();

@@ -568,7 +568,11 @@ public final class WatchChecker {
   public List<Gap> gaps(RunGaps runGaps) {
     List<Gap> gaps = new ArrayList<>(recast().gaps(runGaps));
     if (!counting) {
-      tallies.stream().flatMap(tally -> tally.gapOfOtherParts(origin.isBlind()).stream()).distinct().limit(WatchContext.MAX_GAPS_NAMED).forEachOrdered(gaps::add);
+      tallies.stream()
+          .flatMap(tally -> tally.gapOfOtherParts(origin.isBlind()).stream())
+          .distinct()
+          .limit(WatchContext.MAX_GAPS_NAMED)
+          .forEachOrdered(gaps::add);
     }
     gaps.addAll(origin.gaps());
     gaps.addAll(breachesInTrimmed());

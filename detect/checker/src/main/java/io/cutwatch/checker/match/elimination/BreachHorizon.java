@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * In a breach, the clocks rule no interval out, so a count would try each with every later start, and
- * get the same gap each time. Once that gap is named, it can skip those that nothing shows to have
- * lasted until the start.
+ * In a breach, the clocks rule no interval out, so a count would try each with every later start,
+ * and get the same gap each time. Once that gap is named, it can skip those that nothing shows to
+ * have lasted until the start.
  */
 public final class BreachHorizon {
   private final WatchContext watch;
@@ -27,14 +27,18 @@ public final class BreachHorizon {
     this.start = start;
     this.parties = parties;
     Clocks clocks = watch.run().clocks();
-    breaches = watch.limits().hasSlack() && !clocks.breaches().isEmpty()
-        ? clocks.breachesIn(start.micros(), start.micros()) : List.of();
+    breaches =
+        watch.limits().hasSlack() && !clocks.breaches().isEmpty()
+            ? clocks.breachesIn(start.micros(), start.micros())
+            : List.of();
   }
 
   /** What ends on the process by this time can give neither a match nor a new gap. */
   public long on(Timeline process) {
-    boolean isNamed = !breaches.isEmpty()
-        && breaches.stream().anyMatch(breach -> watch.wallGaps().blames(breach, process, start.process()));
+    boolean isNamed =
+        !breaches.isEmpty()
+            && breaches.stream()
+                .anyMatch(breach -> watch.wallGaps().blames(breach, process, start.process()));
     return isNamed ? horizons.computeIfAbsent(process, this::find) : 0;
   }
 
@@ -45,14 +49,20 @@ public final class BreachHorizon {
       long lateEnough = lastTooSoon(other) + 1;
       if (other != process) {
         watch.shard().effort().spend(Join.LOOKUP_EFFORT);
-        horizon = Times.last(horizon, time -> !watch.handoffs().follows(process, time, other, lateEnough));
+        horizon =
+            Times.last(
+                horizon, time -> !watch.handoffs().follows(process, time, other, lateEnough));
       }
     }
     return horizon;
   }
 
   private long lastTooSoon(Timeline process) {
-    return byOwnClock.computeIfAbsent(process, first ->
-        Times.lastBefore(process, start.latestOn(process, -watch.limits().slackMicros(), watch.run().clocks())));
+    return byOwnClock.computeIfAbsent(
+        process,
+        first ->
+            Times.lastBefore(
+                process,
+                start.latestOn(process, -watch.limits().slackMicros(), watch.run().clocks())));
   }
 }

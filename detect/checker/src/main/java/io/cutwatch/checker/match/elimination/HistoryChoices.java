@@ -1,7 +1,6 @@
 package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.derived.FlagsOnly;
-import io.cutwatch.checker.index.FlagNames;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.results.RunGaps;
@@ -56,7 +55,10 @@ public final class HistoryChoices {
         terms.stream().flatMap(t -> run.namedBy(t.process()).stream()).distinct().sorted().toList();
     List<String> undeclared =
         terms.stream()
-            .filter(term -> !run.flagNames().isDeclared(term.flag(), term.key() != null)).map(this::describeUndeclared).distinct().toList();
+            .filter(term -> !run.flagNames().isDeclared(term.flag(), term.key() != null))
+            .map(this::describeUndeclared)
+            .distinct()
+            .toList();
     flagsUndeclared = undeclared;
     List<Term> unmatched = terms.stream().filter(this::matchesNobody).toList();
     if (run.facts().roster() != null) {
@@ -96,7 +98,8 @@ public final class HistoryChoices {
     String flag = term.flag();
     boolean keyed = term.key() != null;
     String shape = keyed ? " with keys" : " without a key";
-    return (HistoryFormat.isGaugeFlag(flag) ? "the gauge " : "the flag ") + HistoryFormat.shownName(flag)
+    return (HistoryFormat.isGaugeFlag(flag) ? "the gauge " : "the flag ")
+        + HistoryFormat.shownName(flag)
         + (run.flagNames().isDeclared(flag, !keyed) ? shape : "");
   }
 
@@ -208,10 +211,7 @@ public final class HistoryChoices {
     String doubt = runGaps.mayHideADeclaration() ? ", but some history is missing" : "";
     return Stream.concat(
             flagsUndeclared.stream()
-                .map(
-                    flag ->
-                        Gap.late(
-                            Gap.WHOLE_RUN, "no process has declared " + flag + doubt)),
+                .map(flag -> Gap.late(Gap.WHOLE_RUN, "no process has declared " + flag + doubt)),
             gaps.stream())
         .toList();
   }

@@ -138,8 +138,6 @@ final class Namesakes {
     return lived == null || (lived.life().isOver() && lived.deadBy().micros() < wallMicros);
   }
 
-  
-
   private static long firstUnknown(Intervals head, Timeline namesake, long time) {
     Breaks breaks = namesake.breaks();
     boolean unknown =

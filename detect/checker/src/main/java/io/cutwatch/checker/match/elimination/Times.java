@@ -8,7 +8,9 @@ final class Times {
   private Times() {}
 
   static long lastBefore(Timeline process, long wallMicros) {
-    return process.wallAt(0) < wallMicros ? last(process.known(), time -> process.wallAt(time) < wallMicros) : 0;
+    return process.wallAt(0) < wallMicros
+        ? last(process.known(), time -> process.wallAt(time) < wallMicros)
+        : 0;
   }
 
   /** The last, up to a limit, to pass a test which every earlier one passes too. */

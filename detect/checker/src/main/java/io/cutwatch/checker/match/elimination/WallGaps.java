@@ -100,9 +100,14 @@ public final class WallGaps {
   /** Whether the breach has left a head of one of these two undecided. */
   boolean blames(Clocks.Breach breach, Timeline one, Timeline other) {
     Clocks clocks = run.clocks();
-    List<String> reasons = clocks.breachesAndJumpsIn(breach.fromMicros(), breach.toMicros() - 1).stream()
-        .map(each -> Gap.reasonOfClocks(clocks.toleranceMicros(), each)).toList();
-    return named.keySet().stream().anyMatch(cause -> (cause.process == one || cause.process == other) && reasons.contains(cause.reason));
+    List<String> reasons =
+        clocks.breachesAndJumpsIn(breach.fromMicros(), breach.toMicros() - 1).stream()
+            .map(each -> Gap.reasonOfClocks(clocks.toleranceMicros(), each))
+            .toList();
+    return named.keySet().stream()
+        .anyMatch(
+            cause ->
+                (cause.process == one || cause.process == other) && reasons.contains(cause.reason));
   }
 
   boolean has(Intervals head, Gap gap) {

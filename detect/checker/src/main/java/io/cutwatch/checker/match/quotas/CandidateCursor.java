@@ -32,7 +32,9 @@ final class CandidateCursor {
 
   /** Passes over the intervals that end by this time. */
   void skipThrough(long time) {
-    if (time > part.from()) { part.moveTo(Math.min(time, source.through())); }
+    if (time > part.from()) {
+      part.moveTo(Math.min(time, source.through()));
+    }
   }
 
   boolean isDone() {

@@ -85,9 +85,11 @@ final class CandidateSources {
     return demands;
   }
 
-  List<Timeline> processes() { return parties.stream().map(Party::process).distinct().toList(); }
+  List<Timeline> processes() {
+    return parties.stream().map(Party::process).distinct().toList();
+  }
 
-List<Source> of(int demand) {
+  List<Source> of(int demand) {
     return sources.get(demand);
   }
 
@@ -341,7 +343,7 @@ List<Source> of(int demand) {
 
   /** The missing history in which other processes may have had a match before this one. */
   List<Gap> gapsBefore(List<? extends Intervals> heads) {
-    
+
     List<Gap> gaps = new ArrayList<>(MatchPast.gapsIn(watch, heads, processes()));
     gaps.addAll(Gaps.unseen(watch.run(), watch.origin().participants()::admits));
     return gaps;

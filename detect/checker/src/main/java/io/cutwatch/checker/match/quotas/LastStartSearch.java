@@ -1,15 +1,15 @@
 package io.cutwatch.checker.match.quotas;
 
-import io.cutwatch.checker.match.elimination.Reading;
-import io.cutwatch.checker.match.elimination.BreachHorizon;
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.TimedPoint;
 import io.cutwatch.checker.index.HeapAllowance;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.BreachHorizon;
 import io.cutwatch.checker.match.elimination.Elimination;
 import io.cutwatch.checker.match.elimination.Intervals;
 import io.cutwatch.checker.match.elimination.Lifetimes;
 import io.cutwatch.checker.match.elimination.Obstacle;
+import io.cutwatch.checker.match.elimination.Reading;
 import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.elimination.Span;
 import io.cutwatch.checker.match.elimination.WatchContext;
@@ -141,7 +141,8 @@ final class LastStartSearch {
   private static final long FREE = 256;
 
   private final Goal goal;
-  private final Scope scope; private final BreachHorizon horizon;
+  private final Scope scope;
+  private final BreachHorizon horizon;
   private final Tools tools;
   private final Shard shard;
   private final CandidateSources candidateSources;
@@ -175,11 +176,16 @@ final class LastStartSearch {
   private boolean premature;
 
   LastStartSearch(Goal goal, Span span) {
-    this(goal, Scope.of(new Selection.Candidate(goal.last.source().demand(), span)), new BreachHorizon(goal.tools.watch, new Reading(span.timeline, span.startWall), goal.sources::processes));
+    this(
+        goal,
+        Scope.of(new Selection.Candidate(goal.last.source().demand(), span)),
+        new BreachHorizon(
+            goal.tools.watch, new Reading(span.timeline, span.startWall), goal.sources::processes));
     finished = span.deadline < span.startWall || goal.isOutOfScope(span);
   }
 
-  private LastStartSearch(Goal goal, Scope scope, BreachHorizon horizon) { this.horizon = horizon;
+  private LastStartSearch(Goal goal, Scope scope, BreachHorizon horizon) {
+    this.horizon = horizon;
     this.goal = goal;
     this.scope = scope;
     tools = goal.tools;
@@ -261,7 +267,8 @@ final class LastStartSearch {
     }
     CandidateCursor cursor = reading;
     if (cursor == null) {
-      cursor = new CandidateCursor(goal, scope, source); cursor.skipThrough(horizon.on(source.process()));
+      cursor = new CandidateCursor(goal, scope, source);
+      cursor.skipThrough(horizon.on(source.process()));
       reading = cursor;
       supplies = false;
       free += counted ? FREE_PER_SOURCE : 0;
@@ -380,7 +387,8 @@ final class LastStartSearch {
   private boolean isHidden(Span span) {
     Span last = scope.forced().get(0).span();
     return span.end != Span.OPEN
-        && (tools.watch.doubtGaps().hides(last.timeline, last.start, span.timeline, span.end) || span.end <= horizon.on(span.timeline));
+        && (tools.watch.doubtGaps().hides(last.timeline, last.start, span.timeline, span.end)
+            || span.end <= horizon.on(span.timeline));
   }
 
   /** A selection assumes the best of all that is unknown, and the elimination does not. */

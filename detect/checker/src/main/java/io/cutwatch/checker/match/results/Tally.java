@@ -1,12 +1,11 @@
 package io.cutwatch.checker.match.results;
 
-import io.cutwatch.model.Gap;
-import java.util.Optional;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.TermCount;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
@@ -14,6 +13,7 @@ import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Name;
 import io.cutwatch.watch.Term;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Counts how often one term came to hold. */
@@ -80,15 +80,20 @@ public final class Tally {
       return Optional.empty();
     }
     String flag = HistoryFormat.shownName(term.flag());
-    return Optional.of(Gap.late(Gap.WHOLE_RUN, "none of the keys of " + flag + " has " + key.parts().size() + " parts"));
+    return Optional.of(
+        Gap.late(
+            Gap.WHOLE_RUN,
+            "none of the keys of " + flag + " has " + key.parts().size() + " parts"));
   }
 
   private boolean hasOnlyOtherParts(int parts, boolean blind) {
     // Of trimmed keys, a base counts only those that made the term hold.
     boolean countsEach = !blind && !term.negated() && term.keyVariables().size() == parts;
-    return uncounted == 0 && !keys.sawParts(term, count -> count == parts)
+    return uncounted == 0
+        && !keys.sawParts(term, count -> count == parts)
         && (countsEach || keys.sawParts(term, any -> true))
-        && processes().stream().anyMatch(process -> !process.isScripted() && process.totalChanges(flag(), true) > 0);
+        && processes().stream()
+            .anyMatch(process -> !process.isScripted() && process.totalChanges(flag(), true) > 0);
   }
 
   public boolean wasRaised() {
