@@ -3,6 +3,8 @@ package io.cutwatch.properties;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.history.HistoryFormat;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Gap;
 import io.cutwatch.oracle.FlagId;
 import io.cutwatch.oracle.GaugeTest;
 import io.cutwatch.oracle.Scenario;
@@ -12,6 +14,7 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import io.cutwatch.properties.Faults.Fault;
+import io.cutwatch.watch.KeyParts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +29,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The histories that real probes write for a scenario. */
@@ -73,6 +78,7 @@ public final class Recording {
 
   private static final String RUN = "scenario";
 
+  private final List<Step> scenarioSteps;
   private final boolean live;
   private final boolean killed;
   private final Connections connections;
@@ -88,6 +94,7 @@ public final class Recording {
   }
 
   public Recording(Scenario scenario, StampKind kind, Faults faults) {
+    scenarioSteps = scenario.steps();
     live = faults.live();
     killed = faults.killed();
     connections = new Connections(faults.overChannels() ? scenario.steps() : List.of());
@@ -164,6 +171,35 @@ public final class Recording {
   /** Some changes of a flag carry a note. */
   static @Nullable String noteFor(@Nullable Long wallMicros) {
     return wallMicros != null && wallMicros % 70 == 0 ? "at " + wallMicros : null;
+  }
+
+  /** Leaves out each gap about a key's parts that a key with another number of them explains. */
+  public Conclusion withoutGapsOfParts(Conclusion end) {
+    List<Gap> gaps = end.gaps().stream().filter(gap -> !isOfOtherParts(gap)).toList();
+    return gaps.size() == end.gaps().size()
+        ? end
+        : new Conclusion(
+            end.watch(),
+            end.factsVersion(),
+            gaps,
+            end.terms(),
+            end.share(),
+            end.shares(),
+            end.takeovers());
+  }
+
+  private boolean isOfOtherParts(Gap gap) {
+    Matcher lack =
+        Pattern.compile("none of the keys of (.*) has (\\d+) parts").matcher(gap.reason());
+    return lack.matches()
+        && scenarioSteps.stream()
+            .anyMatch(
+                step ->
+                    step.op() instanceof Step.SetFlag set
+                        && set.flag().key() != null
+                        && set.flag().name().equals(lack.group(1))
+                        && KeyParts.split(set.flag().key()).size()
+                            != Integer.parseInt(lack.group(2)));
   }
 
   /** In a live run, a watch on a flag that nobody declared would end incomplete. */

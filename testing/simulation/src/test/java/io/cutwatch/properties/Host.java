@@ -327,7 +327,8 @@ final class Host implements Findings {
   }
 
   @Override
-  public void concluded(Conclusion conclusion) {
+  public void concluded(Conclusion given) {
+    Conclusion conclusion = recording.withoutGapsOfParts(given);
     assertThat(facts.finished()).as("finished before %s", conclusion).isTrue();
     conclusions.put(conclusion.watch(), conclusion);
     onConclusion.accept(conclusion);

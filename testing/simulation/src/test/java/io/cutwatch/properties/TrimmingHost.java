@@ -473,7 +473,8 @@ final class TrimmingHost implements Findings {
   }
 
   @Override
-  public void concluded(Conclusion conclusion) {
+  public void concluded(Conclusion given) {
+    Conclusion conclusion = recording.withoutGapsOfParts(given);
     conclusions
         .computeIfAbsent(conclusion.watch(), watch -> new HashMap<>())
         .put(conclusion.share(), conclusion);

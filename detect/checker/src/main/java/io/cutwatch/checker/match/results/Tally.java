@@ -93,6 +93,7 @@ public final class Tally {
         && !keys.sawParts(term, count -> count == parts)
         && (countsEach || keys.sawParts(term, any -> true))
         && processes().stream()
+            .filter(process -> condition.applies(term, process.process()))
             .anyMatch(process -> !process.isScripted() && process.totalChanges(flag(), true) > 0);
   }
 
