@@ -19,10 +19,12 @@ type Hold struct {
 }
 
 // Flag declares a flag, false at first. Declaring a name again gives the same flag.
-func (p *Probe) Flag(name string) Flag { return Flag{p.declare(name, "")} }
+func (p *Probe) Flag(name string) Flag { return Flag{p.declare(name, "", history.Plain)} }
 
 // KeyedFlag declares a family of flags, one for each key.
-func (p *Probe) KeyedFlag(name string) KeyedFlag { return KeyedFlag{p.declare(name, "")} }
+func (p *Probe) KeyedFlag(name string) KeyedFlag {
+	return KeyedFlag{p.declare(name, "", history.Keyed)}
+}
 
 // Set changes the flag. A repeat does nothing, and false ends no hold.
 func (f Flag) Set(value bool) { f.SetWithNote(value, "") }
@@ -81,11 +83,11 @@ type namedFlags struct {
 	notes contextNotes
 }
 
-func (p *Probe) declare(name, suffix string) namedFlags {
+func (p *Probe) declare(name, suffix string, shape history.Shape) namedFlags {
 	if p.recorder == nil {
 		return namedFlags{}
 	}
-	return namedFlags{p.recorder.Flag(format.Storable(name) + suffix), p.notes}
+	return namedFlags{p.recorder.Flag(format.Storable(name)+suffix, shape), p.notes}
 }
 
 func (n namedFlags) set(key format.Key, value bool, note string) {

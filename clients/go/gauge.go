@@ -1,6 +1,9 @@
 package cutwatch
 
-import "cutwatch/internal/format"
+import (
+	"cutwatch/internal/format"
+	"cutwatch/internal/history"
+)
 
 // A Gauge is a named whole number of the process, which has no value until it is set.
 // Copies are the same gauge.
@@ -13,10 +16,12 @@ type KeyedGauge struct{ named namedFlags }
 const gaugeSuffix = " (gauge)"
 
 // Gauge declares a gauge. It has nothing to do with a flag of the same name.
-func (p *Probe) Gauge(name string) Gauge { return Gauge{p.declare(name, gaugeSuffix)} }
+func (p *Probe) Gauge(name string) Gauge { return Gauge{p.declare(name, gaugeSuffix, history.Plain)} }
 
 // KeyedGauge declares a family of gauges, one for each key.
-func (p *Probe) KeyedGauge(name string) KeyedGauge { return KeyedGauge(p.Gauge(name)) }
+func (p *Probe) KeyedGauge(name string) KeyedGauge {
+	return KeyedGauge{p.declare(name, gaugeSuffix, history.Keyed)}
+}
 
 // Set changes the value. A repeat does nothing.
 func (g Gauge) Set(value int64) { g.SetWithNote(value, "") }

@@ -15,6 +15,7 @@ MARK_CLOSED = 1
 MARK_SEALED = 2
 OPEN_UNBORN, OPEN_PROVENANCE = 4, 8
 DAMAGE_DOUBT = 1
+FLAG_EITHER, FLAG_PLAIN, FLAG_KEYED = 0, 1, 2
 GAP_NO_SPACE, GAP_UNRECORDED, GAP_AT_END = 0, 1, 3
 
 _RAISED_TWICE, _VALUE = 1, 2
@@ -203,9 +204,9 @@ class Writer:
         self.state.peers += 1
         return self.state.peers - 1
 
-    def flag(self, name: str) -> int | None:
+    def flag(self, name: str, shape: int) -> int | None:
         """Returns the flag's number, or None in a gap."""
-        if not self._append(Record.FLAG.head() + encoding.text(name)):
+        if not self._append(Record.FLAG.head(shape) + encoding.text(name)):
             return None
         self.state.flags += 1
         return self.state.flags - 1

@@ -13,7 +13,7 @@ from .stamps import UNREADABLE
 
 
 class Life(Protocol):
-    def declare(self, name: str) -> None:
+    def declare(self, name: str, shape: int) -> None:
         ...
 
     def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
@@ -53,7 +53,7 @@ class Unrecorded:
     def __init__(self, stamp: bytes) -> None:
         self._stamp = stamp
 
-    def declare(self, name: str) -> None:
+    def declare(self, name: str, shape: int) -> None:
         pass
 
     def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
@@ -104,18 +104,20 @@ def bequest_of(life: Life) -> Bequest:
 class Child:
     """A forked child. A history has one writer, so it starts its own at its first change or receive."""
 
-    def __init__(self, bequest: Bequest, names: Iterable[str], open_child: Callable[[], Recorder | None]) -> None:
+    def __init__(
+        self, bequest: Bequest, declared: Iterable[tuple[str, int]], open_child: Callable[[], Recorder | None]
+    ) -> None:
         writer_lock.forget_after_fork()  # Native code can fork without running Python's hooks.
         self._bequest = bequest
-        self._names = names
+        self._declared = declared
         self._open_child = open_child
         self._parents_flags = set(bequest.true_flags)
         # Threads and signal handlers may each make a history. The first that is put here is the one.
         self._opened: list[Recorder] = []
         self._born: Life | None = None
 
-    def declare(self, name: str) -> None:
-        self._life().declare(name)
+    def declare(self, name: str, shape: int) -> None:
+        self._life().declare(name, shape)
 
     def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         life = self._life()
@@ -194,8 +196,8 @@ class Child:
         """Each step may be repeated."""
         recorder = self._opened[0]
         recorder.open()
-        for name in list(self._names):
-            recorder.declare(name)
+        for name, shape in list(self._declared):
+            recorder.declare(name, shape)
         recorder.accept(self._bequest.stamp, None)
         recorder.note_birth()
         return recorder

@@ -11,7 +11,7 @@ from .atomic import Forked, this_process
 from .clocks import Link
 from .cut_short import Owed, make_up, sees_through
 from .encoding import storable, storable_parts
-from .history import GAUGE_SUFFIX, Value
+from .history import FLAG_KEYED, FLAG_PLAIN, GAUGE_SUFFIX, Value
 from .lives import Child, Life, Unrecorded, bequest_of
 from .own_errors import is_handlers, is_own
 from .recorder import Recorder
@@ -69,29 +69,29 @@ class Probe(_Handle):
         self._hears_unseen = False
         self._probe = self
         self._owed: dict[object, Owed] = {}
-        self._names: dict[str, None] = {}
+        self._declared: dict[tuple[str, int], None] = {}
         # By process, from the one that opened the probe down to its latest descendant that has used it.
         self._lives: dict[object, Life] = {this_process(): recorder or Unrecorded(UNREADABLE if enabled else b"")}
 
     @survives_teardown(lambda probe, name: probe._flag_type(probe, name))
     def flag(self, name: str) -> "Flag":
         """Declares a flag, false until set."""
-        return Flag(self, self._declare(name))
+        return Flag(self, self._declare(name, FLAG_PLAIN))
 
     @survives_teardown(lambda probe, name: probe._keyed_flag_type(probe, name))
     def keyed_flag(self, name: str) -> "KeyedFlag":
         """Declares a family of flags, one for each key."""
-        return KeyedFlag(self, self._declare(name))
+        return KeyedFlag(self, self._declare(name, FLAG_KEYED))
 
     @survives_teardown(lambda probe, name: probe._gauge_type(probe, name + probe._gauge_suffix))
     def gauge(self, name: str) -> "Gauge":
         """Declares a gauge. It has nothing to do with a flag of the same name."""
-        return Gauge(self, self._declare(name, GAUGE_SUFFIX))
+        return Gauge(self, self._declare(name, FLAG_PLAIN, GAUGE_SUFFIX))
 
     @survives_teardown(lambda probe, name: probe._keyed_gauge_type(probe, name + probe._gauge_suffix))
     def keyed_gauge(self, name: str) -> "KeyedGauge":
         """Declares a family of gauges, one for each key."""
-        return KeyedGauge(self, self._declare(name, GAUGE_SUFFIX))
+        return KeyedGauge(self, self._declare(name, FLAG_KEYED, GAUGE_SUFFIX))
 
     @survives_teardown(lambda probe, *_, **__: probe._late_stamp(b"\xff"))
     def stamp(self) -> bytes:
@@ -151,11 +151,11 @@ class Probe(_Handle):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _declare(self, name: str, suffix: str = "") -> str:
+    def _declare(self, name: str, shape: int, suffix: str = "") -> str:
         normal = storable(name) + suffix
-        if normal not in self._names:
-            self._call(lambda life: life.declare(normal))
-            self._names[normal] = None
+        if (normal, shape) not in self._declared:
+            self._call(lambda life: life.declare(normal, shape))
+            self._declared[normal, shape] = None
         return normal
 
     def _storable_key(self, key: Key) -> str:
@@ -227,7 +227,7 @@ class Probe(_Handle):
     def _leave_parent(self) -> Life:
         process = this_process()
         parent = [life for owner, life in self._lives.copy().items() if owner is not process][-1]
-        child = Child(bequest_of(parent), self._names, self._open_in_child) if self.enabled else parent
+        child = Child(bequest_of(parent), self._declared, self._open_in_child) if self.enabled else parent
         return self._lives.setdefault(process, child)
 
 

@@ -7,7 +7,7 @@ from threading import get_ident
 
 from .atomic import Forked, Step, Versioned
 from .clocks import DirectClock, Link, VectorClock
-from .history import DAMAGE_DOUBT, GAP_AT_END, GAP_UNRECORDED, Identity, Record, Sink, State, Value, Writer
+from .history import FLAG_EITHER, DAMAGE_DOUBT, GAP_AT_END, GAP_UNRECORDED, Identity, Record, Sink, State, Value, Writer
 from .own_errors import is_own
 from .stamps import UNREADABLE, OtherRun, RunKeys
 
@@ -58,6 +58,7 @@ class Recorder:
         )
         self._wall_micros = wall_micros
         self._numbers: dict[str, int | None] = {}
+        self._is_written: dict[tuple[str, int], bool] = {}  # For each name and shape that was declared.
         self._true: dict[FlagId, int | tuple[int] | None] = {}
         """Each with the thread that raised it, or None once a second thread has been counted. A gauge has its value."""
         self._holds: dict[tuple[FlagId, object], int] = {}
@@ -105,8 +106,8 @@ class Recorder:
 
         self._draft(draft)
 
-    def declare(self, name: str) -> None:
-        self._draft(lambda writer: writer.state.closed or self._number(writer, name))
+    def declare(self, name: str, shape: int) -> None:
+        self._draft(lambda writer: writer.state.closed or self._declare(writer, name, shape))
 
     def set(self, name: str, key: str | None, value: Value, note: str | None) -> None:
         flag, thread = (name, key), get_ident()
@@ -353,14 +354,20 @@ class Recorder:
 
     def _leave_gap(self, writer: Writer) -> None:
         writer.skip()
-        for name in self._numbers:
-            self._number(writer, name)
+        for name, shape in list(self._is_written):
+            self._declare(writer, name, shape)
 
     def _number(self, writer: Writer, name: str) -> int | None:
         """Declares the flag if need be. It has no number only in a gap."""
+        return self._numbers[name] if name in self._numbers else self._declare(writer, name, FLAG_EITHER)
+
+    def _declare(self, writer: Writer, name: str, shape: int) -> int | None:
+        """Returns the name's number, which a second shape does not change."""
         number = self._numbers.get(name)
-        if number is None:
-            number = writer.flag(name)
+        if not self._is_written.get((name, shape)):
+            taken = writer.flag(name, shape)
+            number = taken if number is None else number
+            writer.later(self._is_written.update, {(name, shape): taken is not None})
             writer.later(self._numbers.update, {name: number})
         return number
 

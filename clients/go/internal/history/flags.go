@@ -27,6 +27,8 @@ type Flag struct {
 	name        string
 	number      uint64
 	count       *keyCount
+	shapes      Shape // In which it was declared.
+	written     Shape // Those of them that the history has.
 	keyless     claims
 	byKey       map[format.Key]claims
 	values      map[format.Key]int64 // Of a gauge.
@@ -39,8 +41,14 @@ type claims uint64
 
 const plainRaise, oneHold claims = 1, 2
 
+// A Shape says whether a name is declared with keys. Shapes are bits.
+type Shape uint64
+
+// The arguments of a flag's record.
+const Plain, Keyed Shape = 1, 2
+
 // Flag declares a storable name, or finds it again.
-func (r *Recorder) Flag(name string) *Flag {
+func (r *Recorder) Flag(name string, shape Shape) *Flag {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	flag := r.flags.byName[name]
@@ -48,14 +56,24 @@ func (r *Recorder) Flag(name string) *Flag {
 		flag = &Flag{recorder: r, name: name, number: none, byKey: map[format.Key]claims{}, values: map[format.Key]int64{}}
 		flag.holdNumbers, flag.count = map[format.Key]holdNumbers{}, &r.flags.ofFlags
 		r.flags.byName[name], r.flags.inOrder = flag, append(r.flags.inOrder, flag)
-		flag.declare()
 	}
+	flag.shapes |= shape
+	flag.declare()
 	return flag
 }
 
 func (f *Flag) declare() {
-	if r := f.recorder; f.number == none && !r.closed {
-		f.number = r.out.flag(f.name)
+	r := f.recorder
+	for shape := Plain; shape <= Keyed; shape++ {
+		if f.shapes&^f.written&shape == 0 || r.closed {
+			continue
+		}
+		if number := r.out.flag(f.name, shape); number != none {
+			f.written |= shape
+			if f.number == none {
+				f.number = number
+			}
+		}
 		r.commit()
 	}
 }

@@ -96,8 +96,8 @@ func (w *writer) peer(id uint64) uint64 {
 	return w.number(format.AppendID(w.head(typePeer, 0), id), &w.Peers)
 }
 
-func (w *writer) flag(name string) uint64 {
-	return w.number(format.AppendText(w.head(typeFlag, 0), name), &w.Flags)
+func (w *writer) flag(name string, shape Shape) uint64 {
+	return w.number(format.AppendText(w.head(typeFlag, uint64(shape)), name), &w.Flags)
 }
 
 func (w *writer) number(record []byte, given *uint64) uint64 {

@@ -23,13 +23,14 @@ class GaugesTest {
     script.probe().gauge("g").set(5);
     gauge.clear(Long.MIN_VALUE);
 
-    assertThat(DecodedHistory.of(script).last(7))
+    assertThat(DecodedHistory.of(script).last(8))
         .containsExactly(
             "flag g (gauge)",
             "set g (gauge)[0] 5",
             "set g (gauge)[-1] 5",
             "set g (gauge)[-9223372036854775808] 5",
             "set g (gauge)[9223372036854775807] 5",
+            "flag g (gauge)",
             "set g (gauge) 5",
             "lower g (gauge)[-9223372036854775808]");
   }

@@ -29,9 +29,11 @@ class RecordLengthsTest {
     for (int flag = 0; flag <= 512; flag++) {
       probe.flag("f" + flag);
     }
+    List<String> names = List.of("f0", "f3", "f4", "f511", "f512");
+    names.forEach(probe::keyedFlag);
     List<String> expected = new ArrayList<>();
     long wall = 0;
-    for (String name : List.of("f0", "f3", "f4", "f511", "f512")) {
+    for (String name : names) {
       for (long elapsed : EDGES) {
         for (long key : KEYS) {
           for (boolean value : new boolean[] {true, false}) {

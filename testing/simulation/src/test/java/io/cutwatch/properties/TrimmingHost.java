@@ -259,7 +259,9 @@ final class TrimmingHost implements Findings {
         .forEach(
             (watch, theirs) -> {
               Conclusion ours = conclusions.get(watch).get(shares.get(share).index());
-              assertThat(gaps(ours)).as("the gaps of %s", watch).isEqualTo(gaps(theirs));
+              assertThat(gaps(ours))
+                  .as("the gaps of %s", watch)
+                  .isEqualTo(gaps(recording.withoutGapsOfParts(theirs)));
               assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
             });
   }

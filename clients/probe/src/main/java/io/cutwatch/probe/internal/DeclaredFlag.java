@@ -24,6 +24,11 @@ final class DeclaredFlag extends AtomicLong implements Flag, KeyedFlag {
   final String name;
   int number = UNNUMBERED;
 
+  /** As bits: the shapes in which it was declared, and those of them that the history has. */
+  int shapes;
+
+  int shapesWritten;
+
   // What calls that were cut short have left for the next mend.
   boolean loweringLost;
   boolean changeOfAKeyLost;

@@ -82,8 +82,8 @@ abstract class HistoryWriter extends Tail {
   }
 
   /** Returns the flag's number, or {@link #UNNUMBERED} in a gap. */
-  int writeFlag(String name) {
-    record.clear().head(FLAG, 0).text(name);
+  int writeFlag(String name, int shape) {
+    record.clear().head(FLAG, shape).text(name);
     int number = append() ? flags++ : UNNUMBERED;
     sink.commit();
     return number;

@@ -258,26 +258,26 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   @Override
   public final Flag flag(String name) {
-    return declared(Texts.storable(name));
+    return declared(Texts.storable(name), HistoryFormat.FLAG_PLAIN);
   }
 
   @Override
   public final KeyedFlag keyedFlag(String name) {
-    return declared(Texts.storable(name));
+    return declared(Texts.storable(name), HistoryFormat.FLAG_KEYED);
   }
 
   @Override
   public final Gauge gauge(String name) {
-    return declaredGauge(name);
+    return declaredGauge(name, HistoryFormat.FLAG_PLAIN);
   }
 
   @Override
   public final KeyedGauge keyedGauge(String name) {
-    return declaredGauge(name);
+    return declaredGauge(name, HistoryFormat.FLAG_KEYED);
   }
 
-  private DeclaredGauge declaredGauge(String name) {
-    return new DeclaredGauge(this, declared(HistoryFormat.gaugeFlag(Texts.storable(name))));
+  private DeclaredGauge declaredGauge(String name, int shape) {
+    return new DeclaredGauge(this, declared(HistoryFormat.gaugeFlag(Texts.storable(name)), shape));
   }
 
   @Override
@@ -629,7 +629,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     event(RESUME, complete ? 0 : HistoryFormat.RESUME_KEYS_MISSING);
   }
 
-  private DeclaredFlag declared(String storable) {
+  private DeclaredFlag declared(String storable, int shape) {
     DeclaredFlag flag;
     lock();
     try {
@@ -638,9 +638,10 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
         flag = new DeclaredFlag(this, storable, declared.size());
         declared.add(flag);
         flagsByName.put(storable, flag);
-        if (!closed) {
-          declare(flag);
-        }
+      }
+      flag.shapes |= shape;
+      if (!closed) {
+        declare(flag);
       }
       unlock();
     } catch (Throwable e) {
@@ -652,8 +653,13 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   private void declare(DeclaredFlag flag) {
-    if (flag.number == UNNUMBERED) {
-      flag.number = writeFlag(flag.name);
+    for (int shape = HistoryFormat.FLAG_PLAIN; shape <= HistoryFormat.FLAG_KEYED; shape++) {
+      boolean isDue = (flag.shapes & ~flag.shapesWritten & shape) != 0;
+      int number = isDue ? writeFlag(flag.name, shape) : UNNUMBERED;
+      if (number != UNNUMBERED) {
+        flag.number = flag.number == UNNUMBERED ? number : flag.number;
+        flag.shapesWritten |= shape;
+      }
     }
   }
 }

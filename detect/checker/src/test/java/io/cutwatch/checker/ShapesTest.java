@@ -1,0 +1,101 @@
+package io.cutwatch.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Gap;
+import io.cutwatch.probe.scripted.ScriptedProbe;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A watch spells a flag with other keys than the program gives it. */
+class ShapesTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "leader@$a AND leader@$b WHILE ALIVE; no process has declared the flag leader without a key",
+        "TWICE leader@*; no process has declared the flag leader without a key",
+        "boss@a AND NOT leader@b; no process has declared the flag leader without a key",
+        "boss@$a AND NOT depth@b > 0; no process has declared the gauge depth without a key",
+        "AT LEAST 2 HOLDS boss[$s]@*; no process has declared the flag boss with keys",
+        "depth@a > 5; no process has declared the gauge depth without a key",
+        "committed[$i,$x]@$a AND committed[$i,$y]@$b; none of the keys of committed has 2 parts",
+        "leader[$k,write]@$a; none of the keys of leader has 2 parts"
+      })
+  void itDoesNotPass(String condition, String reason) {
+    var run = new ScriptedRun(condition);
+
+    assertThat(run.conclude(use(run.openLive("a")), use(run.openLive("b"))).gaps())
+        .map(Gap::reason)
+        .containsExactly(reason);
+    assertThat(run.detections).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "idle@$a",
+        "idle[$i,$x]@$a",
+        "committed[other,$i,$x]@$a",
+        "committed[$i,$x]@b",
+        "leader[other]@$a"
+      })
+  void aTermThatMerelyNeverHeldIsNoGap(String condition) {
+    var run = new ScriptedRun(condition);
+
+    assertThat(run.conclude(use(run.openLive("a")), run.openLive("b")).gaps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leader@$a", "committed[$i,$x]@$a"})
+  void inATraceSuchATermIsFalse(String condition) {
+    var run = new ScriptedRun(condition);
+
+    assertThat(run.conclude(use(run.open("a"))).gaps()).isEmpty();
+  }
+
+  @Test
+  void watchesGoOnOnceTheirOwnShapeIsUsed() {
+    var run =
+        new ScriptedRun(
+            1 << 20,
+            "boss@a AND NOT leader@a",
+            "boss@$p AND NOT leader@$p",
+            "boss@$q AND NOT leader@$q",
+            "committed[$i,$x]@$a");
+    ScriptedProbe a = use(run.openLive("a"));
+    run.ship(a);
+    run.settle();
+    assertThat(run.detections).isEmpty();
+
+    a.probe().flag("leader");
+    a.probe().keyedFlag("committed").set("5,1", true);
+    run.ship(a);
+    run.settle();
+
+    assertThat(run.detections).hasSize(4);
+  }
+
+  @Test
+  
+  void aFlagThatIsDeclaredInBothShapesAndSetInOneIsNoGap() {
+    var run = new ScriptedRun("leader@$a");
+    ScriptedProbe a = use(run.openLive("a"));
+    a.probe().flag("leader");
+
+    assertThat(run.conclude(a).gaps()).isEmpty();
+  }
+
+  private static ScriptedProbe use(ScriptedProbe process) {
+    process.probe().flag("boss").set(true);
+    process.probe().flag("idle");
+    process.probe().keyedFlag("idle");
+    process.probe().keyedFlag("leader").set("shard-1", true);
+    process.probe().keyedFlag("committed").set("g,5,1", true);
+    process.probe().keyedGauge("depth").set("queue", 9);
+    return process;
+  }
+}
