@@ -31,6 +31,7 @@ final class Lifetime {
 
   static void begin() {
     ownsProcess = true;
+    HostNames.rememberOnlyBriefly();
     Thread.setDefaultUncaughtExceptionHandler(Lifetime::crash);
     Long parent = LAUNCHER_PID == null ? Long.getLong(Launcher.PARENT_PID) : LAUNCHER_PID;
     if (parent != null) {

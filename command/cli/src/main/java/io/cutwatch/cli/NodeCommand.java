@@ -118,6 +118,10 @@ final class NodeCommand implements Callable<Integer> {
             credential.load(),
             viewerAccess(address),
             zone);
+    HostNames.requireOfThisMachine(address);
+    if (advertise == null) {
+      HostNames.requireReachableFrom(others, address);
+    }
     Address health = healthPort == null ? null : new Address(address.host(), healthPort);
     try (Node node = Node.start(config);
         HttpServer unused = health == null ? null : HttpServer.forHealth(health, node::isInTouch)) {
