@@ -8,9 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +26,7 @@ final class HeldHeaders extends OutputStream {
 
   /** Null if the server has that buffer. If not, a client may be waiting for the headers. */
   static final @Nullable Executor AFTER_A_WHILE =
-      Runtime.version().feature() < 23
-          ? CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, Runnable::run)
-          : null;
+      Runtime.version().feature() < 23 ? OwnThreads.afterMillis(10) : null;
 
   /** The length is 0 for a chunked body. */
   private record Response(int status, long length, Headers headers, ByteArrayOutputStream kept) {}
@@ -63,7 +59,7 @@ final class HeldHeaders extends OutputStream {
             && !exchange.getRequestMethod().equalsIgnoreCase("HEAD");
     if (exchange.getResponseCode() != -1 || !hasBody) {
       stamps.stampHeaders(exchange.getResponseHeaders()::set, !hasBody);
-      request.answer(() -> exchange.sendResponseHeaders(status, length));
+      request.drain(() -> exchange.sendResponseHeaders(status, length));
       return;
     }
     Headers asSent = new Headers();
@@ -73,7 +69,7 @@ final class HeldHeaders extends OutputStream {
       afterAWhile.execute(
           () -> {
             if (held != null) {
-              releaseQuietly(false);
+              OwnThreads.FOR_WRITES.execute(() -> releaseQuietly(false));
             }
           });
     }
@@ -156,6 +152,6 @@ final class HeldHeaders extends OutputStream {
   @Override
   public void close() throws IOException {
     release(true);
-    request.answer(body::close);
+    request.drain(body::close);
   }
 }

@@ -83,8 +83,9 @@ final class StampedClient extends HttpClient {
     HttpRequest.Builder stamped =
         HttpRequest.newBuilder(
             request, (name, value) -> !name.equalsIgnoreCase(Incoming.TARGET_HEADER));
-    Outgoing.stampRequest(probe, stamped::setHeader, isSettled);
-    if (followRedirects() != Redirect.NEVER) {
+    boolean mayBeRepeated = followRedirects() != Redirect.NEVER || authenticator().isPresent();
+    Outgoing.stampRequest(probe, stamped::setHeader, isSettled, mayBeRepeated);
+    if (mayBeRepeated) {
       stamped.setHeader(Incoming.TARGET_HEADER, serverOf(request));
     }
     return stamped.build();
@@ -119,7 +120,7 @@ final class StampedClient extends HttpClient {
     } else if (status == 500 || stampingServers.contains(serverOf(request))) {
       probe.acceptLost();
     }
-    Incoming incoming = new Incoming(probe, name -> headers.firstValue(name).orElse(null));
+    Incoming incoming = Incoming.response(probe, name -> headers.firstValue(name).orElse(null));
     incoming.pieceArrived(); // A container may send the headers long after it has fixed them.
     return incoming;
   }

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpPrincipal;
+import io.cutwatch.http.internal.Incoming;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** Gives the handler a response that is stamped. */
 final class StampedExchange extends HttpExchange {
   private final HttpExchange exchange;
+  private final Incoming request;
   private final HeldHeaders headers;
   private volatile OutputStream body;
 
-  StampedExchange(HttpExchange exchange, HeldHeaders headers) {
+  StampedExchange(HttpExchange exchange, Incoming request, HeldHeaders headers) {
     this.exchange = exchange;
+    this.request = request;
     this.headers = headers;
     this.body = headers;
   }
@@ -55,8 +58,10 @@ final class StampedExchange extends HttpExchange {
 
   @Override
   public void close() {
-    headers.releaseQuietly(true);
+    // The server has yet to close a stream of the handler's own, which may do anything.
+    headers.releaseQuietly(headers.equals(body));
     exchange.close();
+    request.pieceArrived(); // The server has waited for the rest of it.
   }
 
   @Override

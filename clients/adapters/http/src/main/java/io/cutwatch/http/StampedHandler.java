@@ -1,6 +1,5 @@
 package io.cutwatch.http;
 
-import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -28,11 +27,10 @@ final class StampedHandler implements HttpHandler {
 
   @Override
   public void handle(HttpExchange exchange) throws IOException {
-    Headers given = exchange.getRequestHeaders();
-    Incoming request = Incoming.request(probe, given::getFirst, given.getFirst("Host"));
+    Incoming request = Incoming.request(probe, exchange.getRequestHeaders()::getFirst);
     exchange.setStreams(new AcceptingInput(exchange.getRequestBody(), request), null);
     HeldHeaders headers = new HeldHeaders(exchange, request, new Outgoing(probe), afterAWhile);
-    StampedExchange stamped = new StampedExchange(exchange, headers);
+    StampedExchange stamped = new StampedExchange(exchange, request, headers);
     try {
       handler.handle(
           exchange instanceof HttpsExchange secure
@@ -73,6 +71,16 @@ final class StampedHandler implements HttpHandler {
     @Override
     public long skip(long count) throws IOException {
       return request.read(() -> in.skip(count));
+    }
+
+    @Override
+    public int available() throws IOException {
+      return request.read(in::available);
+    }
+
+    @Override
+    public void close() throws IOException {
+      request.drain(in::close);
     }
   }
 }

@@ -40,7 +40,14 @@ enum Container {
           };
       Class<?> type = Class.forName("org.eclipse." + servlets + ".ServletContextHandler");
       Object context = type.getConstructor().newInstance();
-      ServletContainerInitializer initializer = (types, at) -> register(at, probe, servlet);
+      ServletContainerInitializer initializer =
+          (types, at) -> {
+            register(at, probe, servlet);
+            var files = at.addServlet("files", "org.eclipse." + servlets + ".DefaultServlet");
+            files.setInitParameter(
+                servlets.contains("ee11") ? "baseResource" : "resourceBase", FILES.toString());
+            files.addMapping("/" + FILE);
+          };
       type.getMethod("addServletContainerInitializer", ServletContainerInitializer.class)
           .invoke(context, initializer);
       Server server = new Server(Site.ANY_PORT);
@@ -64,7 +71,10 @@ enum Container {
       tomcat.setPort(0);
       tomcat.getConnector().setProperty("address", "127.0.0.1");
       tomcat.getConnector().setProperty("compression", "on");
-      StandardContext context = (StandardContext) tomcat.addContext("", null);
+      StandardContext context = (StandardContext) tomcat.addContext("", FILES.toString());
+      Tomcat.addServlet(context, "files", "org.apache.catalina.servlets.DefaultServlet")
+          .addMapping("/" + FILE);
+      context.addMimeMapping("txt", "text/plain");
       context.setUnloadDelay(0);
       context.addServletContainerInitializer((types, at) -> register(at, probe, servlet), null);
       tomcat.start();
@@ -78,6 +88,11 @@ enum Container {
     }
   };
 
+  /** The container's own servlet serves this file of that folder. */
+  static final String FILE = "large.txt";
+
+  static final Path FILES = Path.of("target").toAbsolutePath();
+
   /** A request's attribute, which a listener runs as the request is destroyed. */
   static final String AT_THE_END = "at-the-end";
 
@@ -87,6 +102,10 @@ enum Container {
   }
 
   abstract Site start(@Nullable Probe probe, Servlet servlet) throws Exception;
+
+  static void writeFile() throws IOException {
+    Files.write(FILES.resolve(FILE), new byte[200_000]);
+  }
 
   /** As the manual says. */
   static void register(ServletContext context, @Nullable Probe probe, Servlet servlet) {

@@ -3,6 +3,7 @@ package io.cutwatch.http;
 import static io.cutwatch.harness.Handover.assertGapAtTaker;
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static io.cutwatch.http.JdkHttpTest.answering;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,11 +12,15 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Handover;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Authenticator;
+import java.net.PasswordAuthentication;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -140,6 +145,108 @@ class DoubtsTest {
         0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"request", "response", "exchange"})
+  void aCloseWaitsForTheEndOfAStreamedRequest(String closed) throws Exception {
+    assertGapAtTaker(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                try (exchange) {
+                  exchange.sendResponseHeaders(200, 0);
+                  switch (closed) {
+                    case "request" -> exchange.getRequestBody().close();
+                    case "response" -> exchange.getResponseBody().close();
+                    default -> exchange.close();
+                  }
+                  handover.take();
+                }
+              };
+          try (Site site = Site.jdk(handover.taker(), handler)) {
+            site.upload(Site.client(handover.giver()), handover::release);
+            handover.awaitTaken();
+          }
+        },
+        0);
+  }
+
+  @Test
+  void aStreamedRequestsStampIsReplacedByOneWithNoMark() throws Exception {
+    assertGapAtTaker(
+        handover -> {
+          HttpHandler stamped =
+              HttpStamps.handler(
+                  requireNonNull(handover.taker()),
+                  exchange -> {
+                    exchange.getRequestBody().readAllBytes();
+                    answering(204, handover::take).handle(exchange);
+                  });
+          String unmarked = requireNonNull(handover.giver()).stampText();
+          try (Site site = Site.jdk(null, stamped)) {
+            handover.release();
+            HttpRequest request =
+                HttpRequest.newBuilder(site.uri())
+                    .headers("cutwatch-stamp", unmarked, "cutwatch-body", "0")
+                    .POST(HttpRequest.BodyPublishers.ofString("yours"))
+                    .build();
+            Site.client(null).send(request, BodyHandlers.discarding());
+          }
+        },
+        0);
+  }
+
+  /** The second request has the first one's headers, and goes to another replica. */
+  @ParameterizedTest
+  @ValueSource(ints = {307, 401})
+  void aRequestIsRepeatedToTheSameAddress(int status) throws Exception {
+    assertGapAtTaker(
+        handover -> {
+          Iterator<HttpHandler> replicas =
+              List.of(
+                      HttpStamps.handler(
+                          requireNonNull(handover.giver()), answering(status, handover::release)),
+                      HttpStamps.handler(
+                          requireNonNull(handover.taker()), answering(204, handover::take)))
+                  .iterator();
+          HttpHandler balancer =
+              exchange -> {
+                exchange.getResponseHeaders().set("Location", "/again");
+                exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"test\"");
+                replicas.next().handle(exchange);
+              };
+          Authenticator anybody =
+              new Authenticator() {
+                @Override
+                protected PasswordAuthentication getPasswordAuthentication() {
+                  return new PasswordAuthentication("a", new char[] {'b'});
+                }
+              };
+          try (Site site = Site.jdk(null, balancer)) {
+            var client =
+                status == 307 ? following() : HttpClient.newBuilder().authenticator(anybody);
+            site.get(Site.client(handover.bystander(), client));
+          }
+        },
+        0);
+  }
+
+  @Test
+  void aRedirectTellsAServerInAnotherLibrary() throws Exception {
+    assertGapAtTaker(
+        handover -> {
+          HttpHandler foreign =
+              exchange -> {
+                requireNonNull(handover.taker())
+                    .acceptText(exchange.getRequestHeaders().getFirst("cutwatch-stamp"));
+                answering(204, handover::take).handle(exchange);
+              };
+          try (Site target = Site.jdk(null, foreign)) {
+            releaseAndRedirect(handover, target);
+          }
+        },
+        0);
+  }
+
   @Test
   void aSettledBodyIsNoDoubt() throws Exception {
     assertOutcome(
@@ -152,7 +259,7 @@ class DoubtsTest {
           try (Site site = Site.jdk(handover.taker(), handler)) {
             handover.release();
             var body = HttpRequest.BodyPublishers.ofString("x".repeat(1 << 20));
-            Site.client(handover.bystander(), following())
+            Site.client(handover.bystander())
                 .send(
                     HttpRequest.newBuilder(site.uri()).POST(body).build(),
                     BodyHandlers.discarding());
@@ -166,15 +273,8 @@ class DoubtsTest {
   void aRedirectTellsItsTarget() throws Exception {
     assertGapAtTaker(
         handover -> {
-          try (Site target = Site.jdk(handover.taker(), answering(204, handover::take));
-              Site site =
-                  Site.jdk(
-                      handover.giver(),
-                      exchange -> {
-                        exchange.getResponseHeaders().set("Location", target.uri().toString());
-                        answering(307, handover::release).handle(exchange);
-                      })) {
-            site.get(Site.client(handover.bystander(), following()));
+          try (Site target = Site.jdk(handover.taker(), answering(204, handover::take))) {
+            releaseAndRedirect(handover, target);
           }
         },
         0);
@@ -199,6 +299,17 @@ class DoubtsTest {
           }
         },
         1);
+  }
+
+  private static void releaseAndRedirect(Handover handover, Site target) throws Exception {
+    HttpHandler redirecting =
+        exchange -> {
+          exchange.getResponseHeaders().set("Location", target.uri().toString());
+          answering(307, handover::release).handle(exchange);
+        };
+    try (Site site = Site.jdk(handover.giver(), redirecting)) {
+      site.get(Site.client(handover.bystander(), following()));
+    }
   }
 
   private static HttpClient.Builder following() {

@@ -8,6 +8,7 @@ import io.cutwatch.probe.Probe;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.DispatcherType;
 import java.io.PrintWriter;
+import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -91,6 +92,18 @@ class JettyTest extends ServletVerdicts {
       writer.println("tick");
       assertThat(writer.checkError()).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "HEAD"})
+  void aLargeFileKeepsItsLength(String method) throws Exception {
+    Container.writeFile();
+    var answer =
+        unchangedAnswer(
+            HttpRequest.newBuilder().method(method, HttpRequest.BodyPublishers.noBody()),
+            (request, response) ->
+                request.getRequestDispatcher("/" + Container.FILE).forward(request, response));
+    assertThat(answer.headers().firstValue("Content-Length")).hasValue("200000");
   }
 
   @Test

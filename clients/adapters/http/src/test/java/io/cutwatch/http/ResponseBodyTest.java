@@ -11,16 +11,22 @@ import com.sun.net.httpserver.HttpHandler;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Boardless;
 import io.cutwatch.harness.Handover;
+import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledForJreRange;
@@ -244,6 +250,81 @@ class ResponseBodyTest {
               handover.take();
               return BodySubscribers.discarding();
             });
+  }
+
+  @Test
+  void whatTheHandlersOwnStreamDoesAsTheExchangeClosesIsStamped() throws Exception {
+    assertOutcome(
+        handover -> {
+          HttpHandler handler =
+              exchange -> {
+                exchange.setStreams(
+                    null,
+                    new FilterOutputStream(exchange.getResponseBody()) {
+                      @Override
+                      public void close() throws IOException {
+                        handover.release();
+                        out.close();
+                      }
+                    });
+                answer(exchange);
+              };
+          try (Site site = Site.jdkWithNoTimer(handover.giver(), handler)) {
+            assertThat(site.get(Site.client(handover.taker())).body()).isEqualTo("yours");
+            handover.take();
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  @Test
+  @EnabledForJreRange(max = JRE.JAVA_22)
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void aFullSocketStopsNeitherTheProgramsTimersNorOtherHeaders() throws Exception {
+    CountDownLatch stalled = new CountDownLatch(2);
+    CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    OutputStream fullSocket =
+        new OutputStream() {
+          @Override
+          public void write(int value) {
+            stalled.countDown();
+            drained.join();
+          }
+        };
+    try (TestRun run = TestRun.start(List.of())) {
+      HttpHandler stamped =
+          HttpStamps.handler(
+              run.probe("site"),
+              exchange -> {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write('x');
+                drained.join();
+              });
+      HttpHandler onItsOwnThread =
+          exchange -> {
+            exchange.getResponseBody();
+            exchange.setStreams(null, fullSocket);
+            new Thread(
+                    new FutureTask<>(
+                        () -> {
+                          stamped.handle(exchange);
+                          return true;
+                        }))
+                .start();
+          };
+      try (Site site = Site.jdk(null, onItsOwnThread)) {
+        for (int client = 0; client < 2; client++) {
+          Site.client(null).sendAsync(site.request(), BodyHandlers.discarding());
+        }
+        Handover.await(stalled);
+        assertThat(
+                new CompletableFuture<>().completeOnTimeout("late", 1, TimeUnit.MILLISECONDS).get())
+            .isEqualTo("late");
+      } finally {
+        drained.complete(true);
+      }
+    }
   }
 
   @Test

@@ -20,14 +20,18 @@ import jakarta.servlet.ServletException;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.HttpURLConnection;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -342,22 +346,123 @@ abstract class ServletVerdicts {
         0);
   }
 
-  @Test
-  void aClientThatMayFollowRedirectsLeavesNoDoubtWhenItDoesNot() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"NEVER, DETECTED", "NORMAL, INCOMPLETE"})
+  void aRequestIsADoubtOnlyIfItMayHaveFollowedARedirect(HttpClient.Redirect policy, Verdict verdict)
+      throws Exception {
     assertOutcome(
         handover -> {
           try (Site site =
               container.start(handover.taker(), (request, response) -> handover.take())) {
             var client =
-                Site.client(
-                    handover.bystander(),
-                    HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL));
+                Site.client(handover.bystander(), HttpClient.newBuilder().followRedirects(policy));
             handover.release();
             site.get(client);
           }
         },
-        Verdict.DETECTED,
+        verdict,
         0);
+  }
+
+  @Test
+  void aLengthThatAnIncludeDeclaresIsNotThatOfThePage() throws Exception {
+    assertOrdered(
+        (request, response, release) -> {
+          if (request.getDispatcherType() == DispatcherType.INCLUDE) {
+            response.setHeader("Content-Length", "4");
+            response.getOutputStream().write("head".getBytes(UTF_8));
+            return;
+          }
+          request.getRequestDispatcher("/heading").include(request, response);
+          response.flushBuffer();
+          release.run();
+          response.getOutputStream().write("rest".getBytes(UTF_8));
+        },
+        response -> assertThat(response.body()).isEqualTo("headrest"));
+  }
+
+  @Test
+  void whatASupplierOfTrailersDoesIsStamped() throws Exception {
+    assertOrdered(
+        200,
+        (request, response, release) -> {
+          Supplier<Map<String, String>> trailers =
+              () -> {
+                release.run();
+                return Map.of();
+              };
+          response.setTrailerFields(trailers);
+          assertThat(response.getTrailerFields()).isSameAs(trailers);
+          response.getWriter().print("hello");
+        });
+  }
+
+  @Test
+  void aReaderGoesOnAfterADispatch() throws Exception {
+    String rows = "a row\n".repeat(3000);
+    Container.Servlet servlet =
+        (request, response) -> {
+          if (request.getDispatcherType() == DispatcherType.REQUEST) {
+            request.getReader().readLine();
+            request.startAsync().dispatch();
+          } else {
+            response.getWriter().print(request.getReader().lines().count());
+          }
+        };
+    var upload = HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofString(rows));
+    assertThat(unchangedAnswer(upload, servlet).body()).isEqualTo("2999");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"by path", "by name", "wrapped"})
+  void aFailureAfterAForwardHasTheStatusThatItWouldWithoutTheFilter(String how) throws Exception {
+    Container.Servlet servlet =
+        (request, response) -> {
+          if (request.getDispatcherType() != DispatcherType.REQUEST) {
+            response.getWriter().print("paid");
+            return;
+          }
+          var view =
+              how.equals("by name")
+                  ? request.getServletContext().getNamedDispatcher("test")
+                  : request.getRequestDispatcher("/view");
+          view.forward(
+              request, how.equals("wrapped") ? new HttpServletResponseWrapper(response) : response);
+          throw new IllegalStateException("a failure that the test planted");
+        };
+    try (TestRun run = TestRun.start(List.of())) {
+      assertThat(statusOf(run.probe("site"), servlet)).isEqualTo(statusOf(null, servlet));
+    }
+  }
+
+  /** Reads no body, since the container may cut the connection after the headers. */
+  private int statusOf(@Nullable Probe probe, Container.Servlet servlet) throws Exception {
+    try (Site site = container.start(probe, servlet)) {
+      return ((HttpURLConnection) site.uri().toURL().openConnection()).getResponseCode();
+    }
+  }
+
+  /** Asserts that the filter changes neither the status, nor the length, nor the body. */
+  HttpResponse<String> unchangedAnswer(HttpRequest.Builder question, Container.Servlet servlet)
+      throws Exception {
+    try (TestRun run = TestRun.start(List.of())) {
+      HttpResponse<String> plain = answer(null, question, servlet);
+      HttpResponse<String> stamped = answer(run.probe("site"), question, servlet);
+      assertThat(stamped.statusCode()).isEqualTo(plain.statusCode());
+      assertThat(stamped.headers().allValues("Content-Length"))
+          .isEqualTo(plain.headers().allValues("Content-Length"));
+      assertThat(stamped.body()).isEqualTo(plain.body());
+      return stamped;
+    }
+  }
+
+  private HttpResponse<String> answer(
+      @Nullable Probe probe, HttpRequest.Builder question, Container.Servlet servlet)
+      throws Exception {
+    try (Site site = container.start(probe, servlet)) {
+      return Site.client(null)
+          .send(question.uri(site.uri()).build(), HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   private void ask(@Nullable Probe probe, Container.Servlet servlet, Handover handover)

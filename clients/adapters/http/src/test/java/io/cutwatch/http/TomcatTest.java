@@ -3,14 +3,19 @@ package io.cutwatch.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.harness.Library;
+import io.cutwatch.junit.TestRun;
+import io.cutwatch.probe.Probe;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Servlet;
 import java.net.http.HttpRequest;
-import org.junit.jupiter.api.Tag;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TomcatTest extends ServletVerdicts {
   TomcatTest() {
@@ -70,7 +75,6 @@ class TomcatTest extends ServletVerdicts {
   }
 
   @Test
-  @Tag("servlet-6.1")
   void aForwardedResponseLeavesOnlyWhenTheServletReturns() throws Exception {
     assertOrdered(
         200,
@@ -107,6 +111,44 @@ class TomcatTest extends ServletVerdicts {
   @Test
   void aLongPageThatCompressesWellIsStamped() throws Exception {
     assertLongPageIsStamped(HttpRequest.newBuilder().header("Accept-Encoding", "gzip"), 200);
+  }
+
+  @Test
+  void aCompressedTextOfTheDeclaredLengthEndsOnlyWhenTheServletReturns() throws Exception {
+    assertOrdered(
+        HttpRequest.newBuilder().header("Accept-Encoding", "gzip"),
+        (request, response, release) -> {
+          response.setContentType("text/plain");
+          response.setContentLength(4000);
+          response.getWriter().print("x".repeat(4000));
+          response.flushBuffer();
+          release.run();
+        },
+        response -> assertThat(response.headers().firstValue("Content-Encoding")).hasValue("gzip"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Tomcat uses sendfile, which it does not compress, only for an unwrapped response",
+      withExceptions = AssertionError.class)
+  void aLargeFileHasTheEncodingThatItWouldWithoutTheFilter() throws Exception {
+    Container.writeFile();
+    try (TestRun run = TestRun.start(List.of())) {
+      assertThat(encodingOfTheFile(run.probe("site"))).isEqualTo(encodingOfTheFile(null));
+    }
+  }
+
+  private static List<String> encodingOfTheFile(@Nullable Probe probe) throws Exception {
+    try (Site site = Container.TOMCAT.start(probe, (request, response) -> {})) {
+      HttpRequest request =
+          HttpRequest.newBuilder(site.uri().resolve("/" + Container.FILE))
+              .header("Accept-Encoding", "gzip")
+              .build();
+      return Site.client(null)
+          .send(request, BodyHandlers.discarding())
+          .headers()
+          .allValues("Content-Encoding");
+    }
   }
 
   private void assertLongPageIsStamped(HttpRequest.Builder question, int status) throws Exception {

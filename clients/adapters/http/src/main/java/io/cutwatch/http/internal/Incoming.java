@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts the stamps of a request or response as its parts arrive. Thread-safe. */
 public final class Incoming {
-  /** Names the server that a request was stamped for, if its client may follow a redirect. */
+  /** Names the server that a request was stamped for, if its client may repeat that stamp. */
   public static final String TARGET_HEADER = "cutwatch-target";
 
   private final Probe probe;
@@ -24,35 +24,44 @@ public final class Incoming {
     void run() throws IOException;
   }
 
-  /** Accepts the stamp in the headers. */
-  public Incoming(Probe probe, Function<String, @Nullable String> headers) {
+  private Incoming(Probe probe, @Nullable String stamp, @Nullable String body, boolean isCovered) {
     this.probe = probe;
-    String stamp = headers.apply(Probe.STAMP_HEADER);
-    String body = headers.apply(Outgoing.BODY_HEADER);
     isStamped = stamp != null;
-    if (stamp != null && stamp.endsWith(Probe.PARTIAL_MARK)) {
-      probe.acceptText(stamp.substring(0, stamp.length() - Probe.PARTIAL_MARK.length()));
+    probe.acceptText(
+        stamp != null && isMarked(stamp)
+            ? stamp.substring(0, stamp.length() - Probe.PARTIAL_MARK.length())
+            : stamp);
+    if (isCovered) {
+      firstId = null;
+    } else {
       boolean hasSeries = body != null && body.matches("\\p{XDigit}{1,16}");
       firstId = hasSeries ? Long.parseUnsignedLong(body, 16) : Outgoing.NO_SERIES;
-    } else {
-      probe.acceptText(stamp);
-      firstId = null;
     }
   }
 
-  /** A client repeats a request's stamp after a redirect, without what that has told it. */
-  public static Incoming request(
-      Probe probe, Function<String, @Nullable String> headers, @Nullable String authority) {
-    String target = headers.apply(TARGET_HEADER);
-    if (target != null
-        && !withoutPort80Or443(target).equalsIgnoreCase(withoutPort80Or443(authority))) {
+  /** Accepts the stamp in the headers. Its mark decides, since a proxy may have copied the rest. */
+  public static Incoming response(Probe probe, Function<String, @Nullable String> headers) {
+    String stamp = headers.apply(Probe.STAMP_HEADER);
+    return new Incoming(probe, stamp, headers.apply(Outgoing.BODY_HEADER), !isMarked(stamp));
+  }
+
+  /**
+   * Accepts the stamp in the headers. A client repeats it after a redirect or a challenge, without
+   * what that has told it, and nothing tells such a request from the first.
+   */
+  public static Incoming request(Probe probe, Function<String, @Nullable String> headers) {
+    if (headers.apply(TARGET_HEADER) != null) {
       probe.acceptLost();
     }
-    return new Incoming(probe, headers);
+    String stamp = headers.apply(Probe.STAMP_HEADER);
+    String body = headers.apply(Outgoing.BODY_HEADER);
+    // OpenTelemetry may have replaced the stamp, and its mark knows nothing of the body.
+    return new Incoming(
+        probe, stamp, body, body == null ? !isMarked(stamp) : body.equals(Outgoing.COVERED));
   }
 
-  private static String withoutPort80Or443(@Nullable String authority) {
-    return String.valueOf(authority).replaceFirst(":(80|443)$", "");
+  private static boolean isMarked(@Nullable String stamp) {
+    return stamp != null && stamp.endsWith(Probe.PARTIAL_MARK);
   }
 
   /** Accepts all that the sender has posted by now, or records a doubt if that cannot be had. */
@@ -83,6 +92,15 @@ public final class Incoming {
     } catch (IOException e) {
       brokeOff();
       throw e;
+    } finally {
+      pieceArrived();
+    }
+  }
+
+  /** Runs a call in which the server may wait for the rest of this request, and discard it. */
+  public void drain(Write call) throws IOException {
+    try {
+      answer(call);
     } finally {
       pieceArrived();
     }

@@ -16,7 +16,7 @@ public final class Outgoing {
   /** An id that no board has. */
   static final long NO_SERIES = 0;
 
-  private static final String COVERED = "covered";
+  static final String COVERED = "covered";
 
   private final Probe probe;
   private final long firstId = ThreadLocalRandom.current().nextLong();
@@ -30,18 +30,20 @@ public final class Outgoing {
   /** Unless this stamp is the last, {@link #post} must come before each later piece leaves. */
   public void stampHeaders(BiConsumer<String, String> headers, boolean isLast) {
     post(!isLast);
-    stamp(probe, headers, isLast ? COVERED : Long.toHexString(firstId));
+    stamp(probe, headers, isLast ? COVERED : Long.toHexString(firstId), !isLast);
   }
 
   /** A request has no series, so each later piece of its body is a doubt. */
-  public static void stampRequest(Probe probe, BiConsumer<String, String> headers, boolean isLast) {
-    stamp(probe, headers, isLast ? COVERED : Long.toHexString(NO_SERIES));
+  public static void stampRequest(
+      Probe probe, BiConsumer<String, String> headers, boolean isLast, boolean mayBeRepeated) {
+    stamp(probe, headers, isLast ? COVERED : Long.toHexString(NO_SERIES), !isLast || mayBeRepeated);
   }
 
   /** The mark is for a peer in another library, which may look at no other header. */
-  private static void stamp(Probe probe, BiConsumer<String, String> headers, String body) {
+  private static void stamp(
+      Probe probe, BiConsumer<String, String> headers, String body, boolean isMarked) {
     String stamp = probe.stampText();
-    headers.accept(Probe.STAMP_HEADER, body.equals(COVERED) ? stamp : stamp + Probe.PARTIAL_MARK);
+    headers.accept(Probe.STAMP_HEADER, isMarked ? stamp + Probe.PARTIAL_MARK : stamp);
     headers.accept(BODY_HEADER, body);
   }
 

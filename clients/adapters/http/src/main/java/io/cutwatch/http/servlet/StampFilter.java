@@ -62,17 +62,15 @@ public final class StampFilter implements Filter {
       return;
     }
     Completion earlier = RequestEnd.completionOf(request);
-    String authority = request.getServerName() + ":" + request.getServerPort();
     Completion completion =
         earlier == null
             ? new Completion(
-                Incoming.request(probe, httpRequest::getHeader, authority),
-                new Outgoing(probe),
-                httpResponse)
+                Incoming.request(probe, httpRequest::getHeader), new Outgoing(probe), httpResponse)
             : new Completion(earlier.request, earlier.stamps, httpResponse);
     completion.header.renew(() -> false); // In case no later call can reach the headers.
     RequestEnd.tell(request, completion);
-    StampedResponse stamped = new StampedResponse(httpResponse, completion);
+    StampedResponse stamped =
+        new StampedResponse(httpResponse, completion, lengthEndsTheAnswerTo(httpRequest));
     boolean threw = true;
     try {
       chain.doFilter(new StampedRequest(httpRequest, stamped), stamped);
@@ -80,5 +78,11 @@ public final class StampFilter implements Filter {
     } finally {
       completion.filterReturning(threw);
     }
+  }
+
+  /** Compression and HTTP/2 mark a body's end, and that mark may wait for the servlet's return. */
+  private static boolean lengthEndsTheAnswerTo(HttpServletRequest request) {
+    return request.getProtocol().startsWith("HTTP/1")
+        && request.getHeader("Accept-Encoding") == null;
   }
 }

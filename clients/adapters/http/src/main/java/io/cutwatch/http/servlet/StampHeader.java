@@ -4,7 +4,6 @@ import io.cutwatch.http.internal.Outgoing;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletResponse;
-import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import java.util.Set;
@@ -15,26 +14,7 @@ import java.util.function.BooleanSupplier;
  * leave, as after {@code sendError}, and the stamp must stay fresh until they do.
  */
 final class StampHeader {
-  /**
-   * Tomcat's facade ignores headers from the moment that it calls the response committed. The
-   * response behind it takes them until they leave.
-   */
-  private static final ClassValue<Optional<Field>> BEHIND_FACADE =
-      new ClassValue<>() {
-        @Override
-        protected Optional<Field> computeValue(Class<?> type) {
-          if (!type.getName().equals("org.apache.catalina.connector.ResponseFacade")) {
-            return Optional.empty();
-          }
-          try {
-            Field response = type.getDeclaredField("response");
-            response.setAccessible(true);
-            return Optional.of(response);
-          } catch (NoSuchFieldException e) {
-            throw new IllegalStateException("cutwatch: this Tomcat is not supported", e);
-          }
-        }
-      };
+  static final String LENGTH = "Content-Length";
 
   /**
    * Jetty's responses for Servlet 5 ignore headers after {@code sendError} and in an include. Their
@@ -82,9 +62,11 @@ final class StampHeader {
   void renew(BooleanSupplier isLast) {
     stamps.post();
     try {
-      HttpServletResponse target = target();
+      HttpServletResponse target =
+          TomcatFacade.of(unwrapped).map(tomcat -> tomcat.behind(unwrapped)).orElse(unwrapped);
       if (errorWasSent || !target.isCommitted()) {
-        stamps.stampHeaders((name, value) -> set(target, name, value), isLast.getAsBoolean());
+        boolean isCovered = isLast.getAsBoolean() && target.getTrailerFields() == null;
+        stamps.stampHeaders((name, value) -> set(target, name, value), isCovered);
       }
     } catch (RuntimeException refused) {
       // The headers have left, or the container has taken the response back.
@@ -104,15 +86,12 @@ final class StampHeader {
     }
   }
 
-  /** Not kept, because Tomcat gives the response behind a facade to a later request. */
-  private HttpServletResponse target() {
-    Optional<Field> field = BEHIND_FACADE.get(unwrapped.getClass());
-    try {
-      return field.isPresent() && field.get().get(unwrapped) instanceof HttpServletResponse behind
-          ? behind
-          : unwrapped;
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException(e);
-    }
+  /** Only the container knows, since it ignores some lengths, such as that of an included file. */
+  boolean declaresLength(int length) {
+    String declared =
+        TomcatFacade.of(unwrapped)
+            .map(tomcat -> tomcat.declaredLength(unwrapped))
+            .orElseGet(() -> unwrapped.getHeader(LENGTH));
+    return Integer.toString(length).equals(declared);
   }
 }

@@ -11,7 +11,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.Part;
 import java.io.BufferedReader;
-import java.io.FilterReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -25,7 +24,7 @@ final class StampedRequest extends HttpServletRequestWrapper {
   private final Completion completion;
   private @Nullable StampedAsyncContext asyncContext;
   private volatile @Nullable Input input;
-  private @Nullable BufferedReader reader;
+  private volatile @Nullable AcceptingReader reader;
 
   StampedRequest(HttpServletRequest request, StampedResponse response) {
     super(request);
@@ -78,7 +77,7 @@ final class StampedRequest extends HttpServletRequestWrapper {
     return given.equals(getRequest()) ? this : new StampedRequest(http, response);
   }
 
-  /** The container reads the body for these, so what its sender streamed has arrived after them. */
+  /** For a result that the container has from the body, which its sender may have streamed. */
   private <T> T parsed(T result) {
     completion.request.pieceArrived();
     return result;
@@ -115,19 +114,19 @@ final class StampedRequest extends HttpServletRequestWrapper {
   }
 
   @Override
+  public boolean isTrailerFieldsReady() {
+    return parsed(super.isTrailerFieldsReady());
+  }
+
+  @Override
   public BufferedReader getReader() throws IOException {
     BufferedReader given = super.getReader();
-    if (reader == null) {
-      reader =
-          new BufferedReader(
-              new FilterReader(given) {
-                @Override
-                public int read(char[] text, int offset, int length) throws IOException {
-                  return completion.request.read(() -> in.read(text, offset, length));
-                }
-              });
+    AcceptingReader known = reader;
+    if (known == null || !known.reader.equals(given)) {
+      known = new AcceptingReader(given, completion.request);
+      reader = known;
     }
-    return reader;
+    return known;
   }
 
   @Override
@@ -155,12 +154,12 @@ final class StampedRequest extends HttpServletRequestWrapper {
 
     @Override
     public boolean isFinished() {
-      return stream.isFinished();
+      return parsed(stream.isFinished());
     }
 
     @Override
     public boolean isReady() {
-      return stream.isReady();
+      return parsed(stream.isReady());
     }
 
     @Override
@@ -185,12 +184,12 @@ final class StampedRequest extends HttpServletRequestWrapper {
 
     @Override
     public int available() throws IOException {
-      return stream.available();
+      return completion.request.read(stream::available);
     }
 
     @Override
     public void close() throws IOException {
-      stream.close();
+      completion.request.drain(stream::close);
     }
   }
 }

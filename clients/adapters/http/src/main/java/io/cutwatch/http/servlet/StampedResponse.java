@@ -1,5 +1,8 @@
 package io.cutwatch.http.servlet;
 
+import static io.cutwatch.http.servlet.StampHeader.LENGTH;
+
+import io.cutwatch.http.internal.Outgoing;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
@@ -11,6 +14,9 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +24,29 @@ import org.jspecify.annotations.Nullable;
  * hook for the commit itself.
  */
 final class StampedResponse extends HttpServletResponseWrapper {
-  private static final String LENGTH = "Content-Length";
+  /** Containers treat a wrapped response differently, and only the caller shows where they do. */
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  /** After a forward, Tomcat 10 closes a wrapper's writer, but only suspends its own response. */
+  private static final String TOMCAT_DISPATCHER = "org.apache.catalina.core.ApplicationDispatcher";
+
+  /** These declare a file's length only if they write to Jetty's own stream. */
+  private static final Set<String> JETTY_FILE_SERVERS =
+      Set.of(
+          "org.eclipse.jetty.server.ResourceService",
+          "org.eclipse.jetty.ee9.nested.ResourceService");
 
   final Completion completion;
-  private volatile String declaredLength = "";
+  private final boolean lengthEndsBody;
   private volatile int lastWriteLength;
   private volatile @Nullable RestampingStream output;
   private volatile @Nullable RestampingPrinter printer;
 
-  StampedResponse(HttpServletResponse response, Completion completion) {
+  StampedResponse(HttpServletResponse response, Completion completion, boolean lengthEndsBody) {
     super(response);
     this.completion = completion;
+    this.lengthEndsBody = lengthEndsBody;
   }
 
   /** The filter's wrapper, if the response is one or wraps one. */
@@ -48,7 +66,9 @@ final class StampedResponse extends HttpServletResponseWrapper {
     if (!(given instanceof HttpServletResponse http) || within(given) != null) {
       return given;
     }
-    return given.equals(getResponse()) ? this : new StampedResponse(http, completion);
+    return given.equals(getResponse())
+        ? this
+        : new StampedResponse(http, completion, lengthEndsBody);
   }
 
   /** For a call that, if it sends anything, sends all that is left. */
@@ -56,32 +76,39 @@ final class StampedResponse extends HttpServletResponseWrapper {
     completion.header.renew(() -> true);
   }
 
-  /** Tomcat keeps back the end of a body that overflows its buffer. */
+  /** Tomcat keeps back the end of a body that fills its buffer. */
   private void restampForWrite(int length) {
     lastWriteLength = length;
-    completion.header.renew(() -> length <= getBufferSize() && isWrittenWhole());
+    completion.header.renew(() -> length < getBufferSize() && isWrittenWhole());
   }
 
   private void restampForFlush() {
-    completion.header.renew(this::isWrittenWhole);
+    completion.header.renew(() -> lengthEndsBody && isWrittenWhole());
   }
 
   private boolean isWrittenWhole() {
-    return lastWriteLength > 0 && Integer.toString(lastWriteLength).equals(declaredLength);
+    return lastWriteLength > 0 && completion.header.declaresLength(lastWriteLength);
   }
 
   /** A length that has already been written commits the response. */
   private void restampIfLength(String name, Object value) {
     if (LENGTH.equalsIgnoreCase(name)) {
-      declaredLength = String.valueOf(value);
-      restampForFlush();
+      completion.header.renew(
+          () ->
+              lastWriteLength > 0
+                  && Integer.toString(lastWriteLength).equals(String.valueOf(value)));
     }
   }
 
   @Override
-  public void reset() {
-    super.reset();
-    declaredLength = "";
+  public void setTrailerFields(@Nullable Supplier<Map<String, String>> supplier) {
+    super.setTrailerFields(supplier == null ? null : new Trailers(supplier, completion.stamps));
+  }
+
+  @Override
+  public @Nullable Supplier<Map<String, String>> getTrailerFields() {
+    Supplier<Map<String, String>> supplier = super.getTrailerFields();
+    return supplier instanceof Trailers trailers ? trailers.supplier() : supplier;
   }
 
   @Override
@@ -167,6 +194,10 @@ final class StampedResponse extends HttpServletResponseWrapper {
   @Override
   public ServletOutputStream getOutputStream() throws IOException {
     ServletOutputStream stream = super.getOutputStream();
+    if (JETTY_FILE_SERVERS.contains(STACK.getCallerClass().getName())) {
+      restampForWrite(0);
+      return stream;
+    }
     RestampingStream known = output;
     if (known == null || !known.stream.equals(stream)) {
       known = new RestampingStream(stream);
@@ -177,6 +208,11 @@ final class StampedResponse extends HttpServletResponseWrapper {
 
   @Override
   public PrintWriter getWriter() throws IOException {
+    TomcatFacade tomcat = TomcatFacade.of(getResponse()).orElse(null);
+    if (tomcat != null && STACK.getCallerClass().getName().equals(TOMCAT_DISPATCHER)) {
+      tomcat.suspend(getResponse());
+      return new PrintWriter(Writer.nullWriter());
+    }
     PrintWriter writer = super.getWriter();
     RestampingPrinter known = printer;
     if (known == null || !known.writer.equals(writer)) {
@@ -184,6 +220,19 @@ final class StampedResponse extends HttpServletResponseWrapper {
       printer = known;
     }
     return known;
+  }
+
+  /** The body's end leaves only after the application's supplier has run. */
+  private record Trailers(Supplier<Map<String, String>> supplier, Outgoing stamps)
+      implements Supplier<Map<String, String>> {
+    @Override
+    public Map<String, String> get() {
+      try {
+        return supplier.get();
+      } finally {
+        stamps.post();
+      }
+    }
   }
 
   private final class RestampingStream extends ServletOutputStream {
