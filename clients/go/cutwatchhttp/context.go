@@ -12,6 +12,7 @@ type doubtingContext struct {
 	request      incoming
 	handlerEnded atomic.Bool // The server then cancels the context by itself.
 	watching     sync.Once
+	passingOn    sync.Once
 	done         chan struct{}
 }
 
@@ -22,6 +23,9 @@ func (c *doubtingContext) Done() <-chan struct{} {
 			go c.passOnCancellation()
 		}
 	})
+	if c.Context.Err() != nil { // The caller may look only once, so it cannot be left to the goroutine.
+		c.passOnCancellation()
+	}
 	return c.done
 }
 
@@ -35,8 +39,10 @@ func (c *doubtingContext) Err() error {
 
 func (c *doubtingContext) passOnCancellation() {
 	<-c.Context.Done()
-	if !c.handlerEnded.Load() && c.Context.Err() == context.Canceled {
-		c.request.brokeOff()
-	}
-	close(c.done)
+	c.passingOn.Do(func() {
+		if !c.handlerEnded.Load() && c.Context.Err() == context.Canceled {
+			c.request.brokeOff()
+		}
+		close(c.done)
+	})
 }

@@ -2,7 +2,6 @@ package cutwatchhttp
 
 import (
 	"net/http"
-	"strings"
 
 	"cutwatch"
 )
@@ -14,14 +13,11 @@ func Handler(probe *cutwatch.Probe, next http.Handler) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, original *http.Request) {
-		if wasRedirected(original) {
-			probe.AcceptLost()
-		}
-		message := accept(probe, original.Header)
+		message := acceptRequest(probe, original.Header)
 		ctx := &doubtingContext{Context: original.Context(), request: message}
 		request := original.WithContext(ctx)
-		request.Body = message.accepting(request.Body)
-		response := &heldResponse{inner: w, request: message, ctx: ctx}
+		body := wrapBody(request, original, message)
+		response := &heldResponse{inner: w, request: message, body: body, ctx: ctx, overTLS: original.TLS != nil}
 		returned := false
 		defer func() {
 			ctx.handlerEnded.Store(true)
@@ -33,14 +29,4 @@ func Handler(probe *cutwatch.Probe, next http.Handler) http.Handler {
 		next.ServeHTTP(response.forHandler(), request)
 		returned = true
 	})
-}
-
-// A Java client repeats a request's stamp after a redirect, without what that has told it.
-func wasRedirected(request *http.Request) bool {
-	target := request.Header.Get(targetHeader)
-	return target != "" && !strings.EqualFold(withoutPort80Or443(target), withoutPort80Or443(request.Host))
-}
-
-func withoutPort80Or443(authority string) string {
-	return strings.TrimSuffix(strings.TrimSuffix(authority, ":80"), ":443")
 }

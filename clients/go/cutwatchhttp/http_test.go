@@ -152,8 +152,8 @@ func TestARedirectIsHeardBeforeItIsFollowed(t *testing.T) {
 	}
 }
 
-func TestAJavaClientsRedirectIsADoubt(t *testing.T) {
-	for target, doubted := range map[string]bool{"Example.com:80": false, "elsewhere": true} {
+func TestARequestThatAJavaClientMayHaveRepeatedIsADoubt(t *testing.T) {
+	for target, doubted := range map[string]bool{"": false, "example.com": true, "elsewhere": true} {
 		probe, request := start(t, false, true, nil).giver, httptest.NewRequest("GET", "http://example.com/", nil)
 		request.Header.Set(targetHeader, target)
 		Handler(probe, http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), request)
@@ -179,6 +179,74 @@ func TestACancellationIsADoubtOnlyAtTheServer(t *testing.T) {
 			t.Errorf("error %v, server's clock %d, client's %d", err, server, clockOf(e.taker))
 		}
 	})
+}
+
+func TestAWaitForTheEndOfAStreamedRequestIsADoubt(t *testing.T) {
+	for name, wait := range map[string]http.HandlerFunc{
+		"a read":  func(_ http.ResponseWriter, r *http.Request) { must(io.ReadAll(r.Body)) },
+		"a close": func(_ http.ResponseWriter, r *http.Request) { r.Body.Close() },
+		"a flush": func(w http.ResponseWriter, _ *http.Request) { w.(http.Flusher).Flush() },
+	} {
+		for _, mark := range []string{cutwatch.PartialMark, ""} { // OpenTelemetry may replace the stamp.
+			e, request := start(t, false, true, nil), httptest.NewRequest("POST", "/", strings.NewReader("form"))
+			request.Header.Set(stampHeader, e.taker.StampText()+mark)
+			request.Header.Set(bodyHeader, noSeries)
+			Handler(e.giver, wait).ServeHTTP(httptest.NewRecorder(), request)
+			if !clockOf(e.giver).Tainted() {
+				t.Errorf("%s with the mark %q left no doubt", name, mark)
+			}
+		}
+	}
+}
+
+// Client.Timeout closes Request.Cancel, in a race with the context's deadline.
+func TestAClientThatGivesUpHasNoDoubt(t *testing.T) {
+	for name, inTheBody := range map[string]bool{"before the headers": false, "in the body": true} {
+		inBothProtocols(t, name, func(t *testing.T, http2 bool) {
+			cancel, gaveUp := make(chan struct{}), make(chan struct{})
+			defer close(gaveUp)
+			e := start(t, http2, true, func(e *exchange, w http.ResponseWriter, _ *http.Request) {
+				if inTheBody { // As a Java server's large body is covered.
+					server := w.(interface{ Unwrap() http.ResponseWriter }).Unwrap()
+					putStamp(e.giver, server.Header(), true)
+					server.(http.Flusher).Flush()
+				} else {
+					close(cancel)
+				}
+				<-gaveUp
+			})
+			request := must(http.NewRequest("GET", e.url, nil))
+			//lint:ignore SA1019 http.Client sets it
+			request.Cancel = cancel
+			response, err := e.client.Do(request)
+			if inTheBody {
+				defer response.Body.Close()
+				close(cancel)
+				_, err = io.ReadAll(response.Body)
+			}
+			if err == nil || clockOf(e.taker).Tainted() {
+				t.Errorf("error %v, clock %d", err, clockOf(e.taker))
+			}
+		})
+	}
+}
+
+func TestTheFirstLookAtAContextShowsItsCancellation(t *testing.T) {
+	probe := start(t, false, true, nil).giver
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	request := httptest.NewRequest("GET", "/", nil).WithContext(ctx)
+	request.Header.Set(stampHeader, probe.StampText())
+	Handler(probe, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		select {
+		case <-r.Context().Done():
+			if !clockOf(probe).Tainted() {
+				t.Error("there is no doubt")
+			}
+		default:
+			t.Error("the context is not done")
+		}
+	})).ServeHTTP(httptest.NewRecorder(), request)
 }
 
 func TestTheEndOfARequestIsNoCancellation(t *testing.T) {

@@ -6,7 +6,6 @@
 package cutwatchhttp
 
 import (
-	"io"
 	"net/http"
 	"strings"
 
@@ -18,7 +17,7 @@ const (
 	// Tells a Java peer where on the board the body's stamps are.
 	bodyHeader        = "Cutwatch-Body"
 	covered, noSeries = "covered", "0"
-	// A Java client that follows redirects names the server for which it took the stamp.
+	// A Java client that may repeat a stamp names the server for which it took it.
 	targetHeader = "Cutwatch-Target"
 )
 
@@ -44,6 +43,19 @@ func accept(probe *cutwatch.Probe, header http.Header) incoming {
 	return incoming{probe, text != "", stamp != text}
 }
 
+func acceptRequest(probe *cutwatch.Probe, header http.Header) incoming {
+	// A Java client repeats a stamp after a redirect or a challenge, without what that has told it.
+	if header.Get(targetHeader) != "" {
+		probe.AcceptLost()
+	}
+	message := accept(probe, header)
+	// OpenTelemetry may have replaced the stamp, and its mark knows nothing of the body.
+	if body := header.Get(bodyHeader); body != "" {
+		message.partial = body != covered
+	}
+	return message
+}
+
 func (m incoming) pieceArrived() {
 	if m.partial {
 		m.probe.AcceptLost()
@@ -57,26 +69,4 @@ func (m incoming) brokeOff() {
 	} else {
 		m.probe.Accept(nil)
 	}
-}
-
-func (m incoming) accepting(body io.ReadCloser) io.ReadCloser {
-	if body == nil || body == http.NoBody {
-		return body
-	}
-	return &acceptingBody{body, m}
-}
-
-type acceptingBody struct {
-	io.ReadCloser
-	message incoming
-}
-
-func (b *acceptingBody) Read(into []byte) (int, error) {
-	count, err := b.ReadCloser.Read(into)
-	if err != nil && err != io.EOF {
-		b.message.brokeOff()
-	} else {
-		b.message.pieceArrived()
-	}
-	return count, err
 }

@@ -2,7 +2,9 @@ package cutwatchhttp
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -11,11 +13,16 @@ import (
 // The server itself sends nothing of a response, unless told to, until its body is larger than this.
 const serverBufferBytes = 2048
 
+// Its ReadFrom flushes as soon as it has copied this much, except over TLS.
+const sniffedBytes = 512
+
 // A heldResponse keeps what the server would, so that its stamp can be taken as late as possible.
 // The server fixes the headers at WriteHeader, before a deferred Release has run.
 type heldResponse struct {
 	inner   http.ResponseWriter
 	request incoming
+	body    *requestBody
+	overTLS bool
 	ctx     context.Context
 
 	status   int
@@ -25,10 +32,24 @@ type heldResponse struct {
 }
 
 func (r *heldResponse) forHandler() http.ResponseWriter {
-	if hijacker, ok := find[http.Hijacker](r.inner); ok {
+	hijacker, hijacks := find[http.Hijacker](r.inner)
+	pusher, pushes := r.inner.(http.Pusher)
+	switch {
+	case hijacks && pushes:
+		return struct {
+			hijackableResponse
+			http.Pusher
+		}{hijackableResponse{r, hijacker}, pusher}
+	case hijacks:
 		return hijackableResponse{r, hijacker}
+	case pushes:
+		return struct {
+			*heldResponse
+			http.Pusher
+		}{r, pusher}
+	default:
+		return r
 	}
-	return r
 }
 
 func (r *heldResponse) Header() http.Header { return r.inner.Header() }
@@ -63,7 +84,38 @@ func (r *heldResponse) Write(piece []byte) (int, error) {
 	}
 	r.release(false)
 	count, err := r.inner.Write(piece)
-	return count, r.noteFailure(err)
+	return count, r.afterSending(err)
+}
+
+// WriteString is for callers that take it for granted.
+func (r *heldResponse) WriteString(piece string) (int, error) { return r.Write([]byte(piece)) }
+
+// ReadFrom is what io.Copy looks for.
+func (r *heldResponse) ReadFrom(source io.Reader) (int64, error) {
+	server, ok := r.inner.(io.ReaderFrom)
+	if !ok || r.overTLS {
+		return io.Copy(struct{ io.Writer }{r}, source)
+	}
+	var copied int64
+	if !r.released {
+		var first bytes.Buffer
+		_, readErr := first.ReadFrom(io.LimitReader(source, sniffedBytes))
+		if readErr != nil || first.Len() < sniffedBytes {
+			count, err := first.WriteTo(r)
+			if err == nil {
+				err = readErr
+			}
+			return count, err
+		}
+		r.fixHeaders(http.StatusOK)
+		r.release(false)
+		var err error
+		if copied, err = server.ReadFrom(&first); r.afterSending(err) != nil {
+			return copied, err
+		}
+	}
+	count, err := server.ReadFrom(source)
+	return copied + count, r.afterSending(err)
 }
 
 func (r *heldResponse) serverWouldKeep(size int) bool {
@@ -85,10 +137,10 @@ func (r *heldResponse) FlushError() error {
 	r.fixHeaders(http.StatusOK)
 	r.release(false)
 	if reporting, ok := flusher.(interface{ FlushError() error }); ok {
-		return r.noteFailure(reporting.FlushError())
+		return r.afterSending(reporting.FlushError())
 	}
 	flusher.Flush()
-	return nil
+	return r.afterSending(nil)
 }
 
 // CloseNotify is for frameworks that take it for granted.
@@ -103,9 +155,11 @@ func (r *heldResponse) CloseNotify() <-chan bool {
 	return gone
 }
 
-func (r *heldResponse) noteFailure(err error) error {
+func (r *heldResponse) afterSending(err error) error {
 	if err != nil && err != http.ErrBodyNotAllowed && err != http.ErrContentLength {
 		r.request.brokeOff()
+	} else {
+		r.request.pieceArrived() // The server waits for the request's end before it sends the headers.
 	}
 	return err
 }
@@ -116,6 +170,7 @@ func (r *heldResponse) release(isWhole bool) {
 		return
 	}
 	r.released = true
+	defer r.body.reportLimit(r.inner, r.status)
 	header := r.Header()
 	putStamp(r.request.probe, header, isWhole)
 	if r.status == 0 {

@@ -3,8 +3,10 @@ package cutwatchhttp
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 
 	"cutwatch"
@@ -31,8 +33,7 @@ type transport struct {
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.base.RoundTrip(t.stamped(request))
 	if err != nil {
-		// A refused or closed connection is the server's doing. A timeout or a cancellation is not.
-		if !os.IsTimeout(err) && !errors.Is(err, context.Canceled) {
+		if isTheServersDoing(err) {
 			t.probe.AcceptLost()
 		}
 		return response, err
@@ -45,10 +46,33 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	} else if !message.stamped && (hasStampedBefore || response.StatusCode == http.StatusInternalServerError) {
 		t.probe.AcceptLost() // Something has answered past the server's adapter.
 	}
-	if response.StatusCode != http.StatusSwitchingProtocols { // That body is the connection itself.
-		response.Body = message.accepting(response.Body)
+	isTheConnection := response.StatusCode == http.StatusSwitchingProtocols
+	if !isTheConnection && response.Body != nil && response.Body != http.NoBody {
+		response.Body = &responseBody{response.Body, message}
 	}
 	return response, nil
+}
+
+// A refused or closed connection is the server's doing. A timeout or a cancellation is not.
+func isTheServersDoing(err error) bool {
+	// Client.Timeout also closes Request.Cancel, whose errors net/http does not export.
+	wasCancelled := errors.Is(err, context.Canceled) || strings.Contains(err.Error(), "net/http: request canceled")
+	return !wasCancelled && !os.IsTimeout(err)
+}
+
+type responseBody struct {
+	io.ReadCloser
+	message incoming
+}
+
+func (b *responseBody) Read(into []byte) (int, error) {
+	count, err := b.ReadCloser.Read(into)
+	if err != nil && err != io.EOF && isTheServersDoing(err) {
+		b.message.brokeOff()
+	} else {
+		b.message.pieceArrived()
+	}
+	return count, err
 }
 
 // stamped makes no deep copy, since the caller may fill in the trailers later.
