@@ -1,7 +1,6 @@
 package io.cutwatch.opentelemetry;
 
 import io.cutwatch.probe.Probe;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,7 @@ public final class AgentStamps {
     if (AGENT == null) {
       throw new IllegalStateException("no agent is running: " + SET_UP);
     }
-    Supplier<String> stamp = probe::stampText;
+    Supplier<String> stamp = unseen.stamps(probe);
     Consumer<@Nullable String> accept = probe::acceptText;
     Runnable acceptLost = probe::acceptLost;
     Runnable expectUnseen = unseen.expectation(probe);
@@ -69,22 +68,9 @@ public final class AgentStamps {
           "the agent has loaded the extension but does not propagate with it: enable its SDK, and"
               + " configure it by properties or variables, not by a declarative file");
     }
-    if (agentHearsKafka()) {
+    if (KafkaBatches.areHeardByTheAgent() || KafkaBatches.areHeardByTheLibrary()) {
       expectUnseen.run();
     }
-  }
-
-  /** It hears a record only in a batch's iterator, and nothing shows that one was read by index. */
-  private static boolean agentHearsKafka() {
-    String enabled =
-        System.getProperty(
-            "otel.instrumentation.kafka.enabled",
-            System.getenv("OTEL_INSTRUMENTATION_KAFKA_ENABLED"));
-    ClassLoader application =
-        Objects.requireNonNullElse(
-            Thread.currentThread().getContextClassLoader(), ClassLoader.getSystemClassLoader());
-    return !"false".equalsIgnoreCase(enabled)
-        && application.getResource("org/apache/kafka/clients/consumer/Consumer.class") != null;
   }
 
   static boolean isAgentRunning() {

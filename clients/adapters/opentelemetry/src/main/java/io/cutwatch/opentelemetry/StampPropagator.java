@@ -36,8 +36,11 @@ public final class StampPropagator implements TextMapPropagator {
     }
     propagation =
         probe.isEnabled()
-            ? new Propagation(probe::stampText, probe::acceptText, unseen.expectation(probe))
+            ? new Propagation(unseen.stamps(probe), probe::acceptText, unseen.expectation(probe))
             : TextMapPropagator.noop();
+    if (probe.isEnabled() && KafkaBatches.areHeardByTheLibrary()) {
+      unseen.expectation(probe).run();
+    }
   }
 
   @Override

@@ -39,7 +39,7 @@ class CarrierTest {
     assertOutcome(
         handover -> {
           Map<String, String> carrier = new HashMap<>(Map.of(field, value));
-          new StampPropagator(requireNonNull(handover.giver()))
+          new StampPropagator(requireNonNull(handover.giver()), UnseenSignals.STAMPED)
               .inject(Context.root(), carrier, Map::put);
           handover.release();
           new StampPropagator(requireNonNull(handover.taker()))

@@ -12,9 +12,14 @@ import io.opentelemetry.context.Context;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
 import io.opentelemetry.sdk.trace.export.SpanExporter;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -114,6 +119,48 @@ class StampPropagatorTest {
         },
         Verdict.DETECTED,
         0);
+  }
+
+  /** A commit, or the rest of a request, follows the stamp and reaches the receiver unseen. */
+  @ParameterizedTest
+  @CsvSource({"DOUBTED, INCOMPLETE", "STAMPED, DETECTED"})
+  void anOrderThatMayRestOnACommitIsAGap(UnseenSignals unseen, Verdict verdict) throws Exception {
+    assertOutcome(
+        handover -> {
+          Map<String, String> carrier = new HashMap<>();
+          new StampPropagator(requireNonNull(handover.giver()), unseen)
+              .inject(Context.root(), carrier, Map::put);
+          handover.release();
+          new StampPropagator(requireNonNull(handover.taker()), unseen)
+              .extract(Context.root(), carrier, CarrierTest.GETTER);
+          handover.take();
+        },
+        verdict,
+        0);
+  }
+
+  /** No propagator is called for such a record, so the library's presence is all that shows. */
+  @ParameterizedTest
+  @CsvSource({"DOUBTED, INCOMPLETE", "STAMPED, DETECTED"})
+  void withTheKafkaLibraryARecordMayHaveBeenReadByIndex(
+      UnseenSignals unseen, Verdict verdict, @TempDir Path classes) throws Exception {
+    Path library = classes.resolve("io/opentelemetry/instrumentation/kafkaclients/v2_6");
+    Files.createFile(Files.createDirectories(library).resolve("KafkaTelemetry.class"));
+    Thread thread = Thread.currentThread();
+    ClassLoader usual = thread.getContextClassLoader();
+    try (var withLibrary = new URLClassLoader(new URL[] {classes.toUri().toURL()}, usual)) {
+      thread.setContextClassLoader(withLibrary);
+      assertOutcome(
+          handover -> {
+            new StampPropagator(requireNonNull(handover.taker()), unseen);
+            handover.release();
+            handover.take();
+          },
+          verdict,
+          0);
+    } finally {
+      thread.setContextClassLoader(usual);
+    }
   }
 
   private static void releaseBeforeResponse(Handover handover) throws Exception {
