@@ -72,11 +72,15 @@ enum Container {
       tomcat.getConnector().setProperty("address", "127.0.0.1");
       tomcat.getConnector().setProperty("compression", "on");
       StandardContext context = (StandardContext) tomcat.addContext("", FILES.toString());
-      Tomcat.addServlet(context, "files", "org.apache.catalina.servlets.DefaultServlet")
-          .addMapping("/" + FILE);
       context.addMimeMapping("txt", "text/plain");
       context.setUnloadDelay(0);
-      context.addServletContainerInitializer((types, at) -> register(at, probe, servlet), null);
+      context.addServletContainerInitializer(
+          (types, at) -> {
+            register(at, probe, servlet);
+            at.addServlet("files", "org.apache.catalina.servlets.DefaultServlet")
+                .addMapping("/" + FILE);
+          },
+          null);
       tomcat.start();
       return new Site(
           URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort()),
