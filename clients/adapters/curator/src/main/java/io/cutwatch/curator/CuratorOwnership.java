@@ -96,7 +96,7 @@ public final class CuratorOwnership {
         lock instanceof InterProcessSemaphoreMutex
             ? resource(flag, path, ZKPaths.makePath(path, LEASES), /* isExclusive= */ true)
             : resource(flag, path, path, isMutex);
-    return new StampedLock(lock, resource);
+    return StampedLock.of(lock, resource);
   }
 
   /**

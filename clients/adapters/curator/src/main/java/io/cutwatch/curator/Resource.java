@@ -54,7 +54,7 @@ record Resource(
     private final Resource resource;
     private volatile @Nullable ZooKeeper session;
     private Reading reading = new Reading(Found.NOTHING, null);
-    private boolean isRaised;
+    private io.cutwatch.probe.@Nullable Hold ofFlag;
 
     private Hold(Resource resource) {
       this.resource = resource;
@@ -69,14 +69,13 @@ record Resource(
 
     void raiseFlag() {
       Handovers.accept(resource.probe, List.of(reading.found()));
-      isRaised = true;
-      resource.flag.addOwner(null);
+      ofFlag = resource.flag.addOwner(null);
     }
 
     void lowerFlag() {
-      if (isRaised) {
-        isRaised = false;
-        resource.flag.removeOwner(null);
+      if (ofFlag != null) {
+        ofFlag.close();
+        ofFlag = null;
       }
     }
 
@@ -95,8 +94,8 @@ record Resource(
       lowerFlag();
       ZooKeeper holding = session;
       if (holding != null) {
-        resource.stamps.write(
-            holding, Handovers.entry(resource.probe, nextTurn), reading.found().entries());
+        List<String> covered = reading.found().inRunOf(resource.probe).entries();
+        resource.stamps.write(holding, Handovers.entry(resource.probe, nextTurn), covered);
       }
     }
   }

@@ -18,13 +18,19 @@ final class StampedLease implements Lease {
   }
 
   static Lease of(Lease lease, Resource resource) {
+    if (lease instanceof StampedLease wrapped && wrapped.grant.flag().equals(resource.flag())) {
+      return lease; // Or one lease would be two holds.
+    }
     Grant grant = new Grant(lease, resource.flag(), null);
     if (!OPEN.containsKey(grant)) {
       // It may wait for the server, so it is not computed inside the map.
-      Resource.Hold hold = resource.acquired();
-      if (OPEN.putIfAbsent(grant, hold) != null) {
-        hold.lowerFlag();
-      }
+      Resource.Hold hold = resource.granted();
+      OPEN.computeIfAbsent(
+          grant,
+          absent -> {
+            hold.raiseFlag();
+            return hold;
+          });
     }
     return new StampedLease(lease, grant);
   }

@@ -31,9 +31,16 @@ final class StampedLock implements InterProcessLock {
   private final InterProcessLock lock;
   private final Resource resource;
 
-  StampedLock(InterProcessLock lock, Resource resource) {
+  private StampedLock(InterProcessLock lock, Resource resource) {
     this.lock = lock;
     this.resource = resource;
+  }
+
+  /** A lock that keeps the flag already is not wrapped again, or it would be two holds. */
+  static InterProcessLock of(InterProcessLock lock, Resource resource) {
+    return lock instanceof StampedLock wrapped && wrapped.resource.flag().equals(resource.flag())
+        ? lock
+        : new StampedLock(lock, resource);
   }
 
   @Override

@@ -334,4 +334,21 @@ class CuratorOwnershipTest {
     new Thread(task).start();
     return task;
   }
+
+  @Test
+  void aHolderOfAnotherRunErasesNoStamp() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")));
+        TestRun other = TestRun.start(List.of())) {
+      CuratorFramework client = server.client();
+      client.create().creatingParentsIfNeeded().forPath(PATH);
+      for (Probe probe : List.of(run.probe("a"), other.probe("x"), run.probe("b"))) {
+        var lock =
+            new CuratorOwnership(probe, client)
+                .lock("lock", PATH, new InterProcessMutex(client, PATH));
+        lock.acquire();
+        lock.release();
+      }
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
 }

@@ -11,21 +11,19 @@ import org.apache.kafka.common.metrics.MetricsReporter;
 
 /** Hears of a consumer's close, as its reporters of metrics do. Kafka has no listener for that. */
 record CloseHook(Runnable action) implements MetricsReporter {
-  /** Returns false for a wrapper, or for a client from before the consumer protocol. */
-  static boolean add(Consumer<?, ?> consumer, Runnable action) {
+  /** Does nothing for a wrapper, or for a client from before the consumer protocol. */
+  static void add(Consumer<?, ?> consumer, Runnable action) {
     if (!(consumer instanceof KafkaConsumer)) {
-      return false;
+      return;
     }
     try {
       Method registry = KafkaConsumer.class.getDeclaredMethod("metricsRegistry");
       if (registry.trySetAccessible() && registry.invoke(consumer) instanceof Metrics metrics) {
         metrics.addReporter(new CloseHook(action));
-        return true;
       }
     } catch (ReflectiveOperationException older) {
       // Those call the listener as they close.
     }
-    return false;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.cutwatch.kafka;
 
+import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.ownership.Handovers;
@@ -7,13 +8,15 @@ import io.cutwatch.probe.ownership.Handovers.Found;
 import io.cutwatch.probe.ownership.OwnedFlag;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.WakeupException;
 
 /**
  * The partitions that one consumer owns. Its turns are the group's generations, in each of which a
@@ -30,8 +33,9 @@ final class GroupMember {
   private final String group;
   private final StampGroup stamps;
 
-  /** With the entries that were accepted for each. */
-  private final Map<TopicPartition, List<String>> owned = new ConcurrentHashMap<>();
+  private record Tenure(Hold hold, List<String> accepted) {}
+
+  private final Map<TopicPartition, Tenure> owned = new ConcurrentHashMap<>();
 
   /** Those whose flags fell in a failed callback, and that Kafka may or may not still count. */
   private final Map<TopicPartition, List<String>> unsettled = new ConcurrentHashMap<>();
@@ -68,35 +72,73 @@ final class GroupMember {
     leaveStamp(lower(partitions, note), generation);
   }
 
-  /** A consumer that leaves its group gives up all that it has in one callback. */
-  boolean ownsOnly(Collection<TopicPartition> partitions) {
+  /**
+   * Kafka gives the partitions up after some failures. After the others it keeps them and calls
+   * again, unless the consumer was leaving or rejoining its group, which a callback is not told.
+   *
+   * @param endsDespiteFailure which never holds of a wakeup, an interrupt or an {@code Error}
+   */
+  void releaseAfter(
+      Runnable callback,
+      List<TopicPartition> given,
+      boolean endsDespiteFailure,
+      int generation,
+      String note) {
+    boolean hasEnded = false;
+    try {
+      callback.run();
+      hasEnded = true;
+    } catch (Exception e) {
+      hasEnded =
+          endsDespiteFailure && !(e instanceof WakeupException || e instanceof InterruptException);
+      throw e;
+    } finally {
+      if (hasEnded) {
+        release(given, generation, note);
+      } else if (ownsOnly(given)) {
+        mayHaveReleased(given);
+      }
+    }
+  }
+
+  /**
+   * A consumer that leaves its group, or rejoins it eagerly, gives up all that it has in one
+   * callback.
+   */
+  private boolean ownsOnly(Collection<TopicPartition> partitions) {
     return Set.copyOf(partitions).containsAll(owned.keySet());
   }
 
   /** Leaves no stamp, so that a match with the next owner is a gap until this is settled. */
-  void mayHaveReleased(Collection<TopicPartition> partitions) {
+  private void mayHaveReleased(Collection<TopicPartition> partitions) {
     unsettled.putAll(lower(partitions, "the listener failed"));
   }
 
-  /**
-   * Call this first in every callback. Its own partitions would not do: a close can name some that
-   * the consumer gave up long ago.
-   *
-   * @param added those of the assignment that this callback brings
-   */
-  void settle(Supplier<Set<TopicPartition>> assignment, Collection<TopicPartition> added) {
-    if (unsettled.isEmpty()) {
-      return;
-    }
-    Set<TopicPartition> kept = new HashSet<>(assignment.get());
-    added.forEach(kept::remove);
-    for (TopicPartition partition : kept) {
-      List<String> accepted = unsettled.get(partition);
-      if (accepted != null) {
-        raise(partition, accepted, "still assigned");
-      }
-    }
+  /** What a consumer kept through a failed callback may have had other owners meanwhile. */
+  void assign(
+      Collection<TopicPartition> added, Supplier<Set<TopicPartition>> assignment, int generation) {
+    Set<TopicPartition> gained = new LinkedHashSet<>(added);
+    gained.addAll(unsettledIn(assignment).keySet());
     stampUnsettled();
+    acquire(gained, generation);
+  }
+
+  /**
+   * Call this first in a callback that takes partitions away. Those would not do: a close can name
+   * some that the consumer gave up long ago.
+   */
+  void settle(Supplier<Set<TopicPartition>> assignment) {
+    unsettledIn(assignment)
+        .forEach((partition, accepted) -> raise(partition, accepted, "still assigned"));
+    stampUnsettled();
+  }
+
+  private Map<TopicPartition, List<String>> unsettledIn(Supplier<Set<TopicPartition>> assignment) {
+    Map<TopicPartition, List<String>> kept = new HashMap<>(unsettled);
+    if (!kept.isEmpty()) {
+      kept.keySet().retainAll(assignment.get());
+    }
+    return kept;
   }
 
   void close() {
@@ -112,9 +154,9 @@ final class GroupMember {
 
   private void raise(TopicPartition partition, List<String> accepted, String note) {
     unsettled.remove(partition);
-    if (owned.put(partition, accepted) == null) {
-      flagOf(partition).addOwner(note);
-    }
+    Tenure before = owned.get(partition);
+    Hold hold = before == null ? flagOf(partition).addOwner(note) : before.hold();
+    owned.put(partition, new Tenure(hold, accepted));
   }
 
   /** Returns those of the partitions that were owned, with the entries accepted for each. */
@@ -122,10 +164,10 @@ final class GroupMember {
       Collection<TopicPartition> partitions, String note) {
     Map<TopicPartition, List<String>> covered = new HashMap<>();
     for (TopicPartition partition : partitions) {
-      List<String> accepted = owned.remove(partition);
-      if (accepted != null) {
-        covered.put(partition, accepted);
-        flagOf(partition).removeOwner(note);
+      Tenure tenure = owned.remove(partition);
+      if (tenure != null) {
+        covered.put(partition, tenure.accepted());
+        tenure.hold().close(note);
       }
     }
     return covered;

@@ -42,6 +42,9 @@ public final class KafkaStamps {
   /** The setting through which the interceptors, which Kafka makes, are given their probe. */
   private static final String PROBE = "cutwatch.probe";
 
+  /** The empty header of a record that has no room for its stamp. */
+  static final String NO_ROOM = "~";
+
   private KafkaStamps() {}
 
   /** Returns a copy of the settings, given as a map or as properties, for a producer. */
@@ -74,7 +77,15 @@ public final class KafkaStamps {
 
   static byte @Nullable [] stampOf(ConsumerRecord<?, ?> record) {
     Header stamp = record.headers().lastHeader(Probe.STAMP_HEADER);
-    return stamp == null ? null : stamp.value();
+    if (stamp != null) {
+      return stamp.value();
+    }
+    return record.headers().lastHeader(NO_ROOM) == null ? null : lostStamp();
+  }
+
+  /** No stamp is one byte long, so this is a doubt for whoever accepts it. */
+  static byte[] lostStamp() {
+    return new byte[] {(byte) 0xff};
   }
 
   private static Map<String, Object> withInterceptor(

@@ -4,6 +4,7 @@ import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.ownership.Handovers;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,9 +14,9 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.common.errors.InterruptException;
-import org.apache.kafka.common.errors.WakeupException;
 
 /**
  * Keeps a flag true for each partition that this process is assigned, and passes a stamp from each
@@ -38,48 +39,12 @@ public final class PartitionOwnership {
         public void onPartitionsRevoked(Collection<TopicPartition> partitions) {}
       };
 
-  /**
-   * @param mayLeaveUnseen whether the consumer can leave its group after a failed callback, before
-   *     the adapter hears of that. The classic protocol does so only by closing
-   */
-  private record Tracked(GroupMember member, boolean mayLeaveUnseen) {
-    /**
-     * Kafka gives the partitions up after some failures. After the others it keeps them and calls
-     * again, unless the consumer was leaving its group, which a callback is not told.
-     *
-     * @param endsDespiteFailure which never holds of a wakeup, an interrupt or an {@code Error}
-     */
-    void releaseAfter(
-        Runnable callback,
-        List<TopicPartition> given,
-        boolean endsDespiteFailure,
-        int generation,
-        String note) {
-      boolean hasEnded = false;
-      try {
-        callback.run();
-        hasEnded = true;
-      } catch (Exception e) {
-        hasEnded =
-            endsDespiteFailure
-                && !(e instanceof WakeupException || e instanceof InterruptException);
-        throw e;
-      } finally {
-        if (hasEnded) {
-          member.release(given, generation, note);
-        } else if (mayLeaveUnseen && member.ownsOnly(given)) {
-          member.mayHaveReleased(given);
-        }
-      }
-    }
-  }
-
   private final Probe probe;
   private final KeyedFlag flag;
   private final String group;
   private final Map<String, Object> settings;
   private final StampGroup.Patience patience;
-  private final Map<Consumer<?, ?>, Tracked> members = new WeakHashMap<>();
+  private final Map<Consumer<?, ?>, GroupMember> members = new WeakHashMap<>();
 
   /**
    * @param settings the consumers' settings, as a map or as properties
@@ -91,6 +56,11 @@ public final class PartitionOwnership {
 
   PartitionOwnership(Probe probe, String flag, Map<?, ?> settings, StampGroup.Patience patience) {
     Map<String, Object> copy = KafkaStamps.copyOf(settings);
+    if (probe.isEnabled()) {
+      // As the consumer does, this has the config providers fill in any variables.
+      copy =
+          new HashMap<>(new AbstractConfig(new ConfigDef(), copy, /* doLog= */ false).originals());
+    }
     if (!(copy.get(ConsumerConfig.GROUP_ID_CONFIG) instanceof String id) || id.isBlank()) {
       throw new ConfigException("PartitionOwnership needs settings with a group.id");
     }
@@ -112,19 +82,18 @@ public final class PartitionOwnership {
     if (!probe.isEnabled()) {
       return application;
     }
-    Tracked tracked = track(consumer);
+    GroupMember member = track(consumer);
     return new ConsumerRebalanceListener() {
       @Override
       public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        tracked.member().settle(() -> assignmentOf(consumer), partitions);
-        tracked.member().acquire(partitions, generationOf(consumer));
+        member.assign(partitions, () -> assignmentOf(consumer), generationOf(consumer));
         application.onPartitionsAssigned(partitions);
       }
 
       @Override
       public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        tracked.member().settle(() -> assignmentOf(consumer), List.of());
-        tracked.releaseAfter(
+        member.settle(() -> assignmentOf(consumer));
+        member.releaseAfter(
             () -> application.onPartitionsRevoked(partitions),
             List.copyOf(partitions),
             /* endsDespiteFailure= */ isClassic(),
@@ -135,8 +104,8 @@ public final class PartitionOwnership {
       /** Leaves a stamp too, because a healthy member that closes in a rebalance is told this. */
       @Override
       public void onPartitionsLost(Collection<TopicPartition> partitions) {
-        tracked.member().settle(() -> assignmentOf(consumer), List.of());
-        tracked.releaseAfter(
+        member.settle(() -> assignmentOf(consumer));
+        member.releaseAfter(
             () -> application.onPartitionsLost(partitions),
             List.copyOf(partitions),
             /* endsDespiteFailure= */ true,
@@ -146,16 +115,16 @@ public final class PartitionOwnership {
     };
   }
 
-  private synchronized Tracked track(Consumer<?, ?> consumer) {
+  private synchronized GroupMember track(Consumer<?, ?> consumer) {
     return members.computeIfAbsent(consumer, this::newMember);
   }
 
-  private Tracked newMember(Consumer<?, ?> consumer) {
+  private GroupMember newMember(Consumer<?, ?> consumer) {
     StampGroup stamps = new StampGroup(group, settings, patience);
     GroupMember member = new GroupMember(probe, flag, group, stamps);
-    boolean tellsOfItsClose = CloseHook.add(consumer, member::close);
+    CloseHook.add(consumer, member::close);
     stamps.openFor(consumer);
-    return new Tracked(member, !isClassic() || !tellsOfItsClose);
+    return member;
   }
 
   private boolean isClassic() {

@@ -4,6 +4,7 @@ import static io.cutwatch.harness.Handover.assertOrderedByStamps;
 import static io.cutwatch.harness.Handover.assertOutcome;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
 
@@ -28,8 +29,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
@@ -40,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 @ExtendWith(Broker.Shared.class)
@@ -57,6 +62,75 @@ class KafkaStampsTest {
   @Test
   void eachRecordOfABatchHasItsOwnStamp() throws Exception {
     assertOrderedByStamps(handover -> oneBatch(handover, handover.giver(), 5));
+  }
+
+  /** A producer counts 87 bytes beside such a value, and takes 1 MiB. */
+  @ParameterizedTest
+  @CsvSource({"90, INCOMPLETE", "118, INCOMPLETE", "300, NEVER_HELD"})
+  void aRecordWithNoRoomForItsStampIsSentWithADoubt(int below, Verdict verdict) throws Exception {
+    assertOutcome(handover -> sendNearTheLimit(handover, below), verdict, 0);
+  }
+
+  @Test
+  void theVeryLargestRecordIsSentToo() throws Exception {
+    try (TestRun run = TestRun.start(List.of());
+        var producer = broker.producer(run.probe("a"), Map.of())) {
+      var largest =
+          new ProducerRecord<String, String>(broker.newTopic(1), "x".repeat((1 << 20) - 87));
+      assertThat(producer.send(largest).get().offset()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail
+  void aRecordWithNoRoomEvenForAMarkIsADoubt() throws Exception {
+    assertOutcome(handover -> sendNearTheLimit(handover, 87), Verdict.INCOMPLETE, 0);
+  }
+
+  @Test
+  @ExpectedToFail
+  void aRecordWhoseSizeOnlyItsSerializerKnowsIsSentNearTheLimit() throws Exception {
+    try (TestRun run = TestRun.start(List.of());
+        var producer = producerWith(run.probe("a"), (topic, size) -> new byte[size])) {
+      var large = new ProducerRecord<String, Integer>(broker.newTopic(1), (1 << 20) - 100);
+      assertThatCode(producer.send(large)::get).doesNotThrowAnyException();
+    }
+  }
+
+  private void sendNearTheLimit(Handover handover, int below) throws Exception {
+    TopicPartition partition = broker.newPartition();
+    try (var producer = broker.producer(handover.giver(), Map.of());
+        var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+      handover.release();
+      producer.send(new ProducerRecord<>(partition.topic(), "x".repeat((1 << 20) - below))).get();
+      takeAt(0, consumer, handover);
+    }
+  }
+
+  @Test
+  void aRecordsStampCoversWhatItsSerializerDid() throws Exception {
+    assertOutcome(
+        handover -> {
+          TopicPartition partition = broker.newPartition();
+          Serializer<Integer> releasing =
+              (topic, size) -> {
+                handover.release();
+                return new byte[size];
+              };
+          try (var producer = producerWith(requireNonNull(handover.giver()), releasing);
+              var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
+            producer.send(new ProducerRecord<>(partition.topic(), 1)).get();
+            takeAt(0, consumer, handover);
+          }
+        },
+        Verdict.NEVER_HELD,
+        0);
+  }
+
+  private KafkaProducer<String, Integer> producerWith(Probe probe, Serializer<Integer> values) {
+    Map<String, Object> settings = Map.of("bootstrap.servers", broker.address());
+    return new KafkaProducer<>(
+        KafkaStamps.producer(probe, settings), new StringSerializer(), values);
   }
 
   @Test

@@ -44,6 +44,12 @@ public final class Handovers {
     /** For a read that failed or took too long. */
     public static final Found NOTHING = new Found(List.of(), null, false);
 
+    /** Another run's entries order nothing here, whatever turn they name. */
+    public Found inRunOf(Probe probe) {
+      List<String> own = entries.stream().filter(entry -> !isOfAnotherRun(probe, entry)).toList();
+      return new Found(own, turn, isFirst && entries.isEmpty());
+    }
+
     /** Whether the entries are known to cover every earlier owner. */
     public boolean isComplete() {
       return entries.isEmpty()
@@ -62,7 +68,7 @@ public final class Handovers {
         .map(Handovers::stampOf)
         .distinct()
         .forEach(probe::acceptText);
-    if (!found.stream().allMatch(Found::isComplete)) {
+    if (!found.stream().allMatch(each -> each.inRunOf(probe).isComplete())) {
       probe.acceptLost();
     }
   }
