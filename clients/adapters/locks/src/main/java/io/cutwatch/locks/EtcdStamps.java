@@ -19,6 +19,9 @@ public final class EtcdStamps implements StampStore {
   /** The client has no deadline by default. */
   private static final long TIMEOUT_SECONDS = 30;
 
+  /** By default, etcd refuses a transaction of over 128 operations. */
+  private static final int MOST_REMOVED_AT_ONCE = 100;
+
   private static final GetOption ALL_NAMES =
       GetOption.builder().isPrefix(true).withKeysOnly(true).build();
 
@@ -30,6 +33,16 @@ public final class EtcdStamps implements StampStore {
 
   @Override
   public List<String> exchange(String lock, String added, List<String> removed)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    List<String> left = removed;
+    while (left.size() > MOST_REMOVED_AT_ONCE) {
+      transact(lock, added, left.subList(0, MOST_REMOVED_AT_ONCE));
+      left = left.subList(MOST_REMOVED_AT_ONCE, left.size());
+    }
+    return transact(lock, added, left);
+  }
+
+  private List<String> transact(String lock, String added, List<String> removed)
       throws ExecutionException, InterruptedException, TimeoutException {
     String prefix = "cutwatch/stamps/" + lock + "/";
     Txn changes = client.txn();

@@ -19,8 +19,10 @@ public final class PostgresStamps implements StampStore {
       CREATE INDEX ON cutwatch_stamps (lock)
       """;
 
+  /** At a stricter level, which may be the default, the calls for different locks conflict. */
   private static final String EXCHANGE =
       """
+      SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
       WITH added AS (INSERT INTO cutwatch_stamps VALUES (?, ?)),
            removed AS (DELETE FROM cutwatch_stamps WHERE lock = ? AND entry = ANY (?))
       SELECT entry FROM cutwatch_stamps WHERE lock = ?
@@ -42,7 +44,6 @@ public final class PostgresStamps implements StampStore {
   public List<String> exchange(String lock, String added, List<String> removed)
       throws SQLException {
     try (Connection connection = connections.getConnection()) {
-      connection.setAutoCommit(true);
       try {
         return exchangeOn(connection, lock, added, removed);
       } catch (SQLException e) {
@@ -57,6 +58,7 @@ public final class PostgresStamps implements StampStore {
 
   private static List<String> exchangeOn(
       Connection connection, String lock, String added, List<String> removed) throws SQLException {
+    connection.setAutoCommit(false);
     try (PreparedStatement statement = connection.prepareStatement(EXCHANGE)) {
       statement.setString(1, lock);
       statement.setString(2, added);
@@ -64,12 +66,20 @@ public final class PostgresStamps implements StampStore {
       statement.setArray(4, connection.createArrayOf("text", removed.toArray()));
       statement.setString(5, lock);
       List<String> entries = new ArrayList<>();
-      try (ResultSet rows = statement.executeQuery()) {
+      statement.execute();
+      statement.getMoreResults();
+      try (ResultSet rows = statement.getResultSet()) {
         while (rows.next()) {
           entries.add(rows.getString(1));
         }
       }
+      connection.commit();
       return entries;
+    } catch (SQLException e) {
+      connection.rollback();
+      throw e;
+    } finally {
+      connection.setAutoCommit(true);
     }
   }
 

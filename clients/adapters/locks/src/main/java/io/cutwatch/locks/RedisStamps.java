@@ -24,9 +24,26 @@ public final class RedisStamps implements StampStore {
       """;
 
   private final Eval client;
+  private final boolean isThreadSafe;
 
+  /** For any client, even one connection that the program uses too: see {@link #isThreadSafe}. */
   public RedisStamps(Eval client) {
+    this(client, /* isThreadSafe= */ false);
+  }
+
+  private RedisStamps(Eval client, boolean isThreadSafe) {
     this.client = client;
+    this.isThreadSafe = isThreadSafe;
+  }
+
+  /** Lends a thread-safe client to the wrapper's threads, so that no call holds the program up. */
+  public static RedisStamps threadSafe(Eval client) {
+    return new RedisStamps(client, /* isThreadSafe= */ true);
+  }
+
+  @Override
+  public boolean isThreadSafe() {
+    return isThreadSafe;
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.cutwatch.locks;
 
 import java.util.List;
 
-/** Keeps a small set of entries for each lock. Thread-safe. */
+/** Keeps a small set of entries for each lock. */
 public interface StampStore {
   /**
    * Adds one entry and removes others, in no transaction of the program's. It may block, and may be
@@ -13,4 +13,12 @@ public interface StampStore {
    * @return the lock's entries, with all that earlier calls left. It may lack this call's changes
    */
   List<String> exchange(String lock, String added, List<String> removed) throws Exception;
+
+  /**
+   * Whether other threads may call this while the program goes on. If not, it is called only by a
+   * thread that acquires or releases a lock, which waits for as long as the call takes.
+   */
+  default boolean isThreadSafe() {
+    return true;
+  }
 }

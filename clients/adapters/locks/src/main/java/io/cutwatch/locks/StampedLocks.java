@@ -2,13 +2,11 @@ package io.cutwatch.locks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.cutwatch.probe.Hold;
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.ownership.OwnedFlag;
 import java.text.Normalizer;
-import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,17 +62,6 @@ public final class StampedLocks {
     }
   }
 
-  private record Holder(Thread thread, KeyedFlag flag, String key) {}
-
-  private record Nesting(Turn turn, Hold hold, int depth) {
-    @Nullable Nesting plus(int acquires) {
-      return depth + acquires == 0 ? null : new Nesting(turn, hold, depth + acquires);
-    }
-  }
-
-  /** Shared, or a thread that takes its lock again through another instance would hold it twice. */
-  private static final Map<Holder, Nesting> HELD = new ConcurrentHashMap<>();
-
   private final Probe probe;
   private final String flagName;
   private final KeyedFlag flag;
@@ -120,32 +107,14 @@ public final class StampedLocks {
     if (!probe.isEnabled()) {
       return new Held<>(note -> {}, release);
     }
-    var holder = new Holder(Thread.currentThread(), flag, key);
-    Nesting nesting = enter(holder);
-    return new Held<>(note -> leave(holder, nesting, note), release);
+    Nesting.Acquire acquire =
+        Nesting.enter(new OwnedFlag(flag, key), () -> Turn.begin(probe, store, nameInStore(key)));
+    return new Held<>(acquire::leave, release);
   }
 
-  private Nesting enter(Holder holder) {
-    Nesting outer = HELD.computeIfPresent(holder, (same, nesting) -> nesting.plus(1));
-    if (outer != null) {
-      return outer;
-    }
-    Turn turn = Turn.begin(probe, store, nameInStore(holder.key()));
-    var first = new Nesting(turn, flag.hold(holder.key()), 1);
-    HELD.put(holder, first);
-    return first;
-  }
-
-  private void leave(Holder holder, Nesting entered, @Nullable String note) {
-    if (HELD.computeIfPresent(holder, (same, nesting) -> nesting.plus(-1)) == null) {
-      entered.hold().close(note);
-      entered.turn().end();
-    }
-  }
-
-  /** A digest, so that a key of any length and alphabet suits any store. */
+  /** A digest, so that a key of any length and alphabet suits any store. Each run has its own. */
   private UUID nameInStore(String key) {
     String name = Normalizer.normalize(flagName + '\0' + key, Normalizer.Form.NFC);
-    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+    return UUID.nameUUIDFromBytes((probe.runId() + " " + name).getBytes(UTF_8));
   }
 }

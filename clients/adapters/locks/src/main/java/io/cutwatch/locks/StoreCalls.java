@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls a store on other threads, so that the program waits only briefly and no call joins its
- * transaction. The threads end when they are idle.
+ * transaction. The threads end when they are idle. A store that is not thread-safe is called only
+ * by the program's own thread, since a call that was left behind would share its connection.
  */
 final class StoreCalls {
   private static final int MAX_CALLS_OUT = 1024;
@@ -30,14 +32,7 @@ final class StoreCalls {
   private record Write(String added, List<String> removed) {}
 
   private final StampStore store;
-  private final ExecutorService threads =
-      new ThreadPoolExecutor(
-          0,
-          MAX_CALLS_OUT,
-          IDLE_SECONDS,
-          TimeUnit.SECONDS,
-          new SynchronousQueue<>(),
-          StoreCalls::daemon);
+  private final Executor caller;
 
   /** Only the newest for each lock, since a process's later stamp covers its earlier ones. */
   private final Map<UUID, Write> owed = new ConcurrentHashMap<>();
@@ -47,14 +42,35 @@ final class StoreCalls {
 
   StoreCalls(StampStore store) {
     this.store = store;
+    this.caller = store.isThreadSafe() ? newThreads() : StoreCalls::runHere;
+  }
+
+  private static Executor newThreads() {
+    return new ThreadPoolExecutor(
+        0,
+        MAX_CALLS_OUT,
+        IDLE_SECONDS,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        StoreCalls::daemon);
+  }
+
+  /** A client may refuse an interrupted thread, which must still hand over. */
+  private static void runHere(Runnable call) {
+    boolean interrupted = Thread.interrupted();
+    call.run();
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Returns null if the call failed, or is still out. */
   @Nullable List<String> exchange(UUID lock, String added, List<String> removed) {
+    var call = new FutureTask<>(() -> callStore(lock, added, removed));
     List<String> entries = null;
     try {
-      entries =
-          Handovers.await(threads.submit(() -> store.exchange(lock.toString(), added, removed)));
+      caller.execute(call);
+      entries = Handovers.await(call);
     } catch (RejectedExecutionException e) {
       Handovers.warn(MAX_CALLS_OUT + " calls of the store have no answer yet");
     }
@@ -64,10 +80,21 @@ final class StoreCalls {
     return entries;
   }
 
-  /** Goes on trying in the background, if the first call does not succeed in time. */
+  private List<String> callStore(UUID lock, String added, List<String> removed) throws Exception {
+    try {
+      return store.exchange(lock.toString(), added, removed);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // It may be meant for the program.
+      throw e;
+    }
+  }
+
+  /** One that does not succeed in time is tried again: in the background, or after later ones. */
   void write(UUID lock, String added, List<String> removed) {
     if (exchange(lock, added, removed) == null) {
       owe(lock, new Write(added, removed));
+    } else if (!store.isThreadSafe()) {
+      payBriefly();
     }
   }
 
@@ -83,7 +110,7 @@ final class StoreCalls {
     if (owed.size() < MAX_OWED || owed.containsKey(lock)) {
       owed.put(lock, write);
     }
-    if (!isRetrying) {
+    if (!isRetrying && store.isThreadSafe()) {
       daemon(this::retry).start();
       isRetrying = true;
     }
@@ -93,14 +120,29 @@ final class StoreCalls {
     while (keepsRetrying()) {
       owed.forEach(
           (lock, write) -> {
-            distrust();
-            if (exchange(lock, write.added(), write.removed()) == null) {
+            if (!pay(lock, write)) {
               LockSupport.parkNanos(RETRY_PAUSE.toNanos());
-            } else {
-              owed.remove(lock, write);
             }
           });
     }
+  }
+
+  private void payBriefly() {
+    long deadlineNs = System.nanoTime() + Handovers.PATIENCE.toNanos();
+    for (Map.Entry<UUID, Write> debt : owed.entrySet()) {
+      if (!pay(debt.getKey(), debt.getValue()) || System.nanoTime() - deadlineNs > 0) {
+        return;
+      }
+    }
+  }
+
+  private boolean pay(UUID lock, Write write) {
+    distrust();
+    boolean isPaid = exchange(lock, write.added(), write.removed()) != null;
+    if (isPaid) {
+      owed.remove(lock, write);
+    }
+    return isPaid;
   }
 
   private synchronized boolean keepsRetrying() {

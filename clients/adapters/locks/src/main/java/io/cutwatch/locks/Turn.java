@@ -28,7 +28,7 @@ record Turn(Probe probe, StoreCalls store, UUID lock, List<String> covered) {
     long boardId = lock.getMostSignificantBits();
     if (stored == null) {
       // The store may never have the claim, but this host's successors can still be told.
-      probe.board().put(boardId, probe.stamp());
+      probe.board().put(boardId, new byte[0]);
     }
     List<String> others =
         Objects.requireNonNullElse(stored, List.<String>of()).stream()
@@ -37,9 +37,8 @@ record Turn(Probe probe, StoreCalls store, UUID lock, List<String> covered) {
             .toList();
     boolean followsDirectly =
         others.stream().allMatch(Handovers::isEntry)
-            && !others.stream().allMatch(entry -> Handovers.isOfAnotherRun(probe, entry))
             && !store.hasFailedLately()
-            && probe.board().get(boardId) == null;
+            && probe.board().neverHad(boardId);
     // An empty store may have lost its data, so it does not show that a holder is the first.
     Handovers.accept(probe, List.of(new Found(others, followsDirectly ? NEXT : null, false)));
     List<String> covered = new ArrayList<>(others);

@@ -41,7 +41,7 @@ enum Database {
                   scripts.eval(
                       RScript.Mode.READ_WRITE,
                       script,
-                      RScript.ReturnType.MULTI,
+                      RScript.ReturnType.MAPVALUELIST,
                       List.<Object>copyOf(keys),
                       arguments.toArray())),
           (locks, key, leaseSeconds, work) -> {

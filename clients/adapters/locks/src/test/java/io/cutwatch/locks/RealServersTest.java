@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 @Timeout(300)
 @Tag("slow")
@@ -118,6 +120,36 @@ class RealServersTest {
       assertThat(Overlaps.found(run, "holds")).containsExactly("account-0 a+a");
       assertThat(Overlaps.found(run, "lock-alive")).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneStampReplacesTheClaimsOfALongCrashLoop(Database database) throws Exception {
+    server = database.start(directory);
+    StampStore store = server.session().store();
+    List<String> claims = IntStream.range(0, 210).mapToObj(life -> "claim:" + life).toList();
+    for (String claim : claims) {
+      store.exchange("a", claim, List.of());
+    }
+    store.exchange("a", "last", claims);
+    assertThat(store.exchange("a", "last", List.of())).containsOnly("last");
+  }
+
+  @Test
+  void stampsTakeNoPartInTheConflictsOfASerializableDatabase() throws Exception {
+    server = Database.POSTGRES.start(directory);
+    var strict = new PGSimpleDataSource();
+    strict.setUrl(Database.url(server.port()));
+    strict.setOptions("-c default_transaction_isolation=serializable");
+    StampStore store = new PostgresStamps(strict);
+    store.exchange("a", "first", List.of());
+    try (Connection connection = strict.getConnection();
+        Statement sql = connection.createStatement()) {
+      sql.execute(
+          "ALTER TABLE cutwatch_stamps ADD CHECK"
+              + " (current_setting('transaction_isolation') = 'read committed') NOT VALID");
+    }
+    assertThat(store.exchange("a", "second", List.of())).contains("first");
   }
 
   /** PostgreSQL frees a transaction's locks at its first error, before any rollback. */

@@ -9,6 +9,7 @@ import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.locks.StampedLocks.Action;
 import io.cutwatch.locks.StampedLocks.Held;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -27,7 +29,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rule of a handover, over a store that fails as each test says. The test is the lock. */
 @Timeout(120)
@@ -144,7 +149,7 @@ class StampedLocksTest {
     try (TestRun run = start()) {
       var isAway = new AtomicBoolean();
       var hasReconnected = new AtomicBoolean();
-      StampedLocks b = locks(Boardless.of(run.probe("b")), isAway::get);
+      StampedLocks b = locks(run.probe("b"), isAway::get);
       takeTurn(b);
       isAway.set(true);
       b.run("other", NOTHING, NOTHING, NOTHING);
@@ -153,6 +158,20 @@ class StampedLocksTest {
       takeTurn(b);
       assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
       hasReconnected.set(true);
+    }
+  }
+
+  @Test
+  @ExpectedToFail
+  void soIsOneThatLeftNothingInAnOutageThatNobodyElseSaw() {
+    var isAway = new AtomicBoolean(true);
+    try (TestRun run = start()) {
+      takeTurn(locks(run.probe("b")));
+      takeTurn(locks(Boardless.of(run.probe("a")), isAway::get));
+      takeTurn(locks(run.probe("b")));
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+    } finally {
+      isAway.set(false);
     }
   }
 
@@ -215,10 +234,90 @@ class StampedLocksTest {
       takeTurn(locks(earlier.probe("a")));
       locks(earlier.probe("b")).acquired("k", NOTHING);
     }
+    List<String> left = entries();
     try (TestRun run = start()) {
       IntStream.range(0, 3).forEach(i -> takeTurn(locks(run.probe("p" + i))));
       assertThat(Overlaps.found(run, "lock")).isEmpty();
-      assertThat(entries()).hasSize(1);
+      assertThat(entries()).containsAll(left).hasSize(left.size() + 1);
+    }
+  }
+
+  @Test
+  void twoRunsAtOnceLeaveEachOthersStampsAlone() {
+    try (TestRun run = start();
+        TestRun other = start()) {
+      takeTurn(locks(run.probe("a")));
+      takeTurn(locks(other.probe("a")));
+      takeTurn(locks(run.probe("b")));
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, NEVER_HELD",
+    "true, false, DETECTED",
+    "false, true, DETECTED",
+    "false, false, DETECTED"
+  })
+  void twoAcquiresOfOneThreadAreOneHolderOnlyIfTheyEndAsAReentryDoes(
+      boolean onThatThread, boolean latestFirst, Verdict verdict) {
+    try (TestRun run =
+        TestRun.start(List.of(new WatchSpec("two", "AT LEAST 2 HOLDS lock[$key]@*", null)))) {
+      StampedLocks locks = locks(run.probe("a"));
+      Held<RuntimeException> first = locks.acquired("k", NOTHING);
+      Held<RuntimeException> second = locks.acquired("k", NOTHING);
+      for (var held : latestFirst ? List.of(second, first) : List.of(first, second)) {
+        if (onThatThread) {
+          held.close();
+        } else {
+          CompletableFuture.runAsync(held::close, work -> new Thread(work).start()).join();
+        }
+      }
+      takeTurn(locks);
+      assertThat(Overlaps.verdict(run, "two")).isEqualTo(verdict);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostClaimThatTheBoardCannotShowIsADoubt(boolean hasBoard) {
+    try (TestRun run = start()) {
+      var isAway = new AtomicBoolean(true);
+      StampedLocks b = locks(hasBoard ? run.probe("b") : Boardless.of(run.probe("b")));
+      Probe a = run.probe("a");
+      takeTurn(b);
+      takeTurn(locks(a, isAway::get));
+      IntStream.range(0, 70_000).forEach(id -> a.board().put(id, new byte[16]));
+      takeTurn(b);
+      isAway.set(false);
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+    }
+  }
+
+  @Test
+  void aRedisClientThatWasNotLentStaysOnItsThreadAndStillPaysWhatItOwes() {
+    Set<Thread> callers = ConcurrentHashMap.newKeySet();
+    var isAway = new AtomicBoolean(true);
+    var store =
+        new RedisStamps(
+            (script, keys, arguments) -> {
+              callers.add(Thread.currentThread());
+              if (isAway.get() || Thread.currentThread().isInterrupted()) {
+                throw new IOException("refused");
+              }
+              return exchange(
+                  keys.get(0), arguments.get(1), arguments.subList(2, arguments.size()));
+            });
+    try (TestRun run = start()) {
+      var a = new StampedLocks(run.probe("a"), "lock", store);
+      takeTurn(a);
+      isAway.set(false);
+      a.run("other", NOTHING, NOTHING, Thread.currentThread()::interrupt);
+      assertThat(Thread.interrupted()).isTrue();
+      takeTurn(new StampedLocks(run.probe("b"), "lock", store));
+      assertThat(callers).containsExactly(Thread.currentThread());
+      assertThat(Overlaps.found(run, "lock")).isEmpty();
     }
   }
 
