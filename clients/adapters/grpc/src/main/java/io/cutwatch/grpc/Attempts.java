@@ -2,12 +2,20 @@ package io.cutwatch.grpc;
 
 import io.cutwatch.probe.Probe;
 import io.grpc.Attributes;
+import io.grpc.CallOptions;
 import io.grpc.ClientStreamTracer;
+import io.grpc.Deadline;
+import io.grpc.InternalMetadata;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -22,36 +30,83 @@ final class Attempts extends ClientStreamTracer.Factory {
   /** Headers have a limit, which a few more vector stamps could pass. */
   private static final int MOST_PASSED_ON_BYTES = 256;
 
+  /** The attempt's number, unless that is 0. */
+  private static final Metadata.Key<byte[]> NUMBER = Headers.binaryKey("cutwatch-attempt");
+
   private final Probe probe;
   private final Connections connections;
+  private final Route route;
   private final String service;
+  private final CallTag call;
   private final @Nullable SentStamps sent;
   private final AtomicInteger begun = new AtomicInteger();
-  private final List<byte[]> stampsOfEnded = new CopyOnWriteArrayList<>();
+
+  /** A set, since gRPC may go on for long with attempts that find no connection. */
+  private final Set<byte[]> stampsOfEnded = new CopyOnWriteArraySet<>();
+
+  private final Map<Metadata, Integer> numberByTrailers =
+      Collections.synchronizedMap(new IdentityHashMap<>(1));
+  private volatile @Nullable Deadline deadline;
+  private volatile int doubtsInStamp;
   private volatile @Nullable Attributes transport;
   private volatile boolean connectionOpensEnvelopes;
   private volatile boolean answered;
 
-  /**
-   * @param listsSteps the call has a stream of requests, whose stamps may need the headers
-   */
-  Attempts(Probe probe, Connections connections, String service, boolean listsSteps) {
+  Attempts(
+      Probe probe,
+      Connections connections,
+      Route route,
+      String service,
+      CallTag call,
+      CallOptions options) {
     this.probe = probe;
     this.connections = connections;
+    this.route = route;
     this.service = service;
-    this.sent = listsSteps ? new SentStamps() : null;
+    this.call = call;
+    this.sent = call.streams() && !call.always() ? new SentStamps() : null;
+    this.deadline = options.getDeadline();
+  }
+
+  static int takeNumberFrom(Metadata headers) {
+    byte[] number = Headers.take(headers, NUMBER);
+    return number == null || number.length != Integer.BYTES ? 0 : ByteBuffer.wrap(number).getInt();
+  }
+
+  /** Takes the stamp for the call's headers. */
+  byte[] stampStart() {
+    doubtsInStamp = route.doubts();
+    return probe.stamp();
   }
 
   /** A retry is news of how the attempts before it ended, here and at its server. */
   @Override
   public ClientStreamTracer newClientStreamTracer(
       ClientStreamTracer.StreamInfo info, Metadata headers) {
-    begun.incrementAndGet();
-    for (byte[] stamp : stampsOfEnded) {
-      probe.accept(stamp);
-      headers.put(Headers.STAMP, stamp.length <= MOST_PASSED_ON_BYTES ? stamp : LOST);
-    }
-    return new Attempt();
+    deadline = info.getCallOptions().getDeadline(); // A service config may have set it.
+    List<byte[]> news = List.copyOf(stampsOfEnded);
+    news.forEach(probe::accept);
+    return new Attempt(
+        begun.getAndIncrement(),
+        info.getCallOptions(),
+        InternalMetadata.headerCount(headers),
+        news);
+  }
+
+  boolean isPastDeadline() {
+    Deadline latest = deadline;
+    return latest != null && latest.isExpired();
+  }
+
+  /** Whether a server sent these trailers. gRPC makes up others for a call that ends here. */
+  boolean received(Metadata trailers) {
+    return numberByTrailers.containsKey(trailers);
+  }
+
+  /** Returns null if it is not known which attempt ended the call with these trailers. */
+  @Nullable Long idOfFailure(Metadata trailers) {
+    Integer number = isFirst() ? Integer.valueOf(0) : numberByTrailers.get(trailers);
+    return number == null ? null : call.idOfFailure(number);
   }
 
   /** Call this with the tag that the listener gets. gRPC has then given up every other attempt. */
@@ -80,13 +135,32 @@ final class Attempts extends ClientStreamTracer.Factory {
   }
 
   private final class Attempt extends ClientStreamTracer {
-    private volatile boolean connected;
+    private final int number;
+    private final CallOptions options;
+    private final int fieldsBeforeCredentials;
+    private final List<byte[]> news;
     private volatile byte @Nullable [] stampOfEnd;
+
+    Attempt(int number, CallOptions options, int fieldsBeforeCredentials, List<byte[]> news) {
+      this.number = number;
+      this.options = options;
+      this.fieldsBeforeCredentials = fieldsBeforeCredentials;
+      this.news = news;
+    }
 
     @Override
     public void streamCreated(Attributes connection, Metadata headers) {
-      connected = true;
       transport = connection;
+      int doubts = route.use(probe, connection, options.isWaitForReady());
+      if (hadCredentials(headers)) {
+        // They are the program's code, and may have heard or changed anything.
+        Headers.replace(headers, Headers.STAMP, probe.stamp());
+      } else {
+        passOnNews(headers, doubts > doubtsInStamp);
+      }
+      if (number > 0) {
+        Headers.replace(headers, NUMBER, ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
+      }
       if (sent != null) {
         // In this order, each step is in the headers or sees that it may have an envelope.
         connectionOpensEnvelopes = connections.opensEnvelopes(connection, service);
@@ -94,14 +168,31 @@ final class Attempts extends ClientStreamTracer.Factory {
       }
     }
 
+    /** A channel's own credentials show only by the fields that they add. */
+    private boolean hadCredentials(Metadata headers) {
+      return options.getCredentials() != null
+          || InternalMetadata.headerCount(headers) > fieldsBeforeCredentials;
+    }
+
+    private void passOnNews(Metadata headers, boolean isConnectionNews) {
+      for (byte[] stamp : news) {
+        headers.put(Headers.STAMP, stamp.length <= MOST_PASSED_ON_BYTES ? stamp : LOST);
+      }
+      if (isConnectionNews) {
+        headers.put(Headers.STAMP, LOST);
+      }
+    }
+
     @Override
     public void inboundTrailers(Metadata trailers) {
-      stampOfEnd = trailers.get(Headers.STAMP);
+      numberByTrailers.put(trailers, number);
+      byte[] stamp = trailers.get(Headers.STAMP);
+      stampOfEnd = stamp == null ? probe.board().get(call.idOfFailure(number)) : stamp;
     }
 
     @Override
     public void streamClosed(Status status) {
-      if (connected && !status.isOk()) {
+      if (!status.isOk()) {
         stampsOfEnded.add(Objects.requireNonNullElse(stampOfEnd, LOST));
       }
     }

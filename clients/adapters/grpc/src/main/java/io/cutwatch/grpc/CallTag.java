@@ -31,8 +31,8 @@ record CallTag(long id, boolean streams, boolean always) {
   }
 
   /** For an exception from the handler, which gRPC answers beneath the adapter. */
-  long idOfFailure() {
-    return id - 2;
+  long idOfFailure(int attempt) {
+    return id - 2 - attempt;
   }
 
   void putIn(Metadata headers, MethodDescriptor<?, ?> method) {

@@ -3,6 +3,8 @@ package io.cutwatch.grpc;
 import io.cutwatch.probe.Probe;
 import io.grpc.Context;
 import io.grpc.Deadline;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -24,11 +26,14 @@ final class Cancellation {
         }
       };
 
+  /** Each stays until the call ends, since the handler may have passed it on. */
+  private static final int MOST_CONTEXTS = 1024;
+
   private final Probe probe;
   private final Peer client;
   private final @Nullable CallTag tag;
   private final Context ofCall = Context.current();
-  private final Context.CancellableContext ofHandler;
+  private final Map<Context, Context> ofHandler = new ConcurrentHashMap<>();
   private volatile boolean endedHere;
   private boolean accepted;
 
@@ -37,19 +42,24 @@ final class Cancellation {
     this.tag = tag;
     this.probe = probe;
     this.client = client;
-    Deadline deadline = ofCall.getDeadline();
-    Context values = ofCall.fork();
-    ofHandler =
-        deadline == null ? values.withCancellation() : values.withDeadline(deadline, NO_TIMER);
-    ofCall.addListener(unused -> callEnded(), Runnable::run);
+    ofHandler.put(ofCall, following(ofCall));
   }
 
   /** A call's context is cancelled when the call ends, in whatever way. */
-  private void callEnded() {
-    if (!endedHere) {
-      accept();
-    }
-    ofHandler.cancel(ofCall.cancellationCause());
+  private Context following(Context given) {
+    Deadline deadline = given.getDeadline();
+    Context values = given.fork();
+    Context.CancellableContext follower =
+        deadline == null ? values.withCancellation() : values.withDeadline(deadline, NO_TIMER);
+    given.addListener(
+        unused -> {
+          if (ofCall.isCancelled() && !endedHere) {
+            accept();
+          }
+          follower.cancel(given.cancellationCause());
+        },
+        Runnable::run);
+    return follower;
   }
 
   void endedHere() {
@@ -65,9 +75,13 @@ final class Cancellation {
     accepted = true;
   }
 
-  /** The context for a callback. One that an interceptor has made for it alone stays. */
+  /** An agent or an outer interceptor may make a context for each callback. */
   Context contextOfCallback() {
-    Context current = Context.current();
-    return current.equals(ofCall) ? ofHandler : current;
+    Context given = Context.current();
+    if (ofHandler.size() < MOST_CONTEXTS || ofHandler.containsKey(given)) {
+      return ofHandler.computeIfAbsent(given, this::following);
+    }
+    probe.acceptLostFromNowOn(); // The handler may see this one cancelled at any time.
+    return given;
   }
 }

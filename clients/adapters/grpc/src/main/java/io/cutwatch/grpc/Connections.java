@@ -2,26 +2,28 @@ package io.cutwatch.grpc;
 
 import io.grpc.Attributes;
 import io.grpc.Grpc;
-import java.lang.ref.WeakReference;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections on which a service is known to open envelopes. A proxy may take the next call to
- * another server, so a connection counts only if both ends see the same addresses. Thread-safe.
+ * A client's connections, and those on which a service is known to open envelopes. A proxy may take
+ * the next call to another server, so a connection counts only if both ends see the same addresses.
+ * Thread-safe.
  */
 final class Connections {
   static final long UNKNOWN = 0;
 
-  private final Map<Attributes, Known> known = new WeakHashMap<>();
+  private final PerConnection<Set<String>> services = new PerConnection<>();
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
-  /** A later connection can have equal attributes, so this says whose they were. */
-  private record Known(WeakReference<Attributes> transport, Set<String> services) {}
+  Route routeTo(@Nullable String authority) {
+    return routes.computeIfAbsent(String.valueOf(authority), Route::new);
+  }
 
   static long idAtServer(Attributes transport) {
     return idOf(
@@ -58,14 +60,7 @@ final class Connections {
     return servicesOn(transport).contains(service);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private Set<String> servicesOn(Attributes transport) {
-    Known entry = known.get(transport);
-    if (entry == null || entry.transport().get() != transport) {
-      entry = new Known(new WeakReference<>(transport), new HashSet<>());
-      known.remove(transport);
-      known.put(transport, entry);
-    }
-    return entry.services();
+    return services.of(transport, HashSet::new);
   }
 }

@@ -48,11 +48,16 @@ final class SentStamps {
 
   synchronized void putIn(Metadata headers) {
     headers.discardAll(KEY);
-    if (bytes > 0) {
-      ByteBuffer runs = ByteBuffer.allocate(bytes);
-      byEndOfRun.forEach(
-          (end, stamp) -> runs.putLong(end).putShort((short) stamp.length).put(stamp));
-      headers.put(KEY, runs.array());
+    ByteBuffer runs = ByteBuffer.allocate(Math.min(bytes, Headers.roomFor(KEY, headers)));
+    for (Map.Entry<Long, byte[]> run : byEndOfRun.entrySet()) {
+      byte[] stamp = run.getValue();
+      if (runs.remaining() < RUN_BYTES + stamp.length) {
+        break;
+      }
+      runs.putLong(run.getKey()).putShort((short) stamp.length).put(stamp);
+    }
+    if (runs.position() > 0) {
+      headers.put(KEY, Arrays.copyOf(runs.array(), runs.position()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.ForwardingClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -43,7 +44,9 @@ final class StampedClientCall<Q, R> extends ForwardingClientCall<Q, R> {
             !method.getType().clientSendsOneMessage(),
             envelopes == Envelopes.ALWAYS);
     String service = Objects.requireNonNullElse(method.getServiceName(), "");
-    this.attempts = new Attempts(probe, connections, service, tag.streams() && !tag.always());
+    this.attempts =
+        new Attempts(
+            probe, connections, connections.routeTo(channel.authority()), service, tag, options);
     this.wire =
         channel.newCall(
             EnvelopeMarshaller.around(method, probe), options.withStreamTracerFactory(attempts));
@@ -57,12 +60,12 @@ final class StampedClientCall<Q, R> extends ForwardingClientCall<Q, R> {
 
   @Override
   public void start(Listener<R> listener, Metadata headers) {
-    lastStamp = probe.stamp();
+    lastStamp = attempts.stampStart();
     Metadata stamped = Headers.stamped(headers, lastStamp);
     tag.putIn(stamped, method);
     // gRPC adds its own listener later, so the stamp is on the board before it cancels.
     context.addListener(onContextCancelled, Runnable::run);
-    wire.start(new StampedResponses<>(probe, listener, tag, attempts, this::ended), stamped);
+    wire.start(new StampedResponses<>(probe, listener, attempts, this::ended), stamped);
   }
 
   @Override
@@ -121,9 +124,10 @@ final class StampedClientCall<Q, R> extends ForwardingClientCall<Q, R> {
     }
   }
 
-  /** Returns whether this end had cancelled the call. */
+  /** Returns whether this end had cancelled the call, or its context was about to. */
   private boolean ended() {
     context.removeListener(onContextCancelled);
-    return cancelled;
+    Deadline deadline = context.getDeadline();
+    return cancelled || (deadline != null && deadline.isExpired());
   }
 }

@@ -11,6 +11,7 @@ final class StampedRequests<Q> extends ServerCall.Listener<Object> {
   private final Probe probe;
   private final Peer client;
   private final @Nullable CallTag tag;
+  private final int attempt;
   private final boolean coveredByHeaders;
   private final SentStamps stampsInHeaders;
   private final Cancellation cancellation;
@@ -35,6 +36,7 @@ final class StampedRequests<Q> extends ServerCall.Listener<Object> {
     }
     client = Peer.accept(probe, headers);
     tag = CallTag.takeFrom(headers, descriptor);
+    attempt = Attempts.takeNumberFrom(headers);
     coveredByHeaders = tag == null ? descriptor.getType().clientSendsOneMessage() : !tag.streams();
     SentStamps listed = SentStamps.takeFrom(headers);
     stampsInHeaders = tag == null ? new SentStamps() : listed;
@@ -104,7 +106,7 @@ final class StampedRequests<Q> extends ServerCall.Listener<Object> {
     } catch (RuntimeException | Error e) {
       cancellation.endedHere();
       if (tag != null) {
-        probe.board().put(tag.idOfFailure(), probe.stamp());
+        probe.board().put(tag.idOfFailure(attempt), probe.stamp());
       }
       throw e;
     }

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class StampedResponses<R> extends ForwardingClientCallListener<Object> {
   private final Probe probe;
   private final ClientCall.Listener<R> application;
-  private final CallTag tag;
   private final Attempts attempts;
   private final BooleanSupplier onEnd;
   private @Nullable Peer server;
@@ -24,15 +23,10 @@ final class StampedResponses<R> extends ForwardingClientCallListener<Object> {
    * @param onEnd hears of the call's end, and returns whether the client had cancelled it
    */
   StampedResponses(
-      Probe probe,
-      ClientCall.Listener<R> application,
-      CallTag tag,
-      Attempts attempts,
-      BooleanSupplier onEnd) {
+      Probe probe, ClientCall.Listener<R> application, Attempts attempts, BooleanSupplier onEnd) {
     this.probe = probe;
     this.application = application;
     this.attempts = attempts;
-    this.tag = tag;
     this.onEnd = onEnd;
   }
 
@@ -75,11 +69,13 @@ final class StampedResponses<R> extends ForwardingClientCallListener<Object> {
   public void onClose(Status status, Metadata trailers) {
     takeTag(trailers);
     byte[] stamp = Headers.take(trailers, Headers.STAMP);
-    boolean endedHere = onEnd.getAsBoolean() || status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+    boolean hasTimedOut =
+        status.getCode() == Status.Code.DEADLINE_EXCEEDED && attempts.isPastDeadline();
+    boolean endedHere = (onEnd.getAsBoolean() || hasTimedOut) && !attempts.received(trailers);
     if (stamp != null) {
       probe.accept(stamp);
     } else if (!endedHere || responseBeforeTrailers != null) {
-      acceptBareEnd(status);
+      acceptBareEnd(status, trailers);
     }
     try {
       if (responseBeforeTrailers != null) {
@@ -95,9 +91,9 @@ final class StampedResponses<R> extends ForwardingClientCallListener<Object> {
   }
 
   /** A failure with no headers may be an insider's, from outside its adapter or its connection. */
-  private void acceptBareEnd(Status status) {
+  private void acceptBareEnd(Status status, Metadata trailers) {
     if (server == null ? !status.isOk() : server == Peer.INSIDER) {
-      Peer.INSIDER.acceptBare(probe, attempts.isFirst() ? tag.idOfFailure() : null);
+      Peer.INSIDER.acceptBare(probe, attempts.idOfFailure(trailers));
     } else if (responses == 0) {
       Peer.OUTSIDER.acceptBare(probe, null);
     }
