@@ -1,11 +1,16 @@
 package io.cutwatch.harness;
 
+import static java.util.Objects.requireNonNull;
+
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.probe.StampKind;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Times a workload without Cutwatch and with each kind of stamp, in turn, and prints a row. */
@@ -35,12 +40,24 @@ public final class Timing {
 
   private static long watched(Workload workload, int operations, StampKind kind) throws Exception {
     WatchSpec watch = new WatchSpec("both", "up@client AND up@server", null);
-    try (TestRun run = TestRun.start(List.of(watch), kind)) {
+    try (TestRun run = TestRun.start(List.of(watch), kind);
+        Probe client = open(run, "client", kind);
+        Probe server = open(run, "server", kind)) {
       // A process that has never changed a flag would have an empty vector clock.
-      run.probe("client").flag("up").set(true);
-      run.probe("server").flag("up").set(true);
-      return workload.nanosFor(operations, run.probe("client"), run.probe("server"));
+      client.flag("up").set(true);
+      server.flag("up").set(true);
+      return workload.nanosFor(operations, client, server);
     }
+  }
+
+  /** As a program does, since each call of a test's own probe takes a microsecond. */
+  private static Probe open(TestRun run, String process, StampKind kind) {
+    Map<String, String> variables = run.environment(process);
+    return Probe.builder(process)
+        .run(requireNonNull(variables.get(ProbeBuilder.RUN_VARIABLE)))
+        .spool(Path.of(requireNonNull(variables.get(ProbeBuilder.SPOOL_VARIABLE))))
+        .stamps(kind)
+        .open();
   }
 
   private static String micros(long nanos, int operations) {

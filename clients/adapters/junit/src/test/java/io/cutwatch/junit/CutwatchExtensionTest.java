@@ -59,6 +59,18 @@ class CutwatchExtensionTest {
   }
 
   @Test
+  @Watch(name = "at-once", condition = SPLIT_BRAIN + " WITHIN 0ms")
+  void turnsThatOneThreadTakesNeverOverlapInRealTime(
+      @ProbeFor("a") Probe a, @ProbeFor("b") Probe b) {
+    var flags = List.of(a.flag("leader"), b.flag("leader"));
+    assertThat(a.flag("leader")).isEqualTo(flags.get(0)).isNotEqualTo(flags.get(1));
+    for (int turn = 0; turn < 20_000; turn++) {
+      flags.get(turn % 2).set(true);
+      flags.get(turn % 2).set(false);
+    }
+  }
+
+  @Test
   void aRunThatNoProbeJoinedIsIncompleteAndSaysWhy() {
     try (TestRun run = TestRun.start(List.of(new WatchSpec("two", "up@$a AND up@$b", null)))) {
       assertThat(run.finish().verdict()).isEqualTo(Verdict.INCOMPLETE);
