@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A watch spells a flag with other keys than the program gives it. */
 class ShapesTest {
@@ -80,7 +79,6 @@ class ShapesTest {
   }
 
   @Test
-  
   void aFlagThatIsDeclaredInBothShapesAndSetInOneIsNoGap() {
     var run = new ScriptedRun("leader@$a");
     ScriptedProbe a = use(run.openLive("a"));
