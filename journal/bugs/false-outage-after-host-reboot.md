@@ -2,7 +2,7 @@
 
 Found by the tester of clocks and hosts, a model.
 
-**How it showed.** db-1 came back as the primary on a host whose shipper was paused. The host then rebooted, or was abandoned, and an outage was reported.
+**How it showed.** db-1 came back as the primary on a host whose shipper was paused. The host then rebooted, or was abandoned, and an outage was reported. The tester of the operator's tools, also a model, found the same after a restore and `abandon --history`.
 
 **Cause.** Once a loss was known nothing was awaited any more, and no known life was taken for no life.
 

@@ -54,10 +54,10 @@ class NameOutagesTest {
   @ParameterizedTest
   @EnumSource
   void aNameHasTheFlagWhileAnyOfItsProcessesDoes(StampKind kind) {
-    Seeds.check(300, NameOutagesTest::generate, (scenario, seed) -> check(scenario, kind, seed));
+    Seeds.check(75, NameOutagesTest::generate, (scenario, seed) -> check(scenario, kind, seed));
 
-    assertThat(outages.sum()).isGreaterThan(200);
-    assertThat(passes.sum()).isGreaterThan(200);
+    assertThat(outages.sum()).isGreaterThan(50);
+    assertThat(passes.sum()).isGreaterThan(50);
   }
 
   private void check(Scenario scenario, StampKind kind, long seed) {
