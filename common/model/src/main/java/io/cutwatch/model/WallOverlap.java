@@ -1,6 +1,13 @@
 package io.cutwatch.model;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.function.BinaryOperator.maxBy;
+
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -8,35 +15,60 @@ import org.jspecify.annotations.Nullable;
 public final class WallOverlap {
   private WallOverlap() {}
 
+  /** Says which clock each entry's times are from. */
+  public interface Hosts {
+    /** Equal for the entries of one host. */
+    Object hostOf(CutEntry entry);
+
+    Clocks.Order order(CutEntry entry, long wallMicros, CutEntry other, long otherWallMicros);
+  }
+
   /**
-   * Null if a time is missing, or if an interval may have lasted unseen until the others began.
+   * Null if a time is missing, if an interval may have lasted unseen until the others began, or if
+   * the clocks may differ by enough to decide it.
    *
    * @param mayHaveLivedUntil for an entry whose process exited: how long it may have lived unseen
    */
   public static @Nullable Boolean of(
-      List<CutEntry> cut, ToLongFunction<CutEntry> mayHaveLivedUntil) {
+      List<CutEntry> cut, Hosts hosts, ToLongFunction<CutEntry> mayHaveLivedUntil) {
     if (lacksATime(cut)) {
       return null;
     }
-    long latestStart = latestStart(cut);
+    Map<Object, CutEntry> lastToStart = new HashMap<>();
+    for (CutEntry entry : cut) {
+      if (entry.startMicros() != null) {
+        lastToStart.merge(hosts.hostOf(entry), entry, maxBy(comparingLong(WallOverlap::start)));
+      }
+    }
     Boolean overlap = true;
     for (CutEntry entry : cut) {
-      if (endsBefore(entry, latestStart)) {
-        if (entry.exited() ? mayHaveLivedUntil.applyAsLong(entry) < latestStart : !entry.open()) {
-          return false;
+      long end = requireNonNull(entry.endMicros());
+      for (CutEntry other : lastToStart.values()) {
+        if (hosts.order(entry, end, other, start(other)) != Clocks.Order.NOT_BEFORE) {
+          long last = entry.exited() ? Math.max(end, mayHaveLivedUntil.applyAsLong(entry)) : end;
+          if ((entry.exited() || !entry.open())
+              && hosts.order(entry, last, other, start(other)) == Clocks.Order.BEFORE) {
+            return false;
+          }
+          overlap = null;
         }
-        overlap = null;
       }
     }
     return overlap;
   }
 
+  /** Whether more history could show that some entry lasted longer. */
+  public static boolean maySettle(List<CutEntry> cut) {
+    return !lacksATime(cut) && cut.stream().anyMatch(entry -> entry.open() || entry.exited());
+  }
+
   /** The entries that more of their history could show to have reached the latest start, or not. */
-  public static List<CutEntry> unsettled(List<CutEntry> cut) {
-    long latestStart = latestStart(cut);
+  public static List<CutEntry> unsettled(List<CutEntry> cut, Clocks clocks) {
+    long latestStart = cut.stream().mapToLong(WallOverlap::start).max().orElse(-Clocks.FOREVER);
+    long reached = clocks.latest(latestStart, 0, Clocks.Distance.APART);
     return lacksATime(cut)
         ? List.of()
-        : cut.stream().filter(entry -> endsBefore(entry, latestStart)).toList();
+        : cut.stream().filter(entry -> requireNonNull(entry.endMicros()) < reached).toList();
   }
 
   private static boolean lacksATime(List<CutEntry> cut) {
@@ -44,17 +76,7 @@ public final class WallOverlap {
         .anyMatch(e -> e.endMicros() == null || (e.startMicros() == null && e.from() > 0));
   }
 
-  private static long latestStart(List<CutEntry> cut) {
-    long latest = Long.MIN_VALUE;
-    for (CutEntry entry : cut) {
-      Long start = entry.startMicros();
-      latest = start == null ? latest : Math.max(latest, start);
-    }
-    return latest;
-  }
-
-  private static boolean endsBefore(CutEntry entry, long wallMicros) {
-    Long end = entry.endMicros();
-    return end != null && end < wallMicros;
+  private static long start(CutEntry entry) {
+    return requireNonNullElse(entry.startMicros(), -Clocks.FOREVER);
   }
 }

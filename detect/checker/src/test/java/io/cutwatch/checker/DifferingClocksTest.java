@@ -15,6 +15,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,23 @@ class DifferingClocksTest {
       var run = new ScriptedRun(terms + " " + limit);
       assertThat(play(run, SOUND, host, startMillis * MS)).as(terms).isEqualTo(expected);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "two, 190, true",
+    "two, 191,",
+    "two, 210,",
+    "two, 211, false",
+    "one, 200, true",
+    "one, 201, false"
+  })
+  void soMustAClaimOfOverlapOnTheWallClock(String host, long startMillis, @Nullable Boolean claim) {
+    var run = new ScriptedRun("up@a AND up@b");
+
+    play(run, SOUND, host, startMillis * MS);
+
+    assertThat(run.detections).map(Detection::overlappedOnWallClock).containsExactly(claim);
   }
 
   @ParameterizedTest

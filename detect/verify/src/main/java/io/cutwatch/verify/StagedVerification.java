@@ -190,9 +190,9 @@ final class StagedVerification {
   }
 
   /** In place of the second stage: see {@link WallTimes#settle}. */
-  Detection settled(LongFunction<Moments> histories) {
+  Detection settled(LongFunction<Moments> histories, Clocks clocks) {
     try {
-      return new WallTimes(histories, cut()).settle(detection);
+      return new WallTimes(histories, cut()).settle(detection, clocks);
     } catch (Objection | CorruptHistoryException unreadable) {
       return detection;
     }

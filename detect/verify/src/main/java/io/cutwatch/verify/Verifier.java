@@ -79,8 +79,7 @@ public final class Verifier {
 
   /** Whether more of its histories may show if its intervals overlapped on the wall clock. */
   public static boolean isUnsettled(Detection detection) {
-    return detection.overlappedOnWallClock() == null
-        && !WallOverlap.unsettled(detection.cut()).isEmpty();
+    return detection.overlappedOnWallClock() == null && WallOverlap.maySettle(detection.cut());
   }
 
   /**
@@ -95,7 +94,7 @@ public final class Verifier {
       Detection detection = detections.get(i);
       if (isUnsettled(detection)) {
         StagedVerification hearing = new StagedVerification(watch, condition, detection, run);
-        List<CutEntry> entries = WallOverlap.unsettled(detection.cut());
+        List<CutEntry> entries = WallOverlap.unsettled(detection.cut(), run.clocks());
         hearing.intervals().stream().filter(s -> entries.contains(s.entry)).forEach(wanted::add);
         hearings.put(i, hearing);
       }
@@ -103,7 +102,7 @@ public final class Verifier {
     read(wanted.stream());
     LongFunction<Moments> histories = histories();
     List<Detection> settled = new ArrayList<>(detections);
-    hearings.forEach((i, hearing) -> settled.set(i, hearing.settled(histories)));
+    hearings.forEach((i, hearing) -> settled.set(i, hearing.settled(histories, run.clocks())));
     return settled;
   }
 

@@ -4,9 +4,11 @@ import static io.cutwatch.history.HistoryFormat.NO_WALL;
 
 import io.cutwatch.history.Death;
 import io.cutwatch.history.Provenance;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WallOverlap;
 import io.cutwatch.watch.Condition;
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** How long the intervals of one cut lasted on the wall clock. */
-final class WallTimes {
+final class WallTimes implements WallOverlap.Hosts {
   private static final Comparator<WallTime> BY_TIME = Comparator.comparingLong(WallTime::micros);
 
   /**
@@ -274,9 +276,24 @@ final class WallTimes {
     return histories.apply(interval.history).clock();
   }
 
+  private HostClock clockOf(CutEntry entry) {
+    return histories.apply(HistoryIds.parse(entry.history())).clock();
+  }
+
+  @Override
+  public Object hostOf(CutEntry entry) {
+    return clockOf(entry).provenance().host();
+  }
+
+  @Override
+  public Clocks.Order order(CutEntry entry, long wall, CutEntry other, long otherWall) {
+    HostClock theirs = clockOf(other);
+    return theirs.ownView().order(wall, otherWall, clockOf(entry).distanceTo(theirs));
+  }
+
   /** Gives its {@link WallOverlap#unsettled} entries their ends. Only those must have been read. */
-  Detection settle(Detection detection) {
-    List<CutEntry> unsettled = WallOverlap.unsettled(detection.cut());
+  Detection settle(Detection detection, Clocks clocks) {
+    List<CutEntry> unsettled = WallOverlap.unsettled(detection.cut(), clocks);
     List<CutEntry> entries = new ArrayList<>();
     Map<String, Long> mayHaveLivedUntil = new HashMap<>();
     for (StoredInterval interval : cut) {
@@ -293,7 +310,8 @@ final class WallTimes {
         detection.bindings(),
         entries,
         detection.join(),
-        WallOverlap.of(entries, e -> mayHaveLivedUntil.getOrDefault(e.history(), Long.MIN_VALUE)),
+        WallOverlap.of(
+            entries, this, e -> mayHaveLivedUntil.getOrDefault(e.history(), Long.MIN_VALUE)),
         detection.allAlive(),
         detection.exitsCounted(),
         detection.afterGaps());

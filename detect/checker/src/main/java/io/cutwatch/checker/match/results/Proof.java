@@ -18,6 +18,7 @@ import io.cutwatch.checker.match.elimination.Shard;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import io.cutwatch.history.Death;
 import io.cutwatch.model.ArrayClock;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WallOverlap;
@@ -338,13 +339,32 @@ public final class Proof {
     return member.until + member.unread - 1;
   }
 
-  /** Null if a time is missing, or if an interval may have lasted unseen until the others began. */
+  /** As {@link WallOverlap#of}. */
   public static @Nullable Boolean overlapOnWallClock(RunIndex run, List<CutEntry> cut) {
-    return WallOverlap.of(cut, entry -> mayHaveLivedUntil(run, entry));
+    return WallOverlap.of(cut, new IndexedHosts(run), entry -> mayHaveLivedUntil(run, entry));
+  }
+
+  private record IndexedHosts(RunIndex run) implements WallOverlap.Hosts {
+    @Override
+    public Object hostOf(CutEntry entry) {
+      return timelineOf(run, entry).host();
+    }
+
+    @Override
+    public Clocks.Order order(CutEntry entry, long wall, CutEntry other, long otherWall) {
+      Timeline theirs = timelineOf(run, other);
+      return theirs
+          .ownView(run.clocks())
+          .order(wall, otherWall, timelineOf(run, entry).distanceTo(theirs));
+    }
+  }
+
+  private static Timeline timelineOf(RunIndex run, CutEntry entry) {
+    return run.timeline(HistoryIds.parse(entry.history()));
   }
 
   private static long mayHaveLivedUntil(RunIndex run, CutEntry exited) {
-    Timeline process = run.timeline(HistoryIds.parse(exited.history()));
+    Timeline process = timelineOf(run, exited);
     Death death = process.deathBefore(process.timeAfter(exited.until() - 1));
     return death != null && death.isUncertain() ? death.deadByMicros() : Long.MIN_VALUE;
   }
