@@ -8,6 +8,8 @@ Found by the tester of the operator's tools, a model, on real programs.
 
 **Fix.** Every watch must have concluded first, and the count of detections is compared at the very end.
 
+**A bug of the fix.** The tester of these changes, a model, signalled a `run --export` whose checking was behind. It wrote no file, and its history was gone. No cluster outlives that export, so it again holds whatever there is.
+
 **Cost.** `export` waits for the checking, and fails after `--patience`. A run whose checking cannot end is exported only once the watch is removed.
 
 **Test.** `ExportWriterTest`.

@@ -8,6 +8,8 @@ Found by the tester of outside systems, a model, on real programs.
 
 **Fix.** The webhook uses `HttpURLConnection`, as the cluster's client does, and sends the user and password by basic authentication.
 
+**A bug of the fix.** The tester of these changes, a model, cut the webhook off for longer than `--timeout`. `disconnect` does not stop a connection that is being made, so deliveries that had been given up arrived later, out of order. A delivery now connects first, with a time limit, and sends only if it is still wanted.
+
 **Cost.** Each delivery takes a thread, and may take a new connection.
 
 **Test.** `WebhookTest`.

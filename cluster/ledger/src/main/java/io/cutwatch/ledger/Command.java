@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.Lose.class),
   @JsonSubTypes.Type(Command.LoseAll.class),
   @JsonSubTypes.Type(Command.AbandonHost.class),
+  @JsonSubTypes.Type(Command.Refuse.class),
   @JsonSubTypes.Type(Command.RecordDetections.class),
   @JsonSubTypes.Type(Command.RecordAll.class),
   @JsonSubTypes.Type(Command.Conclude.class),
@@ -143,6 +144,9 @@ public sealed interface Command {
    *     run has got one since, or has a watch that was added after this id was given
    */
   record Vetted(Command command, @Nullable Long noRosterThrough) implements Command {}
+
+  /** Stands for a request that a node has refused, so that a repeat has the first outcome. */
+  record Refuse(String cause) implements Command {}
 
   /**
    * A command that adds terms, which a node has found room for. Refused if other such commands have

@@ -223,7 +223,9 @@ public final class LedgerState implements LedgerView {
 
   /** Applies a command that concerns one run, and returns the run's name. */
   private String changeRun(Command command) {
-    if (command instanceof Command.Vetted vetted) {
+    if (command instanceof Command.Refuse refuse) {
+      throw new BadInputException(refuse.cause());
+    } else if (command instanceof Command.Vetted vetted) {
       return changeWatches(vetted.command(), new WatchCheck.Done(vetted.noRosterThrough()));
     } else if (command instanceof Command.StartRun
         || command instanceof Command.FinishRun

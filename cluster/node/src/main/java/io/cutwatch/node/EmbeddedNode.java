@@ -19,6 +19,7 @@ import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.exports.ExportFile;
+import io.cutwatch.node.exports.ExportWriter;
 import io.cutwatch.node.exports.UnpackedHistories;
 import io.cutwatch.node.exports.Unpacking;
 import io.cutwatch.node.histories.Histories;
@@ -250,6 +251,11 @@ public final class EmbeddedNode extends LocalDebugger {
     if (histories instanceof ScriptedHistories scripts) {
       scripts.delete(run);
     }
+  }
+
+  @Override
+  protected ExportWriter exportOf(String run) {
+    return super.exportOf(run).evenIfStillChecked();
   }
 
   @Override

@@ -54,6 +54,18 @@ class AbandoningTest extends HostFixture {
   }
 
   @Test
+  void aRepeatedFinishIsRefusedAgainThoughItsObstacleIsGone() throws Exception {
+    cluster.client.startRun(RUN, RunStart.watching(List.of(SPLIT)));
+    String withoutB = "{\"roster\": [\"a\"]}";
+    assertThat(send("POST", "/api/finish?run=" + RUN, withoutB)).isEqualTo(400);
+
+    cluster.client.removeWatch(RUN, SPLIT.name());
+
+    assertThat(send("POST", "/api/finish?run=" + RUN, withoutB)).isEqualTo(400);
+    assertThat(cluster.run(RUN).facts().finished()).isFalse();
+  }
+
+  @Test
   void aHistoryThatWasCheckedAndThenLostCanBeAbandoned() throws Exception {
     Shipper shipper = ship("h", "spool");
     start(RUN);

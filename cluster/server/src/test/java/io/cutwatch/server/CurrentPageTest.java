@@ -1,6 +1,5 @@
 package io.cutwatch.server;
 
-import static io.cutwatch.node.Patience.PATIENCE;
 import static io.cutwatch.node.Patience.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -153,7 +152,6 @@ class CurrentPageTest {
       node.finishRun("r", RunFinish.of(null));
       node.recordEnding(
           "r", new RunEnding(List.of(new RunError(RunError.PROGRAM, "it crashed")), true));
-      assertThat(node.awaitVerdicts("r", PATIENCE)).isTrue();
       node.export("r", out);
     }
     try (var node =

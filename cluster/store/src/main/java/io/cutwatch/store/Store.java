@@ -392,11 +392,12 @@ public final class Store {
   private void synced(List<Stream> streams) {
     // The peers first, since they need this word, and the pages' readers may need theirs.
     for (int i = 0; i < followers.size(); i++) {
-      followers.get(i).synced(streams);
-    }
-    if (!shippers.isReading()) {
-      // Its peers are likely full of the same pages, and would wait for the next tick.
-      followers.forEach(FollowerSession::tellPositions);
+      if (shippers.isReading()) {
+        followers.get(i).synced(streams);
+      } else {
+        // The peer is likely full of the same pages, and would wait for the next tick.
+        followers.get(i).tellPositions();
+      }
     }
     for (int i = 0; i < streams.size(); i++) {
       streams.get(i).recount();

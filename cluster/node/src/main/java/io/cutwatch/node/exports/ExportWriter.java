@@ -26,11 +26,18 @@ public final class ExportWriter {
   private final LedgerView ledger;
   private final Peers peers;
   private final String run;
+  private boolean mayBeUnconcluded;
 
   public ExportWriter(LedgerView ledger, Peers peers, String run) {
     this.ledger = ledger;
     this.peers = peers;
     this.run = run;
+  }
+
+  /** For a run that ends with its export, so that nobody can compare their numbers later. */
+  public ExportWriter evenIfStillChecked() {
+    mayBeUnconcluded = true;
+    return this;
   }
 
   /** After a failure, what has been written lacks its end, so no reader takes it for whole. */
@@ -39,7 +46,7 @@ public final class ExportWriter {
     if (!before.facts().finished()) {
       throw new BadInputException("run " + Names.excerpt(run) + " must be finished first");
     }
-    requireConcludedAs(before);
+    requireStill(before);
     byte[] catalog = ledger.catalogOf(run);
     HistoryCensus histories = HistoryCensus.take(ledger, peers, run);
     histories.requireWhole();
@@ -49,19 +56,22 @@ public final class ExportWriter {
     write(out, ExportFormat.CATALOG, catalog);
     writeRows(out);
     Base trimmed = Bases.oldest(ledger, run);
+    requireStill(before);
     for (Peer.Held history : histories.stored()) {
       writeHistory(out, history, trimmed.cutoff(history.history()).offset());
     }
-    requireConcludedAs(before);
+    if (!mayBeUnconcluded) {
+      requireStill(before);
+    }
     out.write(ExportFormat.END);
     out.flush();
     packed.finish();
   }
 
   /** Whoever opens the export would check the rest, and number its detections otherwise. */
-  private void requireConcludedAs(Run before) {
+  private void requireStill(Run before) {
     Run now = ledger.run(run);
-    if (!before.concluded()
+    if (!(before.concluded() || mayBeUnconcluded)
         || now.detections() != before.detections()
         || !Objects.equals(now.retention(), before.retention())) {
       throw new UnavailableException("the run is still being checked");

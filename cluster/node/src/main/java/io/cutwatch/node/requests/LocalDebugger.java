@@ -422,7 +422,11 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void export(String run, OutputStream out) throws IOException {
-    new ExportWriter(caughtUp(), peers, run).writeTo(out);
+    exportOf(run).writeTo(out);
+  }
+
+  protected ExportWriter exportOf(String run) {
+    return new ExportWriter(caughtUp(), peers, run);
   }
 
   @Override

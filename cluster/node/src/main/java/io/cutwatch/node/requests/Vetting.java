@@ -22,14 +22,13 @@ final class Vetting {
   private Vetting() {}
 
   static Command of(Command.StartRun start) {
-    check(start.watches(), start.roster());
-    return new Command.Vetted(start, null);
+    return unlessRefused(new Command.Vetted(start, null), start.watches(), start.roster());
   }
 
   static Command of(Command.AddWatches add, LedgerView view) {
     List<String> roster = view.findRun(add.run()).map(run -> run.facts().roster()).orElse(null);
-    check(add.watches(), roster);
-    return new Command.Vetted(add, roster == null ? Long.MAX_VALUE : null);
+    return unlessRefused(
+        new Command.Vetted(add, roster == null ? Long.MAX_VALUE : null), add.watches(), roster);
   }
 
   static Command of(Command.FinishRun finish, LedgerView view) {
@@ -38,19 +37,27 @@ final class Vetting {
             .filter(run -> finish.roster() != null && run.facts().roster() == null)
             .map(Run::watches)
             .orElse(List.of());
-    check(unchecked.stream().map(RunWatch::spec).toList(), finish.roster());
-    return new Command.Vetted(finish, unchecked.stream().mapToLong(RunWatch::id).max().orElse(0));
+    return unlessRefused(
+        new Command.Vetted(finish, unchecked.stream().mapToLong(RunWatch::id).max().orElse(0)),
+        unchecked.stream().map(RunWatch::spec).toList(),
+        finish.roster());
   }
 
-  private static void check(List<WatchSpec> watches, @Nullable List<String> roster) {
+  private static Command unlessRefused(
+      Command vetted, List<WatchSpec> watches, @Nullable List<String> roster) {
     RosterCheck members = roster == null ? null : new RosterCheck(roster);
     for (WatchSpec watch : watches) {
-      Refusals.checkWatch(watch, members);
+      try {
+        Refusals.checkWatch(watch, members);
+      } catch (BadInputException e) {
+        return new Command.Refuse(String.valueOf(e.getMessage()));
+      }
       if (members != null && members.comparisons() > MAX_COMPARISONS) {
         throw new BadInputException(
             "these globs take too long to look up in the roster at once: give the roster first,"
                 + " and add the watches in smaller batches");
       }
     }
+    return vetted;
   }
 }

@@ -1,19 +1,55 @@
 package io.cutwatch.node.exports;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.DataDirectory;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.node.Resources;
+import io.cutwatch.node.checking.Checkers;
+import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.wire.Address;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ExportWriterTest {
+  /** As when a signal ends the wait of {@code cutwatch run}. */
+  @Test
+  void anEmbeddedNodeExportsWhatItHas(@TempDir Path root) throws IOException {
+    Path file = root.resolve("export");
+    try (EmbeddedNode node = Resources.build(own -> thatNeverChecks(own, root.resolve("node")));
+        OutputStream out = Files.newOutputStream(file)) {
+      node.startRun("r", RunStart.watching(List.of(new WatchSpec("w", "up@a", null))));
+      node.finishRun("r", RunFinish.of(null));
+      node.export("r", out);
+    }
+
+    assertThatNoException().isThrownBy(new ExportFile(file)::requireWhole);
+  }
+
+  private static EmbeddedNode thatNeverChecks(Resources own, Path directory) {
+    return EmbeddedNode.assemble(
+        own,
+        own.add(DataDirectory.open(directory)),
+        own.add(LocalLedger.inMemory()),
+        own.add(new ScriptedHistories()),
+        new Checkers(),
+        run -> false);
+  }
+
   @Test
   void aFinishedRunIsNotExportedBeforeItsWatchesAreConcluded() {
     var empty =

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.os.Daemons;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.MalformedURLException;
@@ -59,6 +60,7 @@ public final class Webhook implements Hook {
     } catch (TimeoutException e) {
       throw new IOException("the webhook took longer than --timeout", e);
     } finally {
+      answer.cancel(true);
       http.disconnect();
     }
   }
@@ -74,6 +76,15 @@ public final class Webhook implements Hook {
           "Authorization", "Basic " + Base64.getEncoder().encodeToString(withPassword));
     }
     http.setDoOutput(true);
+    http.setConnectTimeout(
+        (int) Math.min(Integer.MAX_VALUE, TimeUnit.MILLISECONDS.convert(timeout)));
+    // Otherwise the JDK may post again by itself, on a new connection.
+    http.setFixedLengthStreamingMode(json.length);
+    http.connect();
+    if (Thread.interrupted()) {
+      http.disconnect();
+      throw new InterruptedIOException("given up while it was connecting");
+    }
     try (OutputStream body = http.getOutputStream()) {
       body.write(json);
     }
