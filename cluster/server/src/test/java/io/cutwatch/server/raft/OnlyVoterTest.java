@@ -3,13 +3,10 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.LedgerOutlook;
-import io.cutwatch.ledger.Command;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -114,14 +111,7 @@ class OnlyVoterTest extends ClusterFixture {
     cluster.found(3);
     IntStream.range(0, 3).forEach(cluster::seated);
     for (int node : List.of(1, 2)) {
-      RaftLedger asked = cluster.node(0);
-      String leaver = cluster.address(node).toString();
-      Runnable handOver =
-          () ->
-              cluster.done(
-                  asked.submit(new Command.RecordLengths(leaver, Map.of(), asked.view().epoch())));
-      asked.removeNode(UUID.randomUUID(), cluster.address(node), handOver);
-      cluster.stop(node);
+      cluster.leave(0, node);
     }
     cluster.record(0, 10);
     cluster.stop(0);

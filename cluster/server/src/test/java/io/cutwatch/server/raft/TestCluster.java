@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -111,6 +112,25 @@ final class TestCluster implements AutoCloseable {
 
   void enrol(int via, Address member) {
     done(node(via).submit(new Command.PutMember(new Member(member.toString()))));
+  }
+
+  /** Takes a node out, and stops it. */
+  void leave(int via, int node) {
+    RaftLedger asked = node(via);
+    String leaver = address(node).toString();
+    Runnable handOver =
+        () -> done(asked.submit(new Command.RecordLengths(leaver, Map.of(), asked.view().epoch())));
+    UUID request = UUID.randomUUID();
+    until(
+        () -> {
+          try {
+            asked.removeNode(request, address(node), handOver);
+            return true;
+          } catch (UnavailableException repeatedByAnyClient) {
+            return false;
+          }
+        });
+    stop(node);
   }
 
   RaftLedger start(int node, boolean initialise) {
