@@ -54,6 +54,9 @@ final class Durations {
   private final LatestStart start;
   private final Distance toNode;
 
+  /** A history that may yet show another life before the start of an outage. */
+  private @Nullable Timeline unheard;
+
   private final Set<Timeline> asked = new HashSet<>();
 
   Durations(WatchContext watch, List<? extends Intervals> parts) {
@@ -77,6 +80,7 @@ final class Durations {
   private Start startOf(Intervals part) {
     boolean found = part.findHead();
     if (found && outages.holdsWhileDown(part)) {
+      unheard = unheard == null ? outages.unheardAtStart(part) : unheard;
       return outages.startOf(part);
     }
     long time = found ? part.start() : 0;
@@ -147,6 +151,9 @@ final class Durations {
       }
     }
 
+    if (unheard != null) {
+      return lasted.and(Lasted.awaiting(unheard));
+    }
     if (limits.hasFor() || (limits.hasSlack() && !start.isOpening())) {
       lasted = lasted.and(lastsUntil(head, start.plus(-limits.slackMicros()), null));
     }

@@ -108,6 +108,12 @@ public final class Outages {
     return lives.unheardBy(allHere ? wallMicros : Clocks.FOREVER);
   }
 
+  /** A history that may yet show another life before the one that the head begins. */
+  @Nullable Timeline unheardAtStart(Intervals head) {
+    Timeline process = head.timeline();
+    return beginsALife(head) ? unheardBy(process, process.wallAt(head.start())) : null;
+  }
+
   /** Whether every host has shown which processes it had started by this time. */
   public boolean knowsEveryLifeBy(long wallMicros) {
     return lives.unheardBy(wallMicros) == null;
