@@ -205,12 +205,15 @@ public final class KeyIndex {
   /** A further thread's hold repeats the raise, and so does a probe that has forgotten the key. */
   private boolean isRepeat(Change rise, long group) {
     int holder = rise.timeline();
-    if (log.select(group) ? log.isHeldBy(holder) : turns.isHeldBy(group, holder)) {
+    boolean hasLog = log.select(group);
+    if (hasLog ? log.isHeldBy(holder) : turns.isHeldBy(group, holder)) {
       return true;
     }
-    // Under FOR, an open interval expires before its life ends. Then only its track has it.
-    return newcomer.isPast(newcomer.deadlineOfLife(newcomer.point()))
-        && tracks.isUp(groups.track(group, holder));
+    // Only its track has it if the key is about to get a log, or if it has expired, as under FOR.
+    boolean mayBeInTrack =
+        (!hasLog && shared.suits(rise.flag()))
+            || newcomer.isPast(newcomer.deadlineOfLife(newcomer.point()));
+    return mayBeInTrack && tracks.isUp(groups.track(group, holder));
   }
 
   private long raiseInTurn(Change rise, long group, Rivalry rivalry) {
