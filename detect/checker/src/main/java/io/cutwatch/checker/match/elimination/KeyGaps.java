@@ -5,6 +5,7 @@ import static io.cutwatch.history.HistoryFormat.NO_WALL;
 import io.cutwatch.checker.derived.DerivedFlag;
 import io.cutwatch.checker.index.Key;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.results.Flaw;
 import io.cutwatch.checker.match.results.Gaps;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -15,7 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The keys that a watch could not compare, since they have no whole number where it needs one. */
+/** The keys that a watch could not use, for want of a whole number or of their text. */
 public final class KeyGaps {
   private static final int MAX_NAMED = 8;
 
@@ -49,6 +50,14 @@ public final class KeyGaps {
     if (!named.isEmpty() && watch.limits().excludesAlive(wall, NO_WALL)) {
       named.remove(new Raised(process, flag, key.text()));
     }
+  }
+
+  public void trimmedKeyLacksANumber() {
+    watch.note(Flaw.UNORDERED_KEY);
+  }
+
+  public void trimmedKeyLacksItsText() {
+    watch.note(Flaw.UNNAMED_KEY);
   }
 
   List<Gap> gaps() {

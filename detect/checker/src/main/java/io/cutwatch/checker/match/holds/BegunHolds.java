@@ -14,7 +14,6 @@ import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Pattern;
-import io.cutwatch.checker.match.results.Flaw;
 import io.cutwatch.checker.match.variables.Join;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
@@ -247,7 +246,7 @@ final class BegunHolds extends HoldTable {
           && onlyKey == null
           && !sawTrimmed
           && pattern.shapeOf(atom).lacksOnlyANumber(key, pattern.constraints())) {
-        watch.note(Flaw.UNORDERED_KEY);
+        watch.keyGaps().trimmedKeyLacksANumber();
       }
     }
   }
@@ -273,7 +272,7 @@ final class BegunHolds extends HoldTable {
   void release() {
     withheld = false;
     if (unnamed > 0 && !(sawTrimmed && pattern.allAtoms().count() == 1)) {
-      watch.note(Flaw.UNNAMED_KEY);
+      watch.keyGaps().trimmedKeyLacksItsText();
     }
   }
 
