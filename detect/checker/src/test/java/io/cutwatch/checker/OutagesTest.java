@@ -2,12 +2,15 @@ package io.cutwatch.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,25 @@ class OutagesTest {
     assertThat(run.detections).hasSameSizeAs(CONDITIONS);
     assertThat(entriesOf("db-1"))
         .allMatch(entry -> entry.interval() == 2 && entry.startMicros() == KILLED + SECOND / 10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50000, 0", "100000, 1"})
+  void oneThatBeginsAtADeathBelongsToTheArmingInWhichThatWasFound(long rearmedAfter, int earlier) {
+    long rearmed = KILLED + rearmedAfter;
+    for (String condition : CONDITIONS) {
+      String name = "w" + CONDITIONS.indexOf(condition);
+      Stream.of(
+              new Arming(1, new WatchSpec(name, condition, null), rearmed),
+              new Arming(2, new WatchSpec(name, condition, rearmed), null))
+          .forEach(arming -> run.checker.addWatch(new Assignment(arming, 0, 1)));
+    }
+
+    run.sight(KILLED + 31 * SECOND, primary, standby, client);
+
+    assertThat(run.checker.progress())
+        .allSatisfy(each -> assertThat(each.gaps()).noneMatch(Gap::lost));
+    assertThat(run.detections).hasSize((2 + earlier) * CONDITIONS.size());
   }
 
   @Test

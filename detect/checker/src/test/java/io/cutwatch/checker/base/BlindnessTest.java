@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a watch that comes after a trim may take from the preludes, and what it may not. */
@@ -134,6 +135,35 @@ class BlindnessTest extends ScriptedBases {
     assertThat(entries())
         .extracting(CutEntry::interval, CutEntry::intervalIsBound)
         .containsExactly(tuple(2L, false));
+  }
+
+  /** The flag falls before the trim at 2 s, or after it. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "4, 4"})
+  void anOutageGoesBackAcrossARestartAsFarAsItIsKnown(long fall, long shown) {
+    ScriptedProbe driver = open("driver");
+    Runnable stepDown =
+        () -> {
+          a.setWall(fall * SECOND);
+          a.probe().keyedFlag("primary").set(1, false);
+        };
+    a.probe().keyedFlag("primary").mark(1);
+    a.probe().keyedFlag("primary").set(1, true);
+    if (fall < 2) {
+      stepDown.run();
+    }
+    trimAt(2);
+    addAt(3, "NOT primary[1]@a FOR 10s");
+    if (fall > 2) {
+      stepDown.run();
+    }
+    a.setWall(9 * SECOND);
+    a.markAlive();
+    a.restart();
+    a.setWall(15 * SECOND);
+    driver.setWall(15 * SECOND);
+    finish();
+    assertThat(entries()).map(CutEntry::startMicros).containsExactly(shown * SECOND);
   }
 
   private void setDepth(long... values) {

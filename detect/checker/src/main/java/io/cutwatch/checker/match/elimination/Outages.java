@@ -274,11 +274,18 @@ public final class Outages {
 
   /** For a detection: when the head began, or {@code NO_WALL} if it held from the start. */
   public long startMicros(Intervals head) {
-    boolean untraceable = limits.origin().unknownFallsUntil() != null && !head.startsAtDeath();
-    if (untraceable || !holdsWhileDown(head)) {
+    if (!holdsWhileDown(head)) {
       return head.start() == 0 ? HistoryFormat.NO_WALL : head.startWall();
     }
     Start start = ownStartOf(head);
+    Long blind = limits.origin().unknownFallsUntil();
+    if (blind != null
+        && start.latest().micros() <= blind
+        && limits.origin().floor(head.timeline()) > 0
+        && !head.startsAtDeath()) {
+      // It goes back only as far as the watch has seen, which is where FOR counts from.
+      return head.start() == 0 ? HistoryFormat.NO_WALL : Math.min(head.startWall(), blind);
+    }
     return start.opening() ? HistoryFormat.NO_WALL : start.latest().micros();
   }
 

@@ -16,6 +16,7 @@ import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -305,6 +306,10 @@ public final class WatchContext {
   /** {@code elsewhere}: gaps of processes outside the cut, in which an earlier match may hide. */
   public void report(
       Instance instance, Map<String, String> bindings, Proof proof, List<Gap> elsewhere) {
+    if (belongsToALaterArming(proof.heads())) {
+      markDetected(instance);
+      return;
+    }
     Map<String, Long> join = proof.join();
     List<CutEntry> cut = proof.cut();
     boolean fromFloor = proof.heads().get(0).isNumberedFromFloor();
@@ -323,6 +328,16 @@ public final class WatchContext {
     // FOR asks for an overlap. The cut cannot show it if an outage has no start, despite a restart.
     boolean lacksOverlap = limits.findsOutages() && amended.overlappedOnWallClock() == null;
     report(instance, lacksOverlap ? amended.withOverlap() : amended);
+  }
+
+  /**
+   * An outage counts from when its process was found dead. If that was after the arming's end, FOR
+   * has shown that all heads lasted beyond it. A match that is only possible stays a gap here.
+   */
+  private boolean belongsToALaterArming(List<? extends Intervals> heads) {
+    return heads.stream()
+        .filter(Intervals::startsAtDeath)
+        .anyMatch(head -> assignment.arming().endedBefore(outages.startMicros(head), Clocks.EXACT));
   }
 
   public void report(Instance instance, Detection found) {
