@@ -78,6 +78,20 @@ class ShapesTest {
     assertThat(run.detections).hasSize(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lock[$k,$x]@a AND lock[$k,$y]@b", "lock[$k,$x]@a AND lock[$k,$x]@b"})
+  void theKeysOfAnotherTermsProcessDoNotCount(String condition) {
+    var run = new ScriptedRun(condition);
+    ScriptedProbe a = run.openLive("a");
+    ScriptedProbe b = run.openLive("b");
+    a.probe().keyedFlag("lock").set("7,write", true);
+    b.probe().keyedFlag("lock").set("7", true);
+
+    assertThat(run.conclude(a, b).gaps())
+        .map(Gap::reason)
+        .containsExactly("none of the keys of lock has 2 parts");
+  }
+
   @Test
   void aFlagThatIsDeclaredInBothShapesAndSetInOneIsNoGap() {
     var run = new ScriptedRun("leader@$a");

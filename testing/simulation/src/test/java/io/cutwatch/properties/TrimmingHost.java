@@ -259,9 +259,7 @@ final class TrimmingHost implements Findings {
         .forEach(
             (watch, theirs) -> {
               Conclusion ours = conclusions.get(watch).get(shares.get(share).index());
-              assertThat(gaps(ours))
-                  .as("the gaps of %s", watch)
-                  .isEqualTo(gaps(recording.withoutGapsOfParts(theirs)));
+              assertThat(gaps(ours)).as("the gaps of %s", watch).isEqualTo(gaps(theirs));
               assertThat(held(ours)).as("the terms of %s", watch).isEqualTo(held(theirs));
             });
   }
@@ -284,7 +282,7 @@ final class TrimmingHost implements Findings {
   /** One for each share. */
   List<Conclusion> conclusions(String watch) {
     assertThat(conclusions.get(watch)).as("conclusions of %s", watch).hasSameSizeAs(shares);
-    return List.copyOf(conclusions.get(watch).values());
+    return conclusions.get(watch).values().stream().map(recording::withoutGapsOfParts).toList();
   }
 
   /** Over what is left of the histories. */
@@ -475,8 +473,7 @@ final class TrimmingHost implements Findings {
   }
 
   @Override
-  public void concluded(Conclusion given) {
-    Conclusion conclusion = recording.withoutGapsOfParts(given);
+  public void concluded(Conclusion conclusion) {
     conclusions
         .computeIfAbsent(conclusion.watch(), watch -> new HashMap<>())
         .put(conclusion.share(), conclusion);

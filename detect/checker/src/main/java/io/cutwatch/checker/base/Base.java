@@ -341,6 +341,13 @@ public final class Base {
     return most;
   }
 
+  /** For the recorded term with this index, by the keys in the cut that a watch has seen. */
+  public PartsSeen partsSeen(Condition condition, int term) {
+    return entriesOf(condition).stream()
+        .map(entry -> entry.partsByTerm().get(term))
+        .reduce(PartsSeen.NO_KEY, PartsSeen::and);
+  }
+
   /**
    * Whether the base's counts are of all intervals in the cut, and not just those that no prelude
    * shows.

@@ -46,7 +46,7 @@ record Contents(
   /**
    * From 5, preludes have records of history format 3, and what came before a restart, and counts
    * have ages. From 6, it says which flags its preludes abridge, where late watches first saw each
-   * history, and what the keys under TWICE are.
+   * history, what the keys under TWICE are, and each term's {@link PartsSeen}.
    */
   private static final int VERSION = 6;
 
@@ -82,12 +82,14 @@ record Contents(
    * One arming's part of a base.
    *
    * @param uncountedByTerm how many of the changes that make it hold are in no prelude, nor omitted
+   * @param partsByTerm of the keys in the cut that the watch has seen. Before format 6, no key
    * @param firstSights see {@link Blindness#firstSights}. Null before format 6
    */
   record WatchEntry(
       long id,
       WatchCoverage coverage,
       List<Long> uncountedByTerm,
+      List<PartsSeen> partsByTerm,
       @Nullable Map<Long, Blindness.Sight> firstSights) {}
 
   static long latestWall(Map<Long, HistoryEntry> histories) {
@@ -248,6 +250,7 @@ record Contents(
     return kinds;
   }
 
+  @SuppressWarnings("EnumOrdinal") // Their order is their meaning.
   private static void put(Packing out, WatchEntry entry) {
     WatchCoverage coverage = entry.coverage();
     out.number(entry.id()).text(coverage.watch()).text(coverage.condition());
@@ -264,6 +267,7 @@ record Contents(
     coverage.vouched().forEach((id, time) -> out.number(id).number((time + 1) & Long.MAX_VALUE));
     out.number(entry.uncountedByTerm().size());
     entry.uncountedByTerm().forEach(out::number);
+    entry.partsByTerm().forEach(parts -> out.number(parts.ordinal()));
     Map<Long, Blindness.Sight> sights = Objects.requireNonNull(entry.firstSights());
     out.number(sights.size());
     sights.forEach((id, sight) -> out.number(id).number(sight.position()).signed(sight.wall()));
@@ -275,6 +279,7 @@ record Contents(
     return new Gap(gap.process(), gap.reason(), true, history, in.optional(), gap.toMicros());
   }
 
+  @SuppressWarnings("EnumOrdinal")
   private static WatchEntry watch(Unpacking in, long version) {
     long id = in.number();
     String watch = in.text();
@@ -295,7 +300,11 @@ record Contents(
     for (int left = in.count(); left > 0; left--) {
       uncounted.add(in.number());
     }
-    return new WatchEntry(id, coverage, uncounted, version < 6 ? null : sights(in));
+    List<PartsSeen> parts = new ArrayList<>();
+    while (parts.size() < uncounted.size()) {
+      parts.add(version < 6 ? PartsSeen.NO_KEY : PartsSeen.values()[in.count()]);
+    }
+    return new WatchEntry(id, coverage, uncounted, parts, version < 6 ? null : sights(in));
   }
 
   private static Map<Long, Blindness.Sight> sights(Unpacking in) {

@@ -9,6 +9,7 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.FlagName;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ final class PreludeMaker {
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private final CountsWriter counts;
   private final @Nullable Set<String> roster;
-  private final Map<Condition, Map<Term, long[]>> uncounted = new HashMap<>();
+  private final Map<Condition, Map<Term, TermKeys>> keys = new HashMap<>();
 
   /** {@code source} has the parent's preludes. */
   PreludeMaker(
@@ -62,8 +63,8 @@ final class PreludeMaker {
             .flatMap(each -> each.terms().stream())
             .toList();
     for (Condition condition : recorded) {
-      Map<Term, long[]> own = uncounted.computeIfAbsent(condition, first -> new HashMap<>());
-      condition.terms().stream().filter(Term::selectsKeys).forEach(t -> own.put(t, new long[1]));
+      Map<Term, TermKeys> own = keys.computeIfAbsent(condition, first -> new HashMap<>());
+      condition.terms().stream().filter(Term::selectsKeys).forEach(t -> own.put(t, new TermKeys()));
     }
     wanted =
         new Prelude.Wanted(
@@ -86,11 +87,26 @@ final class PreludeMaker {
     return terms.map(FlagKind::of).collect(Collectors.toSet());
   }
 
-  /** For each term, if it selects keys: how many more of its changes are now in no prelude. */
-  List<Long> uncounted(Condition given) {
+  /** What the cut has of a term that selects keys. */
+  static final class TermKeys {
+    /** How many more of its changes are now in no prelude. */
+    long uncounted;
+
+    PartsSeen parts = PartsSeen.NO_KEY;
+
+    private void take(Term term, Replay change, int sign) {
+      uncounted += comesToHold(term, change.key(), change.raises()) ? sign : 0;
+      if (parts != PartsSeen.ITS_NUMBER && term.key() instanceof KeyParts own) {
+        boolean same = KeyParts.split(change.key()).size() == own.parts().size();
+        parts = same ? PartsSeen.ITS_NUMBER : PartsSeen.ONLY_OTHER_NUMBERS;
+      }
+    }
+  }
+
+  List<TermKeys> keysByTerm(Condition given) {
     Condition condition = FlagsOnly.recorded(given);
-    Map<Term, long[]> own = uncounted.getOrDefault(condition, Map.of());
-    return condition.terms().stream().map(term -> own.getOrDefault(term, new long[1])[0]).toList();
+    Map<Term, TermKeys> own = keys.getOrDefault(condition, Map.of());
+    return condition.terms().stream().map(term -> own.getOrDefault(term, new TermKeys())).toList();
   }
 
   /** Condenses the history's part of the cut into {@code out}. */
@@ -222,8 +238,8 @@ final class PreludeMaker {
 
   /** Counts one history's changes up, and those of its new prelude down. */
   private final class Omitted {
-    final Map<FlagKind, List<Map.Entry<Term, long[]>>> terms = new HashMap<>();
-    final ByKind<List<Map.Entry<Term, long[]>>> termsByKind =
+    final Map<FlagKind, List<Map.Entry<Term, TermKeys>>> terms = new HashMap<>();
+    final ByKind<List<Map.Entry<Term, TermKeys>>> termsByKind =
         new ByKind<>(flag -> terms.getOrDefault(flag, List.of()));
     long[] changes;
 
@@ -232,9 +248,9 @@ final class PreludeMaker {
 
     Omitted(String process, long[] before) {
       changes = before.clone();
-      uncounted.forEach(
+      keys.forEach(
           (condition, own) -> {
-            for (Map.Entry<Term, long[]> term : own.entrySet()) {
+            for (Map.Entry<Term, TermKeys> term : own.entrySet()) {
               if (condition.applies(term.getKey(), process)
                   && !term.getKey().leavesOut(process, roster)) {
                 terms
@@ -266,8 +282,8 @@ final class PreludeMaker {
           Base.indexOfChanges((int) replay.record.argument(), flag.keyed(), replay.raises());
       changes = index < changes.length ? changes : Arrays.copyOf(changes, index + 1);
       changes[index] += sign;
-      for (Map.Entry<Term, long[]> term : termsByKind.of(replay)) {
-        term.getValue()[0] += comesToHold(term.getKey(), replay.key(), replay.raises()) ? sign : 0;
+      for (Map.Entry<Term, TermKeys> term : termsByKind.of(replay)) {
+        term.getValue().take(term.getKey(), replay, sign);
       }
     }
   }

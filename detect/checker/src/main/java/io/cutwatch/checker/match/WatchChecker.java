@@ -568,8 +568,9 @@ public final class WatchChecker {
   public List<Gap> gaps(RunGaps runGaps) {
     List<Gap> gaps = new ArrayList<>(recast().gaps(runGaps));
     if (!counting) {
-      tallies.stream()
-          .flatMap(tally -> tally.gapOfOtherParts(origin.isBlind()).stream())
+      IntStream.range(0, tallies.size())
+          .boxed()
+          .flatMap(term -> tallies.get(term).gapOfOtherParts(origin.partsSeen(term)).stream())
           .distinct()
           .limit(WatchContext.MAX_GAPS_NAMED)
           .forEachOrdered(gaps::add);

@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.results;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.base.Base;
+import io.cutwatch.checker.base.PartsSeen;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.FlagNames;
@@ -43,9 +44,9 @@ public final class KeyCounts {
   /** The change that makes a term hold. Its key is a {@link Key}, or else {@link KeyParts}. */
   private record Onset(int flag, Object key, boolean raises) {}
 
-  /** {@code partCounts}: how many parts the keys of its flag have had. */
+  /** The sets are of timelines: those that have set any key, and one with its number of parts. */
   private record Divided(
-      Onset onset, KeyShape shape, Long2LongHashMap byTimeline, BitSet partCounts) {}
+      Onset onset, KeyShape shape, Long2LongHashMap byTimeline, BitSet withAny, BitSet withOwn) {}
 
   /** The events of a process that were read before these flags were followed. */
   private record Scan(Timeline process, BitSet flags, EventCursor cursor, long lastPosition) {}
@@ -124,7 +125,8 @@ public final class KeyCounts {
   private void startCount(Term term) {
     var byTimeline = new Long2LongHashMap(0);
     if (counts.putIfAbsent(onsetOf(term), byTimeline) == null && term.key() instanceof KeyParts) {
-      divided.add(new Divided(onsetOf(term), KeyShape.of(term), byTimeline, new BitSet()));
+      divided.add(
+          new Divided(onsetOf(term), KeyShape.of(term), byTimeline, new BitSet(), new BitSet()));
     }
   }
 
@@ -150,8 +152,9 @@ public final class KeyCounts {
       byTimeline.put(timeline, byTimeline.get(timeline) + 1);
     }
     for (Divided each : divided) {
-      if (each.onset.flag == flag && !each.partCounts.get(each.shape.size())) {
-        each.partCounts.set(key.partCount());
+      if (each.onset.flag == flag && !each.withOwn.get(timeline)) {
+        each.withAny.set(timeline);
+        each.withOwn.set(timeline, key.partCount() == each.shape.size());
       }
       if (each.onset.flag == flag && each.onset.raises == raises && each.shape.fits(key)) {
         each.byTimeline.put(timeline, each.byTimeline.get(timeline) + 1);
@@ -176,20 +179,28 @@ public final class KeyCounts {
     long[] sum = {0};
     if (byTimeline != null) {
       byTimeline.forEachLong(
-          (timeline, onsets) -> {
-            String name = run.numbered((int) timeline).process();
-            sum[0] +=
-                condition.applies(term, name) && !term.leavesOut(name, run.roster()) ? onsets : 0;
-          });
+          (timeline, onsets) -> sum[0] += isAbout(term, (int) timeline) ? onsets : 0);
     }
     return sum[0];
   }
 
-  /** For a term whose key has parts: whether a key of its flag had such a number of them. */
-  boolean sawParts(Term term, IntPredicate count) {
-    return divided.stream()
-        .anyMatch(
-            each -> each.onset.flag == flagOf(term) && each.partCounts.stream().anyMatch(count));
+  private boolean isAbout(Term term, int timeline) {
+    String name = run.numbered(timeline).process();
+    return condition.applies(term, name) && !term.leavesOut(name, run.roster());
+  }
+
+  /** For a term whose key has parts. */
+  PartsSeen partsSeen(Term term) {
+    Onset onset = onsetOf(term);
+    IntPredicate isOwn = timeline -> isAbout(term, timeline);
+    for (Divided each : divided) {
+      if (each.onset.equals(onset) && each.withAny.stream().anyMatch(isOwn)) {
+        return each.withOwn.stream().anyMatch(isOwn)
+            ? PartsSeen.ITS_NUMBER
+            : PartsSeen.ONLY_OTHER_NUMBERS;
+      }
+    }
+    return PartsSeen.NO_KEY;
   }
 
   public boolean hasPassed(Base base) {
@@ -211,11 +222,12 @@ public final class KeyCounts {
       byTimeline.forEachLong((timeline, onsets) -> out.put(timeline).put(onsets));
     }
     for (Divided each : dividedInOrder()) {
-      out.put(each.partCounts.stream().toArray(), each.partCounts.cardinality());
+      saveBits(out, each.withAny);
+      saveBits(out, each.withOwn);
     }
     out.put(scans.size());
     for (Scan scan : scans) {
-      out.put(scan.process.number()).put(scan.flags.stream().toArray(), scan.flags.cardinality());
+      saveBits(out.put(scan.process.number()), scan.flags);
       scan.cursor.save(out.put(scan.lastPosition));
     }
   }
@@ -240,13 +252,20 @@ public final class KeyCounts {
         byTimeline.put(in.nextLong(), in.nextLong());
       }
     }
-    dividedInOrder().forEach(each -> each.partCounts.or(loadBits(in)));
+    for (Divided each : dividedInOrder()) {
+      each.withAny.or(loadBits(in));
+      each.withOwn.or(loadBits(in));
+    }
     for (int left = in.nextInt(); left > 0; left--) {
       Timeline process = run.numbered(in.nextInt());
       var scan = new Scan(process, loadBits(in), new EventCursor(process, 0), in.nextLong());
       scan.cursor.load(in);
       scans.add(scan);
     }
+  }
+
+  private static void saveBits(Saver out, BitSet bits) {
+    out.put(bits.stream().toArray(), bits.cardinality());
   }
 
   private static BitSet loadBits(Loader in) {

@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.results;
 
+import io.cutwatch.checker.base.PartsSeen;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.scratch.Loader;
@@ -75,8 +76,8 @@ public final class Tally {
   }
 
   /** For a term whose live processes raised keys, but none with its number of parts. */
-  public Optional<Gap> gapOfOtherParts(boolean blind) {
-    if (!(term.key() instanceof KeyParts key) || !hasOnlyOtherParts(key.parts().size(), blind)) {
+  public Optional<Gap> gapOfOtherParts(PartsSeen trimmed) {
+    if (!(term.key() instanceof KeyParts key) || !hasOnlyOtherParts(trimmed)) {
       return Optional.empty();
     }
     String flag = HistoryFormat.shownName(term.flag());
@@ -86,12 +87,10 @@ public final class Tally {
             "none of the keys of " + flag + " has " + key.parts().size() + " parts"));
   }
 
-  private boolean hasOnlyOtherParts(int parts, boolean blind) {
-    // Of trimmed keys, a base counts only those that made the term hold.
-    boolean countsEach = !blind && !term.negated() && term.keyVariables().size() == parts;
+  private boolean hasOnlyOtherParts(PartsSeen trimmed) {
+    // A base before format 6 shows only the keys that made the term hold.
     return uncounted == 0
-        && !keys.sawParts(term, count -> count == parts)
-        && (countsEach || keys.sawParts(term, any -> true))
+        && trimmed.and(keys.partsSeen(term)) == PartsSeen.ONLY_OTHER_NUMBERS
         && processes().stream()
             .filter(process -> condition.applies(term, process.process()))
             .anyMatch(process -> !process.isScripted() && process.totalChanges(flag(), true) > 0);

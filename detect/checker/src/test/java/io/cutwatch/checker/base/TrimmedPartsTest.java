@@ -1,0 +1,42 @@
+package io.cutwatch.checker.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.model.Gap;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A trim neither makes nor hides the gap of a term with the wrong number of parts. */
+class TrimmedPartsTest extends ScriptedBases {
+  private final ScriptedProbe a = openLive("a");
+
+  @Test
+  void trimmedKeysWithOtherPartsLeaveTheGap() {
+    markAndTrim("eu,7,write");
+    assertThat(gapsAtTheEnd()).containsExactly("none of the keys of lock has 2 parts");
+  }
+
+  @Test
+  void aTrimmedKeyWithItsPartsLeavesNone() {
+    markAndTrim("7,read");
+    a.probe().keyedFlag("lock").mark("global");
+    assertThat(gapsAtTheEnd()).isEmpty();
+  }
+
+  private void markAndTrim(String key) {
+    add(new WatchSpec("w", "lock[$k,write]@$a AND lock[$k,write]@$b", null));
+    a.probe().keyedFlag("lock").mark(key);
+    for (int trim = 1; trim <= 2; trim++) {
+      a.setWall(trim * 1_000_000L);
+      blink(a, "busy", 20);
+      assertThat(trim().cutoff(a.id()).position()).isGreaterThan(2);
+    }
+  }
+
+  private List<String> gapsAtTheEnd() {
+    finish();
+    return conclusions.get(0).gaps().stream().map(Gap::reason).toList();
+  }
+}
