@@ -8,6 +8,8 @@ Found by the tester of the stores, a model.
 
 **Fix.** It does so in any cluster, and the dismissal goes from five to three in one change.
 
+**A bug of the fix.** The tester of the ledger's fixes, a model, found that three voted from the moment a leave was asked for, even if it was then refused. Five now vote until the leaver is dismissed (`butFiveDoUntilThen`).
+
 **Cost.** None.
 
 **Test.** `SuccessionTest.threeVoteOnceOneOfFiveHasLeft`.

@@ -84,6 +84,19 @@ class SuccessionTest extends ClusterFixture {
   }
 
   @Test
+  void butFiveDoUntilThen() throws InterruptedException {
+    cluster.found(5);
+    IntStream.range(0, 5).forEach(cluster::seated);
+
+    int follower = (cluster.leader(0) + 1) % 5;
+    cluster.done(
+        cluster.node(0).submit(new Command.BeginLeave(cluster.address(follower).toString())));
+    Thread.sleep(3_000); // The leader looks at its voters several times a second.
+
+    assertThat(cluster.node(0).status().voters()).hasSize(5);
+  }
+
+  @Test
   void aDeadSpareKeepsNobodyFromLeaving() {
     foundThree();
     cluster.enrol(0, cluster.address(3));

@@ -246,7 +246,9 @@ public final class Leadership {
   private synchronized void dropSurplusVoters() throws IOException {
     Voters voters = voter.voters();
     List<Seat> seats = voters.current();
-    if (seats.size() <= Seating.FEW_VOTERS || !voters.previous().isEmpty()) {
+    if (seats.size() <= Seating.FEW_VOTERS
+        || !voters.previous().isEmpty()
+        || seating().awaitsALeave(addresses(seats))) {
       return;
     }
     List<Seat> rest = withoutSurplus(seats).orElse(null);

@@ -117,6 +117,11 @@ public final class Seating {
         && !outliveAnyZone(more);
   }
 
+  /** A leave may be refused or take hours, so the voters become fewer only at its end. */
+  boolean awaitsALeave(List<Address> voters) {
+    return !byZone && voters.stream().anyMatch(leavers::contains);
+  }
+
   /** The voters that stay, spread over the zones, if there are more than are wanted. */
   Optional<List<Address>> fewer(List<Address> voters, Address leader) {
     // The founders vote before they are members.
