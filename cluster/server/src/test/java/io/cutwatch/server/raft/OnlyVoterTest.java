@@ -6,6 +6,7 @@ import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -106,8 +107,10 @@ class OnlyVoterTest extends ClusterFixture {
     cluster.assertComplete(1);
   }
 
-  @Test
-  void aClusterThatHasShrunkToOneNodeStartsByItselfAfterAReboot() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterThatHasShrunkToOneNodeStartsByItselfAfterAReboot(boolean upgraded)
+      throws IOException {
     cluster.found(3);
     IntStream.range(0, 3).forEach(cluster::seated);
     for (int node : List.of(1, 2)) {
@@ -116,6 +119,9 @@ class OnlyVoterTest extends ClusterFixture {
     cluster.record(0, 10);
     cluster.stop(0);
     cluster.reboot(0);
+    if (upgraded) {
+      Files.delete(cluster.directory(0).resolve("members"));
+    }
 
     cluster.start(0, false);
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,11 +22,13 @@ public final class KnownMembers {
   private static final Logger LOG = LoggerFactory.getLogger(KnownMembers.class);
 
   private final Path file;
+  private final List<Address> peers;
   private volatile Stored stored = new Stored(Set.of(), Set.of());
 
   private record Stored(Set<Address> present, Set<Address> departed) {}
 
-  KnownMembers(Path file) {
+  KnownMembers(Path file, List<Address> peers) {
+    this.peers = peers;
     this.file = file;
     if (Files.exists(file)) {
       try {
@@ -49,6 +52,13 @@ public final class KnownMembers {
     return all;
   }
 
+  /** Stands in for the file, which releases up to 0.4.0 did not write. */
+  synchronized void assumeDeparted(Set<Address> nodes) {
+    if (stored.present().isEmpty()) {
+      stored = new Stored(Set.of(), nodes);
+    }
+  }
+
   /** Writes what has changed. After a failure, the next call tries again. */
   public synchronized void update(Set<Address> present, Collection<Address> founders) {
     if (present.equals(stored.present())) {
@@ -57,6 +67,9 @@ public final class KnownMembers {
     Set<Address> departed = new HashSet<>(founders);
     departed.addAll(stored.departed());
     departed.addAll(stored.present());
+    if (!present.containsAll(stored.present())) {
+      departed.addAll(peers); // Some may have left before this node had its disk.
+    }
     departed.removeAll(present);
     var now = new Stored(present, departed);
     try {

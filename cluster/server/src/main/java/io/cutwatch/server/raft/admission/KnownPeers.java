@@ -69,7 +69,7 @@ public final class KnownPeers {
     this.config = config;
     this.rpc = rpc;
     this.file = config.directory().resolve("peers");
-    this.members = new KnownMembers(config.directory().resolve("members"));
+    this.members = new KnownMembers(config.directory().resolve("members"), config.peers());
     if (Files.exists(file)) {
       try {
         saved = Codec.decode(CheckedFile.read(file), Stored.class);

@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft.admission;
 
+import io.cutwatch.ledger.Member;
 import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.server.raft.disk.Ballot;
 import io.cutwatch.server.raft.disk.Consent;
@@ -16,6 +17,7 @@ import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
 import io.cutwatch.server.raft.log.Replica;
 import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.Seat;
 import io.cutwatch.server.raft.log.Sighting;
 import io.cutwatch.server.raft.log.Voters;
 import io.cutwatch.server.raft.voting.Voter.Ticket;
@@ -29,6 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,6 +130,7 @@ final class Readmission {
       return lost("cannot be read (" + e.getMessage() + ")");
     }
     witnessMark(content);
+    knownPeers.members().assumeDeparted(departedBy(content));
     learnVoters(content, new VoteAdmission(postReturning(content), List.of()));
     return awaitAdmission(content, failing);
   }
@@ -140,6 +146,16 @@ final class Readmission {
     } else if (content.proof() == Proof.CURRENT) {
       knownPeers.witness(content.identity().seat().id(), Sighting.of(content.log().at(committed)));
     }
+  }
+
+  /** The voters that the log has dropped, and the founders that its snapshot lacks. */
+  private Set<Address> departedBy(VoterDisk.Content content) {
+    List<String> members = replica.state().members().stream().map(Member::name).toList();
+    Stream<Address> founders =
+        content.identity().founders().stream()
+            .map(Seat::address)
+            .filter(node -> !members.isEmpty() && !members.contains(node.toString()));
+    return Stream.concat(founders, content.log().formerVoters()).collect(Collectors.toSet());
   }
 
   /** The voters that the node remembers may be later than those of an old log. */

@@ -7,6 +7,7 @@ import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
 import io.cutwatch.server.raft.log.Terms;
 import io.cutwatch.server.raft.log.Voters;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -223,6 +225,13 @@ public final class StoredLog {
         .filter(print -> print.index() > snapshot.index())
         .forEach(print -> checksums.put(print.index(), print.checksum()));
     return termsOfSnapshot.followedBy(new Terms(begun, checksums));
+  }
+
+  /** The nodes that lost their votes in a change that the voters agreed on. A force is none. */
+  public Stream<Address> formerVoters() {
+    return configurations.values().stream()
+        .map(entry -> Voters.of(LogProtoUtils.toRaftConfiguration(entry)))
+        .flatMap(Voters::outgoing);
   }
 
   Optional<Voters> voters() {

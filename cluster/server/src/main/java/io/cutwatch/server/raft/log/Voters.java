@@ -42,6 +42,12 @@ public record Voters(List<Seat> current, List<Seat> previous) {
     return all().stream().map(Seat::address).distinct().toList();
   }
 
+  /** The nodes that this change leaves with no vote. */
+  public Stream<Address> outgoing() {
+    List<Address> staying = current.stream().map(Seat::address).toList();
+    return previous.stream().map(Seat::address).filter(node -> !staying.contains(node));
+  }
+
   public Optional<Seat> find(String id) {
     return find(current, id).or(() -> find(previous, id));
   }
