@@ -10,6 +10,8 @@ Found by the tester of the stores, a model, on one real node.
 A log that overwrote an older one always ends in megabytes of stale bytes, so a candidate must be well formed before its checksum is computed.
 `LogReplay` holds back the pages behind a hole until a later record shows the hole to be confirmed.
 
+The tester of this change, a model, read that the numbers of logs can start again over a spare file with the same salt. Such a spare is now deleted at the start.
+
 **Not chosen.** Treating it as an unreadable log would leave a problem in `status` after the peers had repaired everything.
 
 **Cost.** A start reads each log to its end, up to 64 MiB more.

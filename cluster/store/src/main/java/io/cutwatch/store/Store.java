@@ -84,6 +84,7 @@ public final class Store {
   private long gatherings;
   private long rounds;
   private long mirrorsMade;
+  private boolean unwritable;
   private long writableAtMillis;
 
   /** Recovers what the disk holds. */
@@ -241,10 +242,10 @@ public final class Store {
 
   private long unwritableMillis() {
     long now = clock.millis();
-    // A failure of the segments stands until their next job, which an absent store may never get.
-    if (log.problem() == null && (files.problem() == null || !isNearlyFull())) {
-      writableAtMillis = now;
-    }
+    // The next job on segments says nothing: a trim succeeds on a full disk, and none may come.
+    unwritable =
+        log.problem() != null || ((unwritable || files.problem() != null) && isNearlyFull());
+    writableAtMillis = unwritable ? writableAtMillis : now;
     return now - writableAtMillis;
   }
 

@@ -87,6 +87,10 @@ final class WriteAheadLog {
       }
       open = new LogFile(file.number() + 1, 0);
     }
+    if (open.number() == 0 && disk.size(SPARE) > 0) {
+      disk.delete(
+          SPARE); // The numbers start again, so its stale records could pass for sound ones.
+    }
     catalog.streams().forEach(Stream::passOverConfirmed);
     syncUnconfirmedAgain();
     seal();

@@ -82,6 +82,23 @@ class DamagedLogTest {
     }
   }
 
+  @Test
+  void staleRecordsOfAnEarlierLogOfThatNumberAreNotTaken() throws IOException {
+    try (var node = start()) {
+      ship(node, FIRST, 0, 0);
+      ship(node, SECOND, 0, 0);
+    }
+    Files.move(directory.resolve("pages-0"), directory.resolve(WriteAheadLog.SPARE));
+    try (var node = start()) {
+      ship(node, FIRST, 0, 0);
+    }
+
+    try (var node = start()) {
+      node.ticks(20);
+      assertThat(node.lengths(RUN)).containsOnlyKeys(FIRST);
+    }
+  }
+
   private static List<String> setAside(SteppedStore node) throws IOException {
     return node.disk.list("").stream().filter(name -> name.startsWith("set-aside-")).toList();
   }

@@ -71,6 +71,20 @@ class ReadErrorTest {
   }
 
   @Test
+  void aStoreThatCouldNotWriteCountsAsFullUntilItHasRoom() {
+    node.disk.freeBytes = 0;
+    node.disk.full = () -> true;
+    fileSegment();
+    node.disk.full = () -> false;
+    node.ticks(20);
+    assertThat(node.store.account().standing().unwritableMillis()).isPositive();
+
+    node.disk.freeBytes = 1L << 30;
+    node.ticks(1);
+    assertThat(node.store.account().standing().unwritableMillis()).isZero();
+  }
+
+  @Test
   void aCheckerHearsOfBytesThatComeBackFromThisDisk() {
     node.store.mirror(RUN, true);
     node.disk.unreadable = (file, position) -> position == 0;

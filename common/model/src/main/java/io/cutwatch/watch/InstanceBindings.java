@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ final class InstanceBindings {
 
   /** The numbers of the instance's terms that only a term with variables gives. */
   private final BitSet needed = new BitSet();
+
+  /** All the values that the ways give each variable. */
+  private final Map<String, Set<String>> values = new HashMap<>();
 
   private int stepsLeft;
 
@@ -72,6 +76,9 @@ final class InstanceBindings {
         var way = new Way(bound.getValue(), new HashMap<>(), new HashMap<>());
         if (fit(term, bound.getKey(), way) && condition.allows(way.texts)) {
           possible.add(way);
+          way.texts.forEach(
+              (variable, text) ->
+                  values.computeIfAbsent(variable, any -> new HashSet<>()).add(text));
         }
       }
       ways.add(possible);
@@ -158,6 +165,11 @@ final class InstanceBindings {
 
   /** Whether one of the bindings fits these globs of some variables. In doubt, it is false. */
   boolean anyFits(Map<String, Glob> globs) {
+    for (Map.Entry<String, Glob> glob : globs.entrySet()) {
+      if (isRuledOut(glob.getKey(), glob.getValue())) {
+        return false;
+      }
+    }
     stepsLeft = MAX_STEPS;
     Predicate<Way> fits =
         way ->
@@ -166,6 +178,16 @@ final class InstanceBindings {
                     value ->
                         globs.getOrDefault(value.getKey(), Glob.ANY).matches(value.getValue()));
     return canComplete(Map.of(), only(fits, ways));
+  }
+
+  /** Most entries of a long list are, and each detection is held against all of them. */
+  private boolean isRuledOut(String variable, Glob glob) {
+    for (String value : values.getOrDefault(variable, Set.of())) {
+      if (glob.matches(value)) {
+        return false;
+      }
+    }
+    return values.containsKey(variable);
   }
 
   private boolean canComplete(Map<String, String> chosen, List<List<Way>> left) {

@@ -192,7 +192,7 @@ class FreeingTest implements Findings {
   }
 
   private void makeBase() {
-    NeedsSurvey survey = checker.survey(0);
+    NeedsSurvey survey = checker.survey(processes.containsKey("job") ? 0 : Long.MAX_VALUE);
     Needs needs = survey.step();
     while (needs == null) {
       needs = survey.step();
