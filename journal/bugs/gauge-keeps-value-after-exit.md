@@ -12,4 +12,6 @@ Found by the tester of the watch language, a model.
 
 **Cost.** None.
 
-**Test.** None is new. `NamesakeOutagesTest` has a gauge in an outage.
+**Still open.** A changed page is no fix, so the known issues list this.
+
+**Test.** `CheckCommandTest.aGaugeHasNoValueOnceItsProcessHasExited` is expected to fail. `NamesakeOutagesTest` has a gauge in an outage.

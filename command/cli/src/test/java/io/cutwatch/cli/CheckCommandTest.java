@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class CheckCommandTest {
@@ -136,6 +137,24 @@ class CheckCommandTest {
     assertRefused(check(HANDOVER, "\"\\e[2J\": x"), "\\u001b[2J");
     assertRefused(Outcome.of("chekc"), "check");
     assertRefused(Outcome.of(), "a command is missing");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a gauge outlives its process, as a flag does",
+      withExceptions = AssertionError.class)
+  void aGaugeHasNoValueOnceItsProcessHasExited() throws IOException {
+    String trace =
+        """
+        {"p":"a","op":"set","flag":"lease","value":1,"t":0}
+        {"p":"a","op":"send","msg":1,"t":1}
+        {"p":"a","op":"end","t":2}
+        {"p":"b","op":"recv","msg":1,"t":3}
+        {"p":"b","op":"set","flag":"writing","value":true,"t":10}
+        {"p":"b","op":"end","t":100}
+        """;
+
+    check(trace, "w: NOT lease@a > 0 AND writing@b").expect(1);
   }
 
   @Test

@@ -89,6 +89,10 @@ final class Broker implements AutoCloseable {
   String newTopic(int partitions) throws Exception {
     String topic = "topic-" + UUID.randomUUID();
     admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    // The controller answers before the broker knows, which would refuse an offset for it.
+    while (!admin.listTopics().names().get().contains(topic)) {
+      Thread.sleep(10);
+    }
     return topic;
   }
 
