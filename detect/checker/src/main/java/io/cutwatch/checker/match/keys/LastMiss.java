@@ -133,7 +133,11 @@ public final class LastMiss {
             ? literal(run.numbered(holder), false, flag, Key.ofParts(parts).text())
             : literal(run.numbered(holder), false, groups.flag(group), groups.key(group));
     Timeline process = run.numbered(riser);
-    var event = new EventCursor(process, process.positionAt(riseTime) - 1);
+    long position = process.positionAt(riseTime);
+    if (position == 0) {
+      return besideANot(held, process, pattern);
+    }
+    var event = new EventCursor(process, position - 1);
     if (event.flag() != FlagNames.NONE
         && HistoryFormat.isGaugeFlag(run.flagNames().name(event.flag()))) {
       return pattern
@@ -148,7 +152,13 @@ public final class LastMiss {
     if (event.flag() != FlagNames.NONE) {
       return List.of(held, literal(process, !event.raises(), event.flag(), event.key().text()));
     }
-    // A restart, or the end of a gap, starts the intervals of terms with NOT.
+    return besideANot(held, process, pattern);
+  }
+
+  /**
+   * A restart or the end of a gap starts the intervals of terms with NOT, and a death an outage.
+   */
+  private List<Literal> besideANot(Literal held, Timeline process, Pattern pattern) {
     return pattern
         .allAtoms()
         .filter(atom -> atom.negated() && pattern.termOf(atom).appliesTo(process.process()))
