@@ -91,7 +91,7 @@ final class DecodedHistory {
     return switch (type) {
       case HistoryFormat.OPEN -> records.isEmpty() ? open(argument) : extended(argument);
       case HistoryFormat.PEER -> "peer " + Long.toHexString(added(peers, id()));
-      case HistoryFormat.FLAG -> "flag " + added(flags, text(varint()));
+      case HistoryFormat.FLAG -> "flag " + added(flags, flagName());
       case HistoryFormat.RAISE, HistoryFormat.LOWER -> change(type, argument, false);
       case HistoryFormat.RAISE_KEY, HistoryFormat.LOWER_KEY -> change(type, argument, true);
       case HistoryFormat.NOTE -> "note " + text(varint());
@@ -136,7 +136,10 @@ final class DecodedHistory {
     String name = flags.get((int) flag);
     if (keyed) {
       long key = varint();
-      name += "[" + (key % 2 == 0 ? Long.toString(key / 2) : text(key / 2)) + "]";
+      name +=
+          "["
+              + (key % 2 == 0 ? Long.toString(key / 2) : text(key / 2, HistoryFormat.MAX_KEY_BYTES))
+              + "]";
     }
     if (raised) {
       trueFlags.add(name);
@@ -185,8 +188,21 @@ final class DecodedHistory {
     return id;
   }
 
+  private String flagName() {
+    long length = varint();
+    String name = text(length, HistoryFormat.MAX_FLAG_BYTES);
+    if (!HistoryFormat.isGaugeFlag(name)) {
+      assertThat(length).isLessThanOrEqualTo(HistoryFormat.MAX_TEXT_BYTES);
+    }
+    return name;
+  }
+
   private String text(long length) {
-    if (length > HistoryFormat.MAX_KEY_BYTES) {
+    return text(length, HistoryFormat.MAX_TEXT_BYTES);
+  }
+
+  private String text(long length, int limit) {
+    if (length > limit) {
       throw new AssertionError("text of " + length + " bytes");
     }
     byte[] bytes = new byte[(int) length];
