@@ -1,10 +1,13 @@
 """Tells the probe's own errors from those of a signal handler, which can surface anywhere and are the application's."""
 
+import inspect
 import signal
 import sys
 import traceback
 from contextlib import suppress
 from types import FrameType, TracebackType
+
+_EVENTS = ("call", "line", "return", "exception", "opcode")
 
 
 def is_own(error: BaseException) -> bool:
@@ -27,11 +30,23 @@ def is_handlers(error: BaseException) -> bool:
 
 def _is_handler(frame: FrameType) -> bool:
     """A handler is given the frame that it interrupts. It may have dropped that, or else its registration."""
-    given = [each for value in frame.f_locals.values() for each in (value if type(value) is tuple else (value,))]
-    if frame.f_back is not None and any(each is frame.f_back for each in given):
+    if _has_a_handlers_arguments(frame):
         return True
     handlers = (getattr(each, "func", each) for each in map(signal.getsignal, signal.valid_signals()))
     return any(getattr(each, "__code__", None) is frame.f_code for each in handlers)
+
+
+def _has_a_handlers_arguments(frame: FrameType) -> bool:
+    """Its caller's frame, after a signal's number (which it may have deleted) or before a tracer's event."""
+    _, rest_name, _, values = inspect.getargvalues(frame)
+    given = [values.get(name, 0) for name in frame.f_code.co_varnames[: frame.f_code.co_argcount]]
+    if rest_name is not None and type(values.get(rest_name)) is tuple:
+        given += values[rest_name]
+    caller = frame.f_back
+    return caller is not None and any(
+        (isinstance(first, int) and second is caller) or (first is caller and type(second) is str and second in _EVENTS)
+        for first, second in (given[at : at + 2] for at in range(len(given) - 1))
+    )
 
 
 class suppress_own(suppress):

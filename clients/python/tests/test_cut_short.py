@@ -119,6 +119,20 @@ class CutShortTest(unittest.TestCase):
             signal.signal(signal.SIGUSR1, partial(handler))
             self.assertRaises(TimeoutError, flag.set, True)
 
+    def test_a_context_that_looks_at_frames_is_no_handler(self) -> None:
+        def keeps_its_caller() -> str:
+            caller = sys._getframe(1)
+            raise LookupError(caller.f_lineno)
+
+        def describe(label: str, frame: FrameType) -> str:
+            raise LookupError(label, frame.f_lineno)
+
+        for context in (keeps_its_caller, lambda: describe("at", sys._getframe())):
+            flag = Probe(self.process.recorder, context=context).flag("up")
+            flag.set(True)
+            self.assertTrue(self.process.recorder.true_flags())
+            flag.set(False)
+
 
 def after(first: Callable[[], object], call: Callable[[], object]) -> Callable[[], Callable[[], object]]:
     return lambda: (first(), call)[1]
