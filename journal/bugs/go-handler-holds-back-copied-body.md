@@ -10,6 +10,6 @@ Found by the tester of the spools, a model.
 
 **Not built.** Giving the handler the server's own response for each request with a body. Every flag that such a handler lowers would be a gap.
 
-**Cost.** A copy of 512 bytes or more is not covered, and each read of a request looks at the stack. The inference is not exact. It misses a limit on a decoded body, or one that falls on a buffer's last byte, if the status is not 413: the server then drains as it does with no limiter. It closes the connection needlessly if a handler fills part of a buffer through a limiter and reads no more.
+**Cost.** A copy of 512 bytes or more is not covered, and each read of a request looks at the stack. The inference is not exact. It misses a limit on a decoded body, or one that falls on a buffer's last byte, if the status is not 413: the server then drains as it does with no limiter. At first it also [closed connections needlessly](go-limit-guess-closes-connections.md).
 
 **Test.** `TestACopyThatPausesHasSentItsFirstBytes`, `TestACopyIsFramedAsWithNoRun` and `TestAnOpenUploadOverItsLimitIsRefusedAtOnce`.

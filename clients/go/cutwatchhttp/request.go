@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 )
 
+const limiterRead = "net/http.(*maxBytesReader).Read"
+
 var limiterType = reflect.TypeOf(http.MaxBytesReader(nil, nil, 0))
 
 // A requestBody accepts what a handler learns from its request's body.
@@ -39,7 +41,7 @@ func (b *requestBody) Read(into []byte) (int, error) {
 	limited := err == nil && isCalledByLimiter()
 	b.limited.Store(limited)
 	// A limiter cuts its caller's buffer down to one byte more than it allows.
-	b.overLimit.Store(limited && count == len(into) && len(into) < cap(into))
+	b.overLimit.Store(limited && count == len(into) && len(into) < cap(into) && limiterWasGivenAWholeBuffer())
 	if err == io.EOF {
 		b.ended()
 	}
@@ -79,12 +81,32 @@ func (b *requestBody) reportLimit(server http.ResponseWriter, status int) {
 }
 
 func isCalledByLimiter() bool {
+	return firstReader(func(name string) bool { return name == limiterRead }) != ""
+}
+
+// Any other caller may have shortened the buffer itself.
+func limiterWasGivenAWholeBuffer() bool {
+	switch firstReader(choosesTheBuffer) {
+	case "io.ReadAll", "io.Copy", "io.discard.ReadFrom", "bytes.(*Buffer).ReadFrom",
+		"bufio.(*Reader).fill", "bufio.(*Scanner).Scan", "encoding/json.(*Decoder).refill":
+		return true
+	}
+	return false
+}
+
+func choosesTheBuffer(name string) bool {
+	return name != limiterRead && name != "io.copyBuffer" && name != "mime/multipart.(*stickyErrorReader).Read"
+}
+
+// firstReader names the nearest matching caller of Read, which must be its own caller's caller.
+func firstReader(matches func(name string) bool) string {
 	var callers [16]uintptr
-	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
+	frames := runtime.CallersFrames(callers[:runtime.Callers(4, callers[:])])
 	for {
-		frame, more := frames.Next()
-		if found := frame.Function == "net/http.(*maxBytesReader).Read"; found || !more {
-			return found
+		if frame, more := frames.Next(); matches(frame.Function) {
+			return frame.Function
+		} else if !more {
+			return ""
 		}
 	}
 }

@@ -2,9 +2,12 @@ package cutwatchhttp
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"io"
+	"mime/multipart"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -83,6 +86,37 @@ func TestAnOpenUploadOverItsLimitIsRefusedAtOnce(t *testing.T) {
 			_, err := io.ReadAll(http.MaxBytesReader(w, r.Body, 100))
 			http.Error(w, err.Error(), status)
 		}}.check(t)
+	}
+}
+
+func TestTheUsualReadersShowThatALimitWasPassed(t *testing.T) {
+	for _, read := range []func(io.Reader){
+		func(body io.Reader) { _, _ = io.Copy(io.Discard, body) },
+		func(body io.Reader) { _, _ = io.Copy(&strings.Builder{}, body) },
+		func(body io.Reader) { _, _ = io.Copy(&bytes.Buffer{}, body) },
+		func(body io.Reader) { _ = json.NewDecoder(body).Decode(new(any)) },
+		func(body io.Reader) { _, _ = multipart.NewReader(body, "b").NextPart() },
+		func(body io.Reader) { bufio.NewScanner(body).Scan() },
+	} {
+		trial{request: chunkedPost + "100\r\n" + strings.Repeat(" ", 256) + "\r\n", handler: func(w http.ResponseWriter, r *http.Request) {
+			read(http.MaxBytesReader(w, r.Body, 100))
+			w.WriteHeader(http.StatusBadRequest)
+		}}.check(t)
+	}
+}
+
+func TestReadingOnlyTheHeadOfALimitedUploadKeepsItsConnection(t *testing.T) {
+	request := "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 100\r\n\r\n" + longPage[:100]
+	for _, status := range []int{http.StatusOK, http.StatusBadRequest} {
+		for _, read := range []func(io.Reader){
+			func(body io.Reader) { must(io.ReadFull(body, make([]byte, 16, 64))) },
+			func(body io.Reader) { must(io.ReadAll(io.LimitReader(body, 16))) },
+		} {
+			trial{request: request, handler: func(w http.ResponseWriter, r *http.Request) {
+				read(http.MaxBytesReader(w, r.Body, 1<<20))
+				w.WriteHeader(status)
+			}}.check(t)
+		}
 	}
 }
 
