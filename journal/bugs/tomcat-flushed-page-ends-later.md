@@ -8,6 +8,6 @@ Found by the tester of the clients, a model.
 
 **Fix.** A flush covers a body only if the request is HTTP/1 and has no `Accept-Encoding`. A write that exactly fills the buffer covers none.
 
-**Cost.** Across hosts, such a flush for a client that accepts compression is a doubt, even if the container does not compress.
+**Cost.** Across hosts, such a flush for a client that accepts compression is a doubt, even if the container does not compress. On one host that hid races, and was [mended](servlet-accept-encoding-hides-race.md).
 
 **Test.** `TomcatTest.aCompressedTextOfTheDeclaredLengthEndsOnlyWhenTheServletReturns`.

@@ -163,6 +163,30 @@ func TestARequestThatAJavaClientMayHaveRepeatedIsADoubt(t *testing.T) {
 	}
 }
 
+func TestAServletsFlushedPageIsNoDoubtIfItKeptItsLengthAndItsStamp(t *testing.T) {
+	for _, changed := range []string{"nothing", "length", "stamp"} {
+		e := start(t, false, true, nil)
+		servlet := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			stamp := e.giver.StampText() + cutwatch.PartialMark
+			w.Header().Set(bodyHeader, "1f;5;"+stamp[len(stamp)-8:])
+			if changed == "stamp" {
+				e.token.Release()
+				stamp = e.giver.StampText() + cutwatch.PartialMark
+			}
+			w.Header().Set(stampHeader, stamp)
+			fmt.Fprint(w, "hello")
+			if changed == "length" {
+				w.(http.Flusher).Flush()
+			}
+		}))
+		e.url = servlet.URL
+		if got := e.get(); clockOf(e.taker).Tainted() != (changed != "nothing") {
+			t.Errorf("the taint is wrong with %s changed:\n%s", changed, got)
+		}
+		servlet.Close()
+	}
+}
+
 func TestACancellationIsADoubtOnlyAtTheServer(t *testing.T) {
 	inBothProtocols(t, "a derived context", func(t *testing.T, http2 bool) {
 		ctx, cancel := context.WithCancel(context.Background())

@@ -17,6 +17,7 @@ const (
 	// Tells a Java peer where on the board the body's stamps are.
 	bodyHeader        = "Cutwatch-Body"
 	covered, noSeries = "covered", "0"
+	stampTailLength   = 8
 	// A Java client that may repeat a stamp names the server for which it took it.
 	targetHeader = "Cutwatch-Target"
 )
@@ -52,6 +53,16 @@ func acceptRequest(probe *cutwatch.Probe, header http.Header) incoming {
 	// OpenTelemetry may have replaced the stamp, and its mark knows nothing of the body.
 	if body := header.Get(bodyHeader); body != "" {
 		message.partial = body != covered
+	}
+	return message
+}
+
+func acceptResponse(probe *cutwatch.Probe, header http.Header) incoming {
+	message := accept(probe, header)
+	// A servlet's flushed page is covered if it arrives with the length and the stamp that it was given.
+	if stamp := header.Get(stampHeader); message.partial && len(stamp) >= stampTailLength {
+		condition := ";" + header.Get("Content-Length") + ";" + stamp[len(stamp)-stampTailLength:]
+		message.partial = !strings.HasSuffix(header.Get(bodyHeader), condition)
 	}
 	return message
 }

@@ -38,7 +38,7 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 		return response, err
 	}
-	message := accept(t.probe, response.Header)
+	message := acceptResponse(t.probe, response.Header)
 	message.pieceArrived() // A server may send the headers long after it has fixed them.
 	_, hasStampedBefore := t.stampingServers.Load(request.URL.Host)
 	if message.stamped && !hasStampedBefore {

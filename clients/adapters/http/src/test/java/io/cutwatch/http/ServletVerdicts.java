@@ -30,6 +30,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -471,6 +472,35 @@ abstract class ServletVerdicts {
       site.get(Site.client(handover.taker()));
       handover.take();
     }
+  }
+
+  @Test
+  void aFlushedPageThatCouldHaveBeenCompressedButWasNotShowsTheOverlap() throws Exception {
+    assertOutcome(
+        handover -> {
+          CountDownLatch posted = new CountDownLatch(1);
+          Container.Servlet servlet =
+              (request, response) -> {
+                response.setContentLength(5);
+                response.getWriter().print("yours");
+                response.flushBuffer();
+                handover.release();
+                response.flushBuffer(); // Posts a stamp, as the return would.
+                posted.countDown();
+              };
+          try (Site site = container.start(handover.giver(), servlet)) {
+            Site.client(handover.taker())
+                .send(
+                    HttpRequest.newBuilder(site.uri()).header("Accept-Encoding", "gzip").build(),
+                    headers -> {
+                      Handover.await(posted);
+                      return HttpResponse.BodySubscribers.discarding();
+                    });
+            handover.take();
+          }
+        },
+        Verdict.DETECTED,
+        0);
   }
 
   @Test

@@ -34,15 +34,23 @@ public final class Incoming {
     if (isCovered) {
       firstId = null;
     } else {
-      boolean hasSeries = body != null && body.matches("\\p{XDigit}{1,16}");
-      firstId = hasSeries ? Long.parseUnsignedLong(body, 16) : Outgoing.NO_SERIES;
+      String series = body == null ? "" : body.split(";", 2)[0];
+      boolean hasSeries = series.matches("\\p{XDigit}{1,16}");
+      firstId = hasSeries ? Long.parseUnsignedLong(series, 16) : Outgoing.NO_SERIES;
     }
   }
 
   /** Accepts the stamp in the headers. Its mark decides, since a proxy may have copied the rest. */
   public static Incoming response(Probe probe, Function<String, @Nullable String> headers) {
     String stamp = headers.apply(Probe.STAMP_HEADER);
-    return new Incoming(probe, stamp, headers.apply(Outgoing.BODY_HEADER), !isMarked(stamp));
+    String body = headers.apply(Outgoing.BODY_HEADER);
+    String length = headers.apply("Content-Length");
+    boolean meetsCondition =
+        stamp != null
+            && body != null
+            && length != null
+            && body.endsWith(Outgoing.condition(length, stamp));
+    return new Incoming(probe, stamp, body, !isMarked(stamp) || meetsCondition);
   }
 
   /**

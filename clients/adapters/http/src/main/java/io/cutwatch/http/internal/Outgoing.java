@@ -10,13 +10,15 @@ import java.util.function.BiConsumer;
  * headers' own go on the board, as a series whose first id a header gives. Thread-safe.
  */
 public final class Outgoing {
-  /** Has the series' first id in hex, or {@link #COVERED}. */
+  /** Has the series' first id in hex and perhaps a {@link #condition}, or else {@link #COVERED}. */
   static final String BODY_HEADER = "cutwatch-body";
 
   /** An id that no board has. */
   static final long NO_SERIES = 0;
 
   static final String COVERED = "covered";
+
+  private static final int STAMP_TAIL_LENGTH = 8;
 
   private final Probe probe;
   private final long firstId = ThreadLocalRandom.current().nextLong();
@@ -31,6 +33,23 @@ public final class Outgoing {
   public void stampHeaders(BiConsumer<String, String> headers, boolean isLast) {
     post(!isLast);
     stamp(probe, headers, isLast ? COVERED : Long.toHexString(firstId), !isLast);
+  }
+
+  /**
+   * For a whole body that leaves with the headers. Compression would drop its length and mark its
+   * end later, and only the client can see whether that has happened.
+   */
+  public void stampHeadersAsLastIfLengthStays(BiConsumer<String, String> headers, int length) {
+    post(true);
+    String stamp = probe.stampText() + Probe.PARTIAL_MARK;
+    headers.accept(Probe.STAMP_HEADER, stamp);
+    headers.accept(
+        BODY_HEADER, Long.toHexString(firstId) + condition(Integer.toString(length), stamp));
+  }
+
+  /** What a response must have to be covered. A proxy may copy it beside a stamp of its own. */
+  static String condition(String length, String stamp) {
+    return ";" + length + ";" + stamp.substring(Math.max(0, stamp.length() - STAMP_TAIL_LENGTH));
   }
 
   /** A request has no series, so each later piece of its body is a doubt. */

@@ -70,7 +70,7 @@ public final class StampFilter implements Filter {
     completion.header.renew(() -> false); // In case no later call can reach the headers.
     RequestEnd.tell(request, completion);
     StampedResponse stamped =
-        new StampedResponse(httpResponse, completion, lengthEndsTheAnswerTo(httpRequest));
+        new StampedResponse(httpResponse, completion, BodyEnd.ofAnswerTo(httpRequest));
     boolean threw = true;
     try {
       chain.doFilter(new StampedRequest(httpRequest, stamped), stamped);
@@ -78,11 +78,5 @@ public final class StampFilter implements Filter {
     } finally {
       completion.filterReturning(threw);
     }
-  }
-
-  /** Compression and HTTP/2 mark a body's end, and that mark may wait for the servlet's return. */
-  private static boolean lengthEndsTheAnswerTo(HttpServletRequest request) {
-    return request.getProtocol().startsWith("HTTP/1")
-        && request.getHeader("Accept-Encoding") == null;
   }
 }

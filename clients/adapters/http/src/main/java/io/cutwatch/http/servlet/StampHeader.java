@@ -7,7 +7,9 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.lang.reflect.Method;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The stamp in a response's headers. Containers call a response committed well before its headers
@@ -60,17 +62,30 @@ final class StampHeader {
 
   /** For a call that may send the headers or a piece of the body. */
   void renew(BooleanSupplier isLast) {
+    renew(isLast, headers -> stamps.stampHeaders(headers, true));
+  }
+
+  private void renew(BooleanSupplier isLast, Consumer<BiConsumer<String, String>> stampAsLast) {
     stamps.post();
     try {
       HttpServletResponse target =
           TomcatFacade.of(unwrapped).map(tomcat -> tomcat.behind(unwrapped)).orElse(unwrapped);
       if (errorWasSent || !target.isCommitted()) {
-        boolean isCovered = isLast.getAsBoolean() && target.getTrailerFields() == null;
-        stamps.stampHeaders((name, value) -> set(target, name, value), isCovered);
+        BiConsumer<String, String> headers = (name, value) -> set(target, name, value);
+        if (isLast.getAsBoolean() && target.getTrailerFields() == null) {
+          stampAsLast.accept(headers);
+        } else {
+          stamps.stampHeaders(headers, false);
+        }
       }
     } catch (RuntimeException refused) {
       // The headers have left, or the container has taken the response back.
     }
+  }
+
+  /** For a flush of a body that the container may compress. */
+  void renewForCompressible(BooleanSupplier sendsWholeBody, int length) {
+    renew(sendsWholeBody, headers -> stamps.stampHeadersAsLastIfLengthStays(headers, length));
   }
 
   private static void set(HttpServletResponse target, String name, String value) {

@@ -38,15 +38,15 @@ final class StampedResponse extends HttpServletResponseWrapper {
           "org.eclipse.jetty.ee9.nested.ResourceService");
 
   final Completion completion;
-  private final boolean lengthEndsBody;
+  private final BodyEnd bodyEnd;
   private volatile int lastWriteLength;
   private volatile @Nullable RestampingStream output;
   private volatile @Nullable RestampingPrinter printer;
 
-  StampedResponse(HttpServletResponse response, Completion completion, boolean lengthEndsBody) {
+  StampedResponse(HttpServletResponse response, Completion completion, BodyEnd bodyEnd) {
     super(response);
     this.completion = completion;
-    this.lengthEndsBody = lengthEndsBody;
+    this.bodyEnd = bodyEnd;
   }
 
   /** The filter's wrapper, if the response is one or wraps one. */
@@ -66,9 +66,7 @@ final class StampedResponse extends HttpServletResponseWrapper {
     if (!(given instanceof HttpServletResponse http) || within(given) != null) {
       return given;
     }
-    return given.equals(getResponse())
-        ? this
-        : new StampedResponse(http, completion, lengthEndsBody);
+    return given.equals(getResponse()) ? this : new StampedResponse(http, completion, bodyEnd);
   }
 
   /** For a call that, if it sends anything, sends all that is left. */
@@ -83,7 +81,11 @@ final class StampedResponse extends HttpServletResponseWrapper {
   }
 
   private void restampForFlush() {
-    completion.header.renew(() -> lengthEndsBody && isWrittenWhole());
+    if (bodyEnd == BodyEnd.MARK_IF_COMPRESSED) {
+      completion.header.renewForCompressible(this::isWrittenWhole, lastWriteLength);
+    } else {
+      completion.header.renew(() -> bodyEnd == BodyEnd.LENGTH && isWrittenWhole());
+    }
   }
 
   private boolean isWrittenWhole() {
