@@ -9,6 +9,7 @@ import io.grpc.InternalMetadata;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -48,6 +49,8 @@ final class Attempts extends ClientStreamTracer.Factory {
       Collections.synchronizedMap(new IdentityHashMap<>(1));
   private volatile @Nullable Deadline deadline;
   private volatile int doubtsInStamp;
+  private volatile byte @Nullable [] stampOfStart;
+  private volatile @Nullable Thread starting;
   private volatile @Nullable Attributes transport;
   private volatile boolean connectionOpensEnvelopes;
   private volatile boolean answered;
@@ -73,10 +76,17 @@ final class Attempts extends ClientStreamTracer.Factory {
     return number == null || number.length != Integer.BYTES ? 0 : ByteBuffer.wrap(number).getInt();
   }
 
-  /** Takes the stamp for the call's headers. */
+  /** Takes the stamp for the call's headers. Call {@link #started} before the caller goes on. */
   byte[] stampStart() {
     doubtsInStamp = route.doubts();
-    return probe.stamp();
+    byte[] stamp = probe.stamp();
+    stampOfStart = stamp;
+    starting = Thread.currentThread();
+    return stamp;
+  }
+
+  void started() {
+    starting = null;
   }
 
   /** A retry is news of how the attempts before it ended, here and at its server. */
@@ -152,11 +162,14 @@ final class Attempts extends ClientStreamTracer.Factory {
     public void streamCreated(Attributes connection, Metadata headers) {
       transport = connection;
       int doubts = route.use(probe, connection, options.isWaitForReady());
-      if (hadCredentials(headers)) {
+      if (!hadCredentials(headers)) {
+        passOnNews(headers, doubts > doubtsInStamp);
+      } else if (Thread.currentThread().equals(starting)) {
         // They are the program's code, and may have heard or changed anything.
         Headers.replace(headers, Headers.STAMP, probe.stamp());
       } else {
-        passOnNews(headers, doubts > doubtsInStamp);
+        // What is new may be their work, or that of a caller for which the request did not wait.
+        passOnNews(headers, doubts > doubtsInStamp || !Arrays.equals(stampOfStart, probe.stamp()));
       }
       if (number > 0) {
         Headers.replace(headers, NUMBER, ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
@@ -174,11 +187,11 @@ final class Attempts extends ClientStreamTracer.Factory {
           || InternalMetadata.headerCount(headers) > fieldsBeforeCredentials;
     }
 
-    private void passOnNews(Metadata headers, boolean isConnectionNews) {
+    private void passOnNews(Metadata headers, boolean mayLackMore) {
       for (byte[] stamp : news) {
         headers.put(Headers.STAMP, stamp.length <= MOST_PASSED_ON_BYTES ? stamp : LOST);
       }
-      if (isConnectionNews) {
+      if (mayLackMore) {
         headers.put(Headers.STAMP, LOST);
       }
     }

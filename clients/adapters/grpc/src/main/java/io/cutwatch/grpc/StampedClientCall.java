@@ -66,6 +66,7 @@ final class StampedClientCall<Q, R> extends ForwardingClientCall<Q, R> {
     // gRPC adds its own listener later, so the stamp is on the board before it cancels.
     context.addListener(onContextCancelled, Runnable::run);
     wire.start(new StampedResponses<>(probe, listener, attempts, this::ended), stamped);
+    attempts.started();
   }
 
   @Override

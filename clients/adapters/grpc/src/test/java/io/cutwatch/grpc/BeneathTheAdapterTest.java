@@ -40,6 +40,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -132,29 +133,52 @@ class BeneathTheAdapterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aCallsStampCoversWhatItsCredentialsDid(boolean areTheChannels) throws Exception {
+  void aCallsStampCoversWhatItsCredentialsDidAsItStarted(boolean areTheChannels) throws Exception {
     assertOutcome(
         handover -> {
-          CallCredentials releasing =
-              new CallCredentials() {
-                @Override
-                public void applyRequestMetadata(
-                    RequestInfo info, Executor executor, MetadataApplier applier) {
-                  handover.release();
-                  applier.apply(token(1));
+          Thread caller = Thread.currentThread();
+          var isReleased = new AtomicBoolean();
+          CallOptions options =
+              withCredentials(
+                  areTheChannels,
+                  applier -> {
+                    if (caller.equals(Thread.currentThread())) {
+                      handover.release();
+                      isReleased.set(true);
+                    }
+                    applier.apply(token(1));
+                  });
+          Runnable takeIfReleased =
+              () -> {
+                if (isReleased.get()) {
+                  handover.take();
                 }
               };
-          CallOptions options = CallOptions.DEFAULT;
-          if (areTheChannels) {
-            ofChannel =
-                CompositeChannelCredentials.create(InsecureChannelCredentials.create(), releasing);
-          } else {
-            options = options.withCallCredentials(releasing);
+          Channel channel =
+              channel(handover.giver(), serve(handover.taker(), closing(takeIfReleased)));
+          // Until the channel is ready, gRPC asks for credentials on its own threads.
+          while (!isReleased.get()) {
+            endOf(channel, options);
           }
-          endOf(
-              channel(handover.giver(), serve(handover.taker(), closing(handover::take))), options);
         },
         Verdict.NEVER_HELD,
+        0);
+  }
+
+  /** The release may be the work of the credentials, or of a caller that did not wait for them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChangeWhileACallWaitsForItsCredentialsIsADoubt(boolean areTheChannels) throws Exception {
+    Handover.assertGapAtTaker(
+        handover -> {
+          var asked = new CompletableFuture<CallCredentials.MetadataApplier>();
+          CallOptions options = withCredentials(areTheChannels, asked::complete);
+          Server server = serve(handover.taker(), closing(handover::take));
+          start(channel(handover.giver(), server), options, event -> {}).halfClose();
+          CallCredentials.MetadataApplier applier = asked.join();
+          handover.release();
+          applier.apply(token(1));
+        },
         0);
   }
 
@@ -234,6 +258,24 @@ class BeneathTheAdapterTest {
         },
         Verdict.NEVER_HELD,
         0);
+  }
+
+  private CallOptions withCredentials(
+      boolean areTheChannels, Consumer<CallCredentials.MetadataApplier> onRequest) {
+    CallCredentials credentials =
+        new CallCredentials() {
+          @Override
+          public void applyRequestMetadata(
+              RequestInfo info, Executor executor, MetadataApplier applier) {
+            onRequest.accept(applier);
+          }
+        };
+    if (!areTheChannels) {
+      return CallOptions.DEFAULT.withCallCredentials(credentials);
+    }
+    ofChannel =
+        CompositeChannelCredentials.create(InsecureChannelCredentials.create(), credentials);
+    return CallOptions.DEFAULT;
   }
 
   private static Metadata token(int bytes) {
