@@ -112,6 +112,9 @@ public interface Probe extends AutoCloseable {
    */
   void acceptLostFromNowOn();
 
+  /** For adapters: records a gap, where a change of a flag may have gone unrecorded. */
+  default void recordGap() {}
+
   /** For adapters: a number that all probes of a run share, and that tells it from other runs. */
   default long runId() {
     return 0;

@@ -6,27 +6,34 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open acquires that one thread has made of one lock. A further one may be a re-entry, or a new
- * grant after a lease ran out, and only the releases tell which. Re-entries end on their thread,
- * the latest first, and share one hold. Any other end shows that each acquire is a holder.
+ * The open acquires that one thread has made of one lock, which share one hold. A further one may
+ * be a re-entry, or a new grant after a lease ran out. It passes for a re-entry if that thread ends
+ * it, the latest first. Any other end fits both, so it is a gap.
  */
 final class Nesting {
   private record Taker(Thread thread, OwnedFlag flag) {}
+
+  private static final System.Logger LOG = System.getLogger("io.cutwatch.locks");
+  private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
 
   /** Shared, or a thread that takes its lock again through another wrapper would hold it twice. */
   private static final Map<Taker, Nesting> OPEN = new ConcurrentHashMap<>();
 
   private final Taker taker;
   private final Turn turn;
+  private final Hold hold;
   private final Deque<Acquire> latestFirst = new ArrayDeque<>();
+  private boolean hasGap;
 
   private Nesting(Taker taker, Turn turn) {
     this.taker = taker;
     this.turn = turn;
+    this.hold = taker.flag().addOwner(null);
   }
 
   static Acquire enter(OwnedFlag flag, Supplier<Turn> beginTurn) {
@@ -37,7 +44,7 @@ final class Nesting {
   }
 
   private synchronized Acquire enterFirst() {
-    latestFirst.push(new Acquire(taker.flag().addOwner(null)));
+    latestFirst.push(new Acquire());
     OPEN.put(taker, this);
     return latestFirst.getFirst();
   }
@@ -45,42 +52,41 @@ final class Nesting {
   /** Returns null if another thread has just ended the last acquire. */
   private synchronized @Nullable Acquire enterAgain() {
     if (!latestFirst.isEmpty()) {
-      latestFirst.push(new Acquire(null));
+      latestFirst.push(new Acquire());
     }
     return latestFirst.peekFirst();
   }
 
   /** Returns whether it was the last. */
-  private synchronized boolean remove(Acquire ended, @Nullable String note) {
-    if (!ended.equals(latestFirst.getFirst()) || !Thread.currentThread().equals(taker.thread())) {
-      latestFirst.forEach(Acquire::countAsHolder);
-    }
+  private synchronized boolean remove(Acquire ended) {
+    boolean endsAsReentry =
+        ended.equals(latestFirst.getFirst()) && Thread.currentThread().equals(taker.thread());
     latestFirst.remove(ended);
-    if (ended.hold != null) {
-      ended.hold.close(note);
-    }
     if (latestFirst.isEmpty()) {
       OPEN.remove(taker, this);
+    } else if (!endsAsReentry && !hasGap) {
+      hasGap = true;
+      recordGap();
     }
     return latestFirst.isEmpty();
   }
 
+  private void recordGap() {
+    turn.probe().recordGap();
+    if (!HAS_WARNED.getAndSet(true)) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "cutwatch: a thread took a lock twice, and did not itself release the second first."
+              + " That may be one holder or two, so it is a gap. The key is "
+              + taker.flag().key());
+    }
+  }
+
   /** One acquire, which any thread may end, once. */
   final class Acquire {
-    private @Nullable Hold hold;
-
-    private Acquire(@Nullable Hold hold) {
-      this.hold = hold;
-    }
-
-    private void countAsHolder() {
-      if (hold == null) {
-        hold = taker.flag().addOwner("acquired earlier, by a thread that had the lock already");
-      }
-    }
-
     void leave(@Nullable String note) {
-      if (remove(this, note)) {
+      if (remove(this)) {
+        hold.close(note);
         turn.end();
       }
     }

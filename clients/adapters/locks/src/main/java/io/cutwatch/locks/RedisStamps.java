@@ -26,9 +26,12 @@ public final class RedisStamps implements StampStore {
   private final Eval client;
   private final boolean isThreadSafe;
 
-  /** For any client, even one connection that the program uses too: see {@link #isThreadSafe}. */
+  /**
+   * For any client, even one connection that the program uses too. It is {@link #isThreadSafe} only
+   * if given as {@code pool::eval} or the like, with a pool of Jedis or Redisson.
+   */
   public RedisStamps(Eval client) {
-    this(client, /* isThreadSafe= */ false);
+    this(client, PooledClients.areAllThatIsUsedBy(client));
   }
 
   private RedisStamps(Eval client, boolean isThreadSafe) {

@@ -1,10 +1,9 @@
 package io.cutwatch.locks;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.ownership.OwnedFlag;
+import java.nio.ByteBuffer;
 import java.text.Normalizer;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -115,6 +114,9 @@ public final class StampedLocks {
   /** A digest, so that a key of any length and alphabet suits any store. Each run has its own. */
   private UUID nameInStore(String key) {
     String name = Normalizer.normalize(flagName + '\0' + key, Normalizer.Form.NFC);
-    return UUID.nameUUIDFromBytes((probe.runId() + " " + name).getBytes(UTF_8));
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES + Character.BYTES * name.length());
+    // A charset would replace the lone surrogates that stand for a binary key's bytes.
+    bytes.putLong(probe.runId()).asCharBuffer().put(name);
+    return UUID.nameUUIDFromBytes(bytes.array());
   }
 }

@@ -10,9 +10,12 @@ import io.cutwatch.junit.TestRun;
 import io.cutwatch.locks.StampedLocks.Action;
 import io.cutwatch.locks.StampedLocks.Held;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.probe.Key;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,6 +36,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.RedisClient;
 
 /** The rule of a handover, over a store that fails as each test says. The test is the lock. */
 @Timeout(120)
@@ -256,9 +261,9 @@ class StampedLocksTest {
   @ParameterizedTest
   @CsvSource({
     "true, true, NEVER_HELD",
-    "true, false, DETECTED",
-    "false, true, DETECTED",
-    "false, false, DETECTED"
+    "true, false, INCOMPLETE",
+    "false, true, INCOMPLETE",
+    "false, false, INCOMPLETE"
   })
   void twoAcquiresOfOneThreadAreOneHolderOnlyIfTheyEndAsAReentryDoes(
       boolean onThatThread, boolean latestFirst, Verdict verdict) {
@@ -318,6 +323,56 @@ class StampedLocksTest {
       takeTurn(new StampedLocks(run.probe("b"), "lock", store));
       assertThat(callers).containsExactly(Thread.currentThread());
       assertThat(Overlaps.found(run, "lock")).isEmpty();
+    }
+  }
+
+  @Test
+  void aPoolIsLentWithoutBeingAskedForButNeverASingleConnection() throws IOException {
+    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        RedisClient pool = RedisClient.create("127.0.0.1", server.getLocalPort());
+        Jedis single = new Jedis("127.0.0.1", server.getLocalPort())) {
+      assertThat(new RedisStamps(pool::eval).isThreadSafe()).isTrue();
+      assertThat(new RedisStamps(single::eval).isThreadSafe()).isFalse();
+      RedisStamps.Eval either =
+          (script, keys, arguments) ->
+              (keys.isEmpty() ? pool : single).eval(script, keys, arguments);
+      assertThat(new RedisStamps(either).isThreadSafe()).isFalse();
+      assertThat(new RedisStamps((script, keys, arguments) -> keys).isThreadSafe()).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail
+  void aStampThatAnUnknownClientOwesIsNoFalseAlarmWhileItsProgramIdles() {
+    var isAway = new AtomicBoolean();
+    var store =
+        new RedisStamps(
+            (script, keys, arguments) -> {
+              if (isAway.get()) {
+                throw new IOException("refused");
+              }
+              return exchange(
+                  keys.get(0), arguments.get(1), arguments.subList(2, arguments.size()));
+            });
+    try (TestRun run = start()) {
+      var b = new StampedLocks(run.probe("b"), "lock", store);
+      takeTurn(b);
+      isAway.set(true);
+      takeTurn(new StampedLocks(Boardless.of(run.probe("a")), "lock", store));
+      isAway.set(false);
+      takeTurn(b);
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+    }
+  }
+
+  @Test
+  void locksWithDifferentBinaryKeysDoNotShareStamps() {
+    try (TestRun run = start()) {
+      StampedLocks locks = locks(run.probe("a"));
+      for (int id : new int[] {200, 201, 200}) {
+        locks.run(Key.of("order", new byte[] {(byte) id}), NOTHING, NOTHING, NOTHING);
+      }
+      assertThat(stored).hasSize(2);
     }
   }
 

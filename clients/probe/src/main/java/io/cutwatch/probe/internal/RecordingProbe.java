@@ -326,6 +326,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   @Override
+  public final void recordGap() {
+    locked(() -> noteGap(GAP_UNRECORDED));
+  }
+
+  @Override
   public final long runId() {
     return keys.direct();
   }
