@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * its last fall; the {@link KeptValues} of gauges; the last word of each process that has ended;
  * the receives that brought news of {@link LossesHeard}; and the rare records of deaths, restarts
  * and gaps, and a doubt or two. A SKIP with no GAP before it leads from each to the next.
+ *
+ * <p>Once tainted, it keeps the last word of every peer. That may show that an end follows a doubt,
+ * and a checker that ran through the cut remembers who heard it.
  */
 final class Prelude {
   /**
@@ -175,7 +178,7 @@ final class Prelude {
       case HEARD -> {
         if (Arrays.binarySearch(receives, replay.offset()) >= 0) {
           rare.add(keep(type));
-        } else if (silentPeers.get((int) record.argument())) {
+        } else if (tainted || silentPeers.get((int) record.argument())) {
           lastWords.merge(
               record.argument(), keep(type), (a, b) -> a.number() >= b.number() ? a : b);
         }
@@ -210,7 +213,7 @@ final class Prelude {
 
   /** Has the replay pass over the receives that come next, as far as it has no use for them. */
   void skipReceives() {
-    if (receives.length == 0) {
+    if (receives.length == 0 && !tainted) {
       replay.skipReceives(silentPeers);
     }
   }

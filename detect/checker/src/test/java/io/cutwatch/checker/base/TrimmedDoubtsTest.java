@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base keeps little of the doubts in its cut, and they still raise no false alarm. */
 class TrimmedDoubtsTest extends ScriptedBases {
@@ -49,6 +50,38 @@ class TrimmedDoubtsTest extends ScriptedBases {
 
     assertThat(detections).hasSize(1);
     assertThat(checker.progress("w").gaps()).noneMatch(Gap::hasADoubt);
+  }
+
+  /** No time passes, so only the trimmed receives put the doubt before the ends. */
+  @Test
+  void soDoesOneThatOnlyTheStampsPutAfterThem() {
+    server.probe().acceptLost();
+    a.probe().accept(server.probe().stamp());
+    b.probe().accept(server.probe().stamp());
+    resumeAtABase();
+    blink(a, "up", 1);
+    blink(b, "up", 1);
+    catchUp();
+
+    assertThat(detections).hasSize(1);
+    assertThat(checker.progress("w").gaps()).noneMatch(Gap::hasADoubt);
+  }
+
+  /** Of b's receives, the prelude has only the later one, which a has not heard of. */
+  @Test
+  @ExpectedToFail("a prelude keeps only the last stamp from each peer")
+  void soDoesOneThatHeardOfThemByAnEarlierStampOfARelay() {
+    server.probe().acceptLost();
+    b.probe().accept(server.probe().stamp());
+    a.probe().accept(b.probe().stamp());
+    blink(server, "busy", 1);
+    b.probe().accept(server.probe().stamp());
+    resumeAtABase();
+    blink(a, "up", 1);
+    blink(b, "up", 1);
+    catchUp();
+
+    assertThat(detections).hasSize(1);
   }
 
   /**
