@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Abandon;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.os.Directories;
@@ -431,6 +432,40 @@ class NamesakeRunsTest extends HostFixture {
         withExceptions = AssertionError.class)
     void aMatchAfterItIsFound() {
       assertThat(watch.verdict()).isEqualTo(DETECTED);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no base passes a hole in a history",
+      withExceptions = AssertionError.class)
+  void whatFollowsAnAbandonedHoleIsTrimmed() throws Exception {
+    ship("h", "spool");
+    cluster.client.startRun(
+        RUN, new RunStart(List.of("a"), List.of(), List.of()).retaining(Duration.ofSeconds(1)));
+    try (Probe probe = open(RUN, "spool", "a");
+        SpoolReader spool = directory().histories().get(0).open()) {
+      awaitHistories(RUN, 1);
+      backUp();
+      probe.flag("leader").set(true);
+      long endOfHole = spool.length();
+      eventually("it is released", () -> released() >= endOfHole);
+      cluster.stop(0);
+      restore();
+      probe.flag("leader").set(false);
+      eventually("a's copy is missing", () -> missingCopies() == 1);
+      cluster.client.abandon(RUN, new Abandon(Abandon.Kind.PROCESS, "a"));
+
+      eventually(
+          "history after the hole is trimmed",
+          () -> {
+            for (int change = 0; change < 500; change++) {
+              probe.flag("busy").set(change % 2 == 0);
+            }
+            return cluster.client.status().runs().stream()
+                .map(Status.Run::retention)
+                .anyMatch(kept -> kept != null && kept.trimmedBytes() > endOfHole);
+          });
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@code run} that got a signal still reports, and never exits with 0, though no watch held. */
 @Timeout(120)
@@ -59,6 +60,19 @@ class RunSignalsIT {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the JUnit file goes by the verdicts, and not by how the run ended",
+      withExceptions = AssertionError.class)
+  void afterCtrlCTheJunitFileIsNotAllGreen() throws Exception {
+    Path junit = directory.resolve("junit.xml");
+    String script = "kill -INT $PPID; while :; do sleep 1; done";
+    try (Running run = runAfterTheProbes(script, "--junit=" + junit)) {
+      run.outcome().expect(3);
+    }
+    assertThat(Files.readString(junit)).containsAnyOf("<failure", "<error", "<skipped");
+  }
+
   /** A supervisor knows only the launcher's script, which must pass on which signal it was. */
   @ParameterizedTest
   @CsvSource({"INT, exit 7, 3", "TERM, exit 0, 5", "TERM, -, 5", "HUP, -, 5"})
@@ -78,12 +92,13 @@ class RunSignalsIT {
     }
   }
 
-  private Running runAfterTheProbes(String script) throws IOException {
+  private Running runAfterTheProbes(String script, String... options) throws IOException {
     Path watches = directory.resolve("watches.yaml");
     Files.writeString(watches, "ordered: leader@a AND leader@b\n");
     ProcessBuilder command =
         Launcher.command(
             "run", "--watches=" + watches, "--", "sh", "-c", "\"$@\"; " + script, "sh");
+    command.command().addAll(command.command().lastIndexOf("--"), List.of(options));
     command.command().addAll(TwoLeaders.command());
     // A build that runs in the background ignores these.
     command.command().addAll(0, List.of("env", "--default-signal=INT,HUP"));

@@ -13,12 +13,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Weighs the arrays of words that a checker keeps alive, which are most of its heap. */
 final class HeldWords {
+  private static final Map<Class<?>, List<Field>> FIELDS = new ConcurrentHashMap<>();
+
   private HeldWords() {}
 
   static long bytesOf(ScriptedRun run) {
@@ -28,6 +31,11 @@ final class HeldWords {
   /** The arrays of bytes instead. */
   static long buffersOf(ScriptedRun run) {
     return weigh(run, held -> held instanceof byte[] bytes ? bytes.length : 0);
+  }
+
+  /** The arrays of ints instead. */
+  static long intsOf(ScriptedRun run) {
+    return weigh(run, held -> held instanceof int[] ints ? (long) Integer.BYTES * ints.length : 0);
   }
 
   private static long weigh(ScriptedRun run, ToLongFunction<Object> weight) {
@@ -48,9 +56,7 @@ final class HeldWords {
       return Arrays.asList(array);
     }
     if (holder.getClass().getName().startsWith("io.cutwatch")) {
-      return ReflectionSupport.findFields(
-              holder.getClass(), HeldWords::isReference, HierarchyTraversalMode.TOP_DOWN)
-          .stream()
+      return FIELDS.computeIfAbsent(holder.getClass(), HeldWords::referencesOf).stream()
           .map(field -> ReflectionSupport.tryToReadFieldValue(field, holder).toOptional())
           .flatMap(Optional::stream)
           .toList();
@@ -59,6 +65,11 @@ final class HeldWords {
       return map.values();
     }
     return holder instanceof Collection<?> items ? items : List.of();
+  }
+
+  private static List<Field> referencesOf(Class<?> type) {
+    return ReflectionSupport.findFields(
+        type, HeldWords::isReference, HierarchyTraversalMode.TOP_DOWN);
   }
 
   private static boolean isReference(Field field) {

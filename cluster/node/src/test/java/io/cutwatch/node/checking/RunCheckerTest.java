@@ -44,6 +44,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job's checker on a made-up clock: when it commits, what it saves, and when it waits. */
 @Timeout(60)
@@ -230,6 +231,29 @@ class RunCheckerTest {
 
     assertThat(other.health().problem()).isNull();
     assertThat(quiet.health().behind()).isFalse();
+  }
+
+  /** A shipper renews its sighting of an ended process twice a second. */
+  @Test
+  @ExpectedToFail(
+      value = "each sighting counts as input, so the run never rests",
+      withExceptions = AssertionError.class)
+  void aRunWhoseProcessesHaveEndedGivesItsMemoryToAnother() {
+    memory = new MemoryAccount(4 << 20);
+    start("other");
+    RunChecker idle = open("r", true);
+    RunChecker other = open("other", true);
+    ScriptedProbe ended = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
+    ended.probe().close();
+    histories.append("r", 1, "a", ByteBuffer.wrap(ended.bytes()), 0);
+    write("other", other);
+
+    for (long micros = 500_000; micros <= 40_000_000; micros += 500_000) {
+      idle.historyGrew(1, ended.bytes().length, micros);
+      time.pass(Duration.ofMillis(500));
+    }
+
+    assertThat(other.health().problem()).isNull();
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a node trims to a base, whatever the wall clocks say. */
 class RetainerTest {
@@ -93,6 +94,23 @@ class RetainerTest {
     commit(new Command.AddWatches("r", List.of(new WatchSpec("late", "up@a", null))));
     commitBase(2, 1, MADE_MICROS);
     assertTrimAfter(RETAIN_SECONDS - 30);
+  }
+
+  /** Under load, the watches change again before a base that covers them has been made. */
+  @Test
+  @ExpectedToFail(
+      value = "a late watch holds all history until a base covers it, whatever its \"since\"",
+      withExceptions = AssertionError.class)
+  void watchesThatKeepChangingHoldNothingFromBeforeTheirSince() {
+    commitBase(1, 0, MADE_MICROS);
+    pass(RETAIN_SECONDS - 1);
+    for (int change = 0; change < RETAIN_SECONDS; change++) {
+      String name = "late-" + change;
+      commit(new Command.AddWatches("r", List.of(new WatchSpec(name, "up@a", wallMicros))));
+      pass(4);
+      commit(new Command.RemoveWatches("r", List.of(name)));
+    }
+    assertThat(isTrimmed()).as("trimmed after five retentions").isTrue();
   }
 
   private void assertTrimAfter(int seconds) {
