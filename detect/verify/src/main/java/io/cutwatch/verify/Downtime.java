@@ -138,11 +138,20 @@ final class Downtime {
               if (claimed != null && up.to().micros() <= claimed) {
                 other.lastUp = up.to();
               } else if (other.nextUp == null) {
+                requireKept(history, up);
                 other.nextUp = up.from();
               }
             });
     other.opened = lives.isEmpty() ? null : lives.get(0).born();
     return other;
+  }
+
+  /** A prelude keeps only the last raise, so an earlier one may have ended the outage. */
+  private void requireKept(long namesake, StoredLife.Up up) {
+    long trimmed = histories.apply(namesake).tape.trimmedEvents;
+    if (trimmed > 0 && up.fromPosition() <= trimmed) {
+      throw Objection.unproven("a process of the same name may have ended the outage sooner");
+    }
   }
 
   /** For one that lasted until its process's death: until when that process was down. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One life in a stored history, and when it last had any of some flags up. */
 final class StoredLife {
   /** A stretch in which one of the flags was up, or may have been. */
-  record Up(WallTime from, WallTime to) {}
+  record Up(long fromPosition, WallTime from, WallTime to) {}
 
   final long history;
   final HostClock clock;
@@ -43,6 +43,7 @@ final class StoredLife {
   private final GaugeState gauges;
   private boolean unknown;
   private @Nullable Long upSinceMicros;
+  private long upSincePosition;
   private @Nullable Long lastFallMicros;
 
   private StoredLife(long history, HostClock clock, HistoryDecoder record, Set<FlagId> flags) {
@@ -65,7 +66,7 @@ final class StoredLife {
       int type = cursor.type();
       if (life != null) {
         life.take(cursor, flags);
-        life.noteStretch(type == RESTART, stretches);
+        life.noteStretch(record.position(), type == RESTART, stretches);
       }
       boolean begins =
           first
@@ -81,18 +82,20 @@ final class StoredLife {
       }
     }
     if (life != null) {
-      life.noteStretch(true, stretches);
+      life.noteStretch(record.position(), true, stretches);
     }
     return lives;
   }
 
-  private void noteStretch(boolean isAllRead, Consumer<Up> stretches) {
+  private void noteStretch(long position, boolean isAllRead, Consumer<Up> stretches) {
     if (upSinceMicros == null && mayBeUp()) {
       upSinceMicros = seenMicros;
+      upSincePosition = position;
     }
     if (upSinceMicros != null && (isAllRead || !mayBeUp())) {
       long to = isAllRead && !over ? Clocks.FOREVER : deadByMicros;
-      stretches.accept(new Up(new WallTime(clock, upSinceMicros), new WallTime(clock, to)));
+      stretches.accept(
+          new Up(upSincePosition, new WallTime(clock, upSinceMicros), new WallTime(clock, to)));
       upSinceMicros = null;
     }
   }

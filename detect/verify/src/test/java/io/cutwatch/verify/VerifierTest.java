@@ -5,6 +5,7 @@ import static io.cutwatch.verify.Verification.Outcome.UNPROVEN;
 import static io.cutwatch.verify.Verification.Outcome.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.Prelude;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
@@ -69,6 +70,51 @@ class VerifierTest {
                     entry("a", 1, 1, 2, Map.of("a", 1L)),
                     openEntry("b", 1, 1, 2, Map.of("a", 1L, "b", 1L)))))
         .containsOnly(REFUTED);
+  }
+
+  /** A prelude keeps only a flag's last raise, so it looks the same if there were earlier ones. */
+  @Test
+  void anOutageThatANamesakeEndedInTrimmedHistoryIsUnproven() {
+    kind = StampKind.DIRECT;
+    ScriptedProbe standby = probe("db");
+    standby.probe().flag("up");
+    standby.setWall(20_000_000);
+    standby.markAlive();
+    ScriptedProbe primary = ScriptedProbe.open("run", "db", 2, kind, 1);
+    probes.put("primary", primary);
+    primary.setWall(10_000_000);
+    primary.probe().flag("up").set(true);
+    WatchSpec watch = watch("NOT up@db FOR 3s");
+    Detection outage =
+        detection(
+            Map.of(),
+            new CutEntry(
+                "db",
+                history("db"),
+                1,
+                0,
+                1,
+                Map.of(),
+                false,
+                true,
+                false,
+                null,
+                10_000_000L,
+                null,
+                0));
+    StoredRun whole = stored();
+    var prelude = new Prelude(history("primary"), primary.length(), 1, primary.bytes());
+    var trimmed =
+        new StoredRun(
+            whole.roster(),
+            false,
+            lengths,
+            whole.reader(),
+            Map.of(primary.id(), prelude),
+            hostClocks);
+
+    assertThat(verify(watch, outage)).isEqualTo(VERIFIED);
+    assertThat(new Verifier(trimmed).verify(watch, outage).outcome()).isEqualTo(UNPROVEN);
   }
 
   @Test

@@ -156,10 +156,12 @@ final class Namesakes {
               needed.latestOn(namesake),
               new Reading(head.timeline(), ownEndMicros).latestOn(namesake, 0, clocks));
       long through = head.throughOn(namesake);
-      if (through < namesake.known() && namesake.wallAt(through) < until) {
+      // A prelude keeps only the last raise, however early the first one was.
+      boolean inPrelude = through < origin.floor(namesake);
+      if (through < namesake.known() && (inPrelude || namesake.wallAt(through) < until)) {
         return Lasted.awaiting(namesake);
       }
-      if (!namesake.hasEnded() && namesake.lastAliveWall() < until) {
+      if (inPrelude || (!namesake.hasEnded() && namesake.lastAliveWall() < until)) {
         known =
             known.and(
                 namesake.isSpent()
