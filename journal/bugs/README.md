@@ -18,6 +18,7 @@ their file names.
 - [A cancelled request was still sent](grpc-cancelled-call-still-runs.md)
 - [A channel that failed over by itself gave a false alarm](grpc-channel-failover-false-alarm.md)
 - [A call that its context cancelled ended with another status](grpc-context-cancel-changes-status.md)
+- [Credentials hid a race](grpc-credentials-hide-race.md)
 - [An envelope took a request over a proxy's limit in a graceful shutdown](grpc-drain-envelope-over-proxy-limit.md)
 - [An envelope cut a message short for some marshallers](grpc-envelope-cuts-message-short.md)
 - [The adapter answered a handler's exception before the server's interceptor could](grpc-error-status-becomes-unknown.md)
@@ -211,6 +212,7 @@ their file names.
 - [A short breach wedged a count with a limit on the wall clock](breach-wedges-a-count.md)
 - [A replaced store vouched while the only other copy lay behind a hole](bytes-behind-a-hole-vouch.md)
 - [A checker waited for good for history that other nodes had](checker-stuck-after-partition-with-retention.md)
+- [A checker that started at a base had a gap where the running one had a match](checkers-disagree-on-a-trimmed-doubt.md)
 - [A change of owner discarded a user's word](chown-discards-is-current.md)
 - [A node's clean stop ended a waiting client](clean-stop-kills-waiting-client.md)
 - [A run never got its verdict after its spool directory was cleaned](cleaned-spool-blocks-verdict.md)
@@ -344,13 +346,18 @@ their file names.
 - [A shipper deleted its spools though it had not marked them as listed](listed-mark-not-retried.md)
 - [No cluster formed where a machine's own name is 127.0.1.1](listen-name-is-loopback.md)
 - [Thousands of literal keys delayed a watch's verdict by minutes](literal-keys-delay-the-verdict.md)
+- [Locks with binary keys shared their stamps](locks-binary-keys-share-stamps.md)
 - [After 126 leftover claims, etcd refused every stamp of a lock](locks-etcd-too-many-operations.md)
 - [Locks on other keys hide a path that forgets its lock](locks-forgotten-path-hidden-by-other-keys.md)
 - [The wrapper broke the program's own Jedis](locks-jedis-connection-broken.md)
 - [A holder that could not leave its claim was forgotten](locks-lost-claim-leaves-the-board.md)
 - [Two holders that one thread acquired ended never-held](locks-one-thread-two-holders.md)
+- [An idle holder never paid the stamp that it owed](locks-owed-stamp-never-paid.md)
 - [A serializable database made a correct service incomplete](locks-postgres-serializable.md)
+- [A stalled Redis held up a program with a pool](locks-redis-stall-blocks-program.md)
+- [A re-entry was reported as two holders](locks-reentry-false-alarm.md)
 - [Two runs erased each other's stamps](locks-two-runs-erase-each-other.md)
+- [Two versions of the lock wrapper miss each other's stamps](locks-upgrade-false-alarm.md)
 - [A refused shipper and a failed voter did not say why](logs-without-a-cause.md)
 - [Accepted watches with long conditions ran every node out of heap](long-conditions-kill-cluster.md)
 - [A gauge with a name of over 1,016 bytes was never found](long-gauge-name-is-lost.md)
@@ -487,6 +494,7 @@ their file names.
 - [A late chunk of a snapshot split the ledger](stale-snapshot-splits-the-ledger.md)
 - [A stamp with no room at all gave a false alarm](stamp-that-does-not-fit-false-alarm.md)
 - [The manual's recipe for databases misled in both directions](stamps-in-a-database.md)
+- [A standby that shares its primary's name was a false outage after a trim](standby-false-outage-after-trim.md)
 - [`status` ran the nodes out of heap on a large run](status-kills-nodes-with-many-watches.md)
 - [`status` advised abandoning another project's history](status-shows-other-projects-run.md)
 - [Each `status` stopped a large run's detections for seconds](status-stalls-detections.md)
