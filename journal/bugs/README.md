@@ -193,6 +193,7 @@ their file names.
 - [A repeated `abandon` also gave up the process's new history](abandon-repeat-loses-new-history.md)
 - [`abandon` cut off confirmed history that only silent nodes had](abandon-skips-history-of-silent-nodes.md)
 - [`abandon --process` could give up a healthy history](abandon-takes-silence-for-loss.md)
+- [The breach of an abandoned host never ends](abandoned-hosts-breach-never-ends.md)
 - [An accepted re-arming took the room of other watches](accepted-rearm-stops-other-watches.md)
 - [Who may do what](access-without-roles.md)
 - [Adapters' tests that are expected to fail could pass by timing](adapter-tests-could-pass-by-timing.md)
@@ -397,6 +398,7 @@ their file names.
 - [The keys of a dead holder stopped trimming for good](one-kill-stops-trimming-for-good.md)
 - [An outage watch stopped a run that had 5,000 restarts](outage-after-restarts-wedges.md)
 - [An outage from the start did not say that it overlapped](outage-from-start-lacks-overlap.md)
+- [With only idle hosts left, an outage is late by the run's age](outage-late-by-the-runs-age.md)
 - [A primary's forked child was an outage](outage-recipe-forked-worker-false-alarm.md)
 - ["Overlapped on the wall clock" ignored the tolerance](overlap-claim-ignores-the-tolerance.md)
 - [The page said "Keeping up" while a shipper could not read a spool](page-green-while-shipper-fails.md)
@@ -527,7 +529,9 @@ their file names.
 - [A shipper vouched on SIGTERM for a directory that it could not read](unreadable-spool-vouched-on-sigterm.md)
 - [One unreadable block in the store's log kept a node from starting](unreadable-store-log-stops-the-node.md)
 - [A restart matched a predecessor that it could not see](unseen-predecessor-false-alarm.md)
+- [A breach that lasted across the upgrade never ended](upgrade-breach-never-ends.md)
 - [An upgrade changed the JSON of detections that had been shown](upgrade-changes-shown-detections.md)
+- [An upgrade counts a clock's jump again](upgrade-counts-a-jump-again.md)
 - [An upgrade accepted a request that had been refused](upgrade-replays-refused-request.md)
 - [An upgrade gave verdicts to the wrong watches](upgrade-shifts-watch-ids.md)
 - [The probes of 0.4.0 and later ones spell some keys differently](upgrade-splits-keys.md)

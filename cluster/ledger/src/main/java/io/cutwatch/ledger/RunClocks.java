@@ -80,6 +80,8 @@ final class RunClocks {
     }
     Lasting lasting = lastingByHost.get(host);
     if (breach.toMicros() == Long.MAX_VALUE) {
+      // Before version 8, a breach was kept under the host's name alone.
+      lasting = lasting != null ? lasting : lastingByHost.remove(report.host());
       if (lasting != null) {
         // It takes the place of one that an earlier shipper of the host never ended.
         breach = lasting.breach().join(breach);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockRulesTest {
   private static final long SECOND = 1_000_000;
@@ -202,6 +203,65 @@ class ClockRulesTest {
     HOSTS.forEach(host -> answer(host, 703 * SECOND, true));
 
     assertThat(roll().throughMicros()).isEqualTo(23 * SECOND);
+  }
+
+  @Test
+  void aBreachFromBeforeVersion8IsTakenOverAndEnded() {
+    report("a", 1, 100, LASTS);
+
+    for (long to : List.of(LASTS, 200L)) {
+      commit(
+          new Command.ReportClock(
+              "r", "a", List.of(), new Breach(150, to, "of a"), 2, null, account(7)));
+    }
+
+    assertThat(facts().clocks().breaches()).containsExactly(new Breach(100, 200, "of a"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a later report of calm ends it, and none comes",
+      withExceptions = AssertionError.class)
+  void theBreachOfAHostEndsIfItIsAbandonedOnceTheOthersAreCalm() {
+    commit(new Command.RegisterHost("a", 1, List.of()));
+    var lasting = new ClockAccount(1, List.of(7L), ClockSettings.UNKNOWN, 30, false);
+    commit(
+        new Command.ReportClock(
+            "r", "a", List.of(), new Breach(1, LASTS, "off"), 1, null, lasting));
+    calmAt(100);
+
+    commit(new Command.AbandonHost("r", "a", List.of()));
+
+    assertThat(facts().clocks().breaches()).noneMatch(breach -> breach.toMicros() == LASTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "such a jump is not among the clock's settings",
+      withExceptions = AssertionError.class)
+  void aJumpFromBeforeVersion8IsNotCountedAgain() {
+    var jump = new ClockJump(new Breach(20 * SECOND, 22 * SECOND, "set"), SECOND, List.of(7L));
+    commit(new Command.ReportClock("r", "a", List.of(), null, 0, jump, null));
+
+    saw(Sighting.of(5 * SECOND, 0), Sighting.of(90 * SECOND, SECOND));
+
+    assertThat(facts().clocks().jumps()).containsExactly(jump);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "they are dated from the last report of a clock",
+      withExceptions = AssertionError.class)
+  void idleHostsAloneAnswerForAllTheTimeThatHistoriesShow() {
+    saw(Sighting.of(3 * SECOND, 0));
+    commit(
+        new Command.ListHistories(
+            "r", "a", List.of(new RunFacts.Listed(1, "p", 9, 50 * SECOND)), false));
+    commit(new Command.CallRoll("r", 1));
+
+    HOSTS.forEach(host -> answer(host, 700 * SECOND, true));
+
+    assertThat(roll().throughMicros()).isGreaterThanOrEqualTo(50 * SECOND);
   }
 
   private void answer(String host, long micros, boolean unchecked) {
