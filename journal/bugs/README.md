@@ -212,6 +212,7 @@ their file names.
 - [One host that was 50 ms off stopped all trimming](breach-stopped-trimming.md)
 - [A short breach wedged a count with a limit on the wall clock](breach-wedges-a-count.md)
 - [A replaced store vouched while the only other copy lay behind a hole](bytes-behind-a-hole-vouch.md)
+- [A checker never heard that unreadable history had come back](checker-never-hears-of-salvaged-bytes.md)
 - [A checker waited for good for history that other nodes had](checker-stuck-after-partition-with-retention.md)
 - [A checker that started at a base had a gap where the running one had a match](checkers-disagree-on-a-trimmed-doubt.md)
 - [A change of owner discarded a user's word](chown-discards-is-current.md)
@@ -243,6 +244,7 @@ their file names.
 - [A forced candidate that could not win kept deposing the others](detections-stall-while-leader-unreachable.md)
 - [A backlog of detections used up the ledger's room](detections-use-up-headroom.md)
 - [A death just after a base's cut gave a needless gap](died-unseen-after-a-base.md)
+- [A half-written segment stayed until the next start](draft-outlives-its-failed-removal.md)
 - [A shipper that refused a run's spools vouched for them on SIGTERM](drain-confirms-spools-of-another-cluster.md)
 - [Ended armings still ran a node out of heap](ended-armings-exhaust-heap.md)
 - [An outage of 12 s left detections unproven for good](evidence-lost-while-holders-are-silent.md)

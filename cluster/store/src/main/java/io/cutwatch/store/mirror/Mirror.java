@@ -116,8 +116,10 @@ public final class Mirror {
 
     synchronized (coverage) {
       int row = coverage.row(id);
+      // Bytes that have come back since an earlier failure must be raised, so the listener hears.
+      long lowered = Math.min(length, coverage.lengthAt(row));
       coverage.clearAt(row);
-      coverage.addAt(row, 0, length, 0);
+      coverage.addAt(row, 0, lowered, 0);
     }
   }
 

@@ -46,6 +46,9 @@ public final class SegmentFiles {
   private final SetAside setAside;
   private long nextNumber;
 
+  /** A failed write has left its draft, since removing that failed too. */
+  private @Nullable Segment halfWritten;
+
   SegmentFiles(
       Partition partition,
       Disk disk,
@@ -113,12 +116,19 @@ public final class SegmentFiles {
 
   private @Nullable Segment write(Disk target, long first, long last, Source source)
       throws IOException {
+    if (halfWritten != null) {
+      disk.delete(halfWritten.file() + Segment.DRAFT_SUFFIX);
+      halfWritten = null;
+    }
     var segment =
         new Segment(partition.run.directory, partition.group, first, last, nextNumber++, 0);
     try (var writer =
         new SegmentWriter(target, limits.blockBytes(), partition.run, segments, segment)) {
       source.writeTo(writer);
       return writer.finish();
+    } catch (IOException e) {
+      halfWritten = e.getSuppressed().length > 0 ? segment : null;
+      throw e;
     }
   }
 
