@@ -482,6 +482,7 @@ their file names.
 - [A backlog that was too short kept an application from starting](short-backlog-stopped-restarts.md)
 - [One flipped bit in a snapshot's manifest erased all detections](short-manifest-retracts-detections.md)
 - [One silent node made a report take minutes](silent-node-stalls-reports.md)
+- [A story of the simulation timed out beside the property tests](simulation-starved-beside-properties.md)
 - [Nodes whose clocks differ stopped trimming, or trimmed too soon](skewed-nodes-stop-trimming.md)
 - [A slewed timekeeper compared nothing, which counted as agreement](slewing-blinds-the-clock-check.md)
 - [Slow backups of a cluster with observers cannot be restored](slow-backups-cannot-be-restored.md)
