@@ -1,6 +1,8 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.watch.ConditionParser;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * gets it in long rounds, which cost a third less, and only after a lag. By then it finds the
  * first's detections committed, so it neither proves nor sends them. A failure of the first adds at
  * most a round and a lag to the delay.
+ *
+ * <p>A checker that gets only sightings may give its memory to another. A sighting can still decide
+ * a match, so it has another turn after a pause.
  */
 final class Feed {
   private static final long ROUND_NANOS = Duration.ofMillis(60).toNanos();
@@ -18,6 +23,15 @@ final class Feed {
 
   private static final long MAX_IDLE_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final long LEAST_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MOST_PAUSE_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** With FOR, a match may come however long nothing has happened. */
+  private static final long MOST_TIMED_PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** For so much longer, it lets those that wait for memory go first. */
+  private static final long DEFERENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Inbox inbox;
   private final Runnable wake;
 
@@ -26,6 +40,9 @@ final class Feed {
 
   private Inbox.@Nullable Batch held;
   private long inputNanos;
+  private long newsNanos;
+  private long openedNanos;
+  private long turnNanos;
 
   Feed(Inbox inbox, Runnable wake) {
     this.inbox = inbox;
@@ -53,6 +70,7 @@ final class Feed {
     roundIsDue = held != null;
     if (batch != null) {
       inputNanos = nowNanos;
+      newsNanos = batch.hasNews ? nowNanos : newsNanos;
       if (!trail) {
         session.take(batch);
       }
@@ -69,6 +87,44 @@ final class Feed {
 
   long quietNanos(long nowNanos) {
     return nowNanos - inputNanos;
+  }
+
+  /** How long this checker has had nothing but sightings. */
+  long idleNanos(long nowNanos) {
+    return Math.min(nowNanos - newsNanos, nowNanos - openedNanos);
+  }
+
+  void opened(long nowNanos) {
+    openedNanos = nowNanos;
+  }
+
+  void rests(long nowNanos) {
+    boolean sighted = quietNanos(nowNanos) < LEAST_PAUSE_NANOS;
+    long pauseNanos = Math.max(LEAST_PAUSE_NANOS, (nowNanos - newsNanos) / 4);
+    turnNanos =
+        sighted ? nowNanos + Math.min(pauseNanos, mostPauseNanos()) : nowNanos - DEFERENCE_NANOS;
+  }
+
+  private long mostPauseNanos() {
+    boolean timed =
+        inbox.watches().stream()
+            .anyMatch(watch -> ConditionParser.parse(watch.spec().condition()).forMicros() != null);
+    return timed ? MOST_TIMED_PAUSE_NANOS : MOST_PAUSE_NANOS;
+  }
+
+  /** How long a checker that rests may go on doing so before it asks again. */
+  long restNanos(BooleanSupplier othersWait, long nowNanos) {
+    if (!inbox.hasInput()) {
+      return Agent.UNTIL_WOKEN;
+    }
+    long leftNanos = turnNanos - nowNanos;
+    if (inbox.hasNews() || leftNanos <= -DEFERENCE_NANOS) {
+      return 0;
+    }
+    if (leftNanos > 0) {
+      return leftNanos;
+    }
+    return othersWait.getAsBoolean() ? MAX_IDLE_NANOS : 0;
   }
 
   boolean holdsInput() {

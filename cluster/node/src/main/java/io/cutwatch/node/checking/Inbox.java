@@ -2,6 +2,7 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.Checker;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,9 @@ final class Inbox {
     /** The run as the ledger has it; null if it has not changed. */
     @Nullable Run run;
 
+    /** False if it has only sightings, which go on for as long as a run is not finished. */
+    boolean hasNews;
+
     private void grew(long history, long length, long alive) {
       lengths.put(history, Math.max(length, lengths.get(history)));
       aliveMicros.put(history, Math.max(Math.max(alive, 0), aliveMicros.get(history)));
@@ -39,6 +43,9 @@ final class Inbox {
   record PageTimes(long shippedMicros, long receivedMicros, long confirmedMicros) {}
 
   record Arrival(Pieces pieces, PageTimes times) {}
+
+  /** By history, the greatest length that has come without its bytes. */
+  private final Long2LongHashMap sightedLengths = new Long2LongHashMap(-1);
 
   private @Nullable Batch filling;
   private @Nullable Run run;
@@ -59,12 +66,16 @@ final class Inbox {
   /** What has come and was not taken still counts as input. */
   synchronized void close() {
     limitBytes = -1;
-    filling = filling == null ? null : new Batch();
+    Batch untaken = take();
+    if (untaken != null) {
+      batch().hasNews = untaken.hasNews;
+    }
   }
 
   synchronized void offer(Arrival page) {
     Batch batch = batch();
     Pieces pieces = page.pieces();
+    batch.hasNews |= showsGrowth(pieces);
     if (batch.pageBytes < limitBytes) {
       batch.pages.add(page);
       batch.pageBytes += pieces.bytes().length + (long) PIECE_OVERHEAD_BYTES * pieces.count();
@@ -76,8 +87,28 @@ final class Inbox {
     }
   }
 
+  private boolean showsGrowth(Pieces pieces) {
+    boolean any = false;
+    for (int i = 0; i < pieces.count(); i++) {
+      if (pieces.lengths()[i] > 0) {
+        return true;
+      }
+      any |= isLonger(pieces.histories()[i], pieces.offsets()[i]);
+    }
+    return any;
+  }
+
+  private boolean isLonger(long history, long length) {
+    boolean longer = length > sightedLengths.get(history);
+    if (longer) {
+      sightedLengths.put(history, length);
+    }
+    return longer;
+  }
+
   synchronized void historyGrew(long history, long length, long aliveMicros) {
     Batch batch = batch();
+    batch.hasNews |= isLonger(history, length);
     if (limitBytes >= 0) {
       batch.grew(history, length, aliveMicros);
     }
@@ -90,11 +121,20 @@ final class Inbox {
     }
     run = latest;
     batch().run = latest;
+    batch().hasNews = true;
     return true;
   }
 
   synchronized boolean hasInput() {
     return filling != null;
+  }
+
+  synchronized boolean hasNews() {
+    return filling != null && filling.hasNews;
+  }
+
+  synchronized List<RunWatch> watches() {
+    return run == null ? List.of() : run.watches();
   }
 
   /** Null if nothing has come. */

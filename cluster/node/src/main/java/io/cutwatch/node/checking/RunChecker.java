@@ -195,12 +195,13 @@ final class RunChecker implements Agent {
   }
 
   private long rest(long nowNanos) {
-    if (stopping || inbox.hasInput() || questions.hasAny() || !resumption.isIdle()) {
+    long restNanos = feed.restNanos(memory::isCoveted, nowNanos);
+    if (stopping || restNanos == 0 || questions.hasAny() || !resumption.isIdle()) {
       dueNanos = nowNanos;
       state = State.OPENING;
       return 0;
     }
-    return UNTIL_WOKEN;
+    return restNanos;
   }
 
   private long open(long nowNanos) throws IOException {
@@ -245,6 +246,7 @@ final class RunChecker implements Agent {
     }
     session = new CheckSession(job, context, resumption, checker, outbox, stopwatch, admission);
     inbox.open(memoryBytes / INBOX_DIVISOR);
+    feed.opened(context.scheduler().nanoTime());
     context
         .histories()
         .list(job.run(), (run, id, length, alive) -> inbox.historyGrew(id, length, alive));
@@ -281,7 +283,8 @@ final class RunChecker implements Agent {
       problem = admission.problem();
       failures.set(0);
 
-      if (mayRest(open, feed.quietNanos(nowNanos))) {
+      if (mayRest(open, nowNanos)) {
+        feed.rests(nowNanos);
         return beginToLeave(open, nowNanos);
       }
     }
@@ -345,8 +348,9 @@ final class RunChecker implements Agent {
     return first ? Urgency.FIRST : Urgency.TRAILING;
   }
 
-  private boolean mayRest(CheckSession open, long quietNanos) {
-    return (quietNanos > REST_NANOS || (quietNanos > BEHIND_NANOS && memory.isCoveted()))
+  private boolean mayRest(CheckSession open, long nowNanos) {
+    return (feed.quietNanos(nowNanos) > REST_NANOS
+            || (feed.idleNanos(nowNanos) > BEHIND_NANOS && memory.isCoveted()))
         && context.saved().saves()
         && open.isIdle()
         && !questions.hasAny();

@@ -44,7 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job's checker on a made-up clock: when it commits, what it saves, and when it waits. */
 @Timeout(60)
@@ -235,9 +234,6 @@ class RunCheckerTest {
 
   /** A shipper renews its sighting of an ended process twice a second. */
   @Test
-  @ExpectedToFail(
-      value = "each sighting counts as input, so the run never rests",
-      withExceptions = AssertionError.class)
   void aRunWhoseProcessesHaveEndedGivesItsMemoryToAnother() {
     memory = new MemoryAccount(4 << 20);
     start("other");
@@ -254,6 +250,33 @@ class RunCheckerTest {
     }
 
     assertThat(other.health().problem()).isNull();
+  }
+
+  @Test
+  void soDoesOneWhoseProcessOnlyLivesOnAndWhatTheTimeDecidesIsStillFound() {
+    memory = new MemoryAccount(4 << 20);
+    var watches = List.of(new WatchSpec("w", "up@a FOR 100s", null));
+    ledger.real.submit(new Command.StartRun("stuck", List.of("a"), List.of(), watches, 0)).join();
+    ScriptedProbe script = ScriptedProbe.openLive("stuck", "a", "h", 1, StampKind.DIRECT, 1);
+    script.probe().flag("up").set(true);
+    histories.append("stuck", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
+    RunChecker idle = open("stuck", true);
+    write("r", open("r", true));
+
+    for (long micros = 500_000; micros <= 140_000_000; micros += 500_000) {
+      histories.append("stuck", 1, "a", ByteBuffer.allocate(0), micros);
+      idle.historyGrew(1, script.bytes().length, micros);
+      time.pass(Duration.ofMillis(500));
+      while (!ledger.held.isEmpty()) {
+        ledger.commitNext();
+      }
+      if (micros == 90_000_000) {
+        assertThat(ledger.view().run("r").detections()).isOne();
+        assertThat(ledger.view().run("stuck").detections()).isZero();
+      }
+    }
+
+    assertThat(ledger.view().run("stuck").detections()).isOne();
   }
 
   @Test
