@@ -90,7 +90,7 @@ class FailedWriteTest extends ClusterFixture {
   void candidatesThatCouldNotStoreTheirVotesStandAgain() throws IOException {
     cluster.found(3);
     cluster.record(0, 10);
-    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    IntStream.range(0, 3).forEach(cluster::assertStored);
     int leader = cluster.leader(0);
     List<Integer> rest = List.of((leader + 1) % 3, (leader + 2) % 3);
     List<Path> obstacles = new ArrayList<>();
@@ -154,7 +154,7 @@ class FailedWriteTest extends ClusterFixture {
   private String foundAndStop() {
     cluster.found(3);
     cluster.record(0, 10);
-    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    IntStream.range(0, 3).forEach(cluster::assertStored);
     String id = cluster.seated(1);
     cluster.stop(0, 1, 2);
     return id;

@@ -31,6 +31,7 @@ class ForcePlanTest extends ClusterFixture {
     }
     cluster.seated(LATECOMER);
     cluster.record(LATECOMER, 10);
+    cluster.assertStored(LATECOMER);
     cluster.backUp(LATECOMER);
     cluster.stop(0, 1);
     for (int node = 0; node <= LATECOMER; node++) {

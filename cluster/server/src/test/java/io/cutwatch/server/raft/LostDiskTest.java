@@ -179,7 +179,7 @@ class LostDiskTest extends ClusterFixture {
   void aMovedDirectoryVotesOnceAUserForcesIt() throws IOException {
     cluster.found(3);
     cluster.record(0, 10);
-    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    IntStream.range(0, 3).forEach(cluster::assertStored);
     cluster.stop(0, 1, 2);
     TestCluster.copy(cluster.directory(1), root.resolve("moved"));
     TestCluster.copy(root.resolve("moved"), cluster.directory(1));
@@ -207,7 +207,7 @@ class LostDiskTest extends ClusterFixture {
   void aMajorityWhoseFilesChangedOwnerVotesWithoutTheRest() throws Exception {
     cluster.found(3);
     cluster.record(0, 10);
-    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    IntStream.range(0, 3).forEach(cluster::assertStored);
     String before = cluster.seated(1);
     cluster.stop(0, 1, 2);
     assumeTrue(
@@ -238,7 +238,7 @@ class LostDiskTest extends ClusterFixture {
   void votersWhoseTermFilesAreAllEmptyKeepEveryCommit() throws IOException {
     cluster.found(3);
     cluster.record(0, 10);
-    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    IntStream.range(0, 3).forEach(cluster::assertStored);
     cluster.stop(0, 1, 2);
     for (int node = 0; node < 3; node++) {
       Files.write(cluster.files(node, "raft-meta").get(0), new byte[0]);

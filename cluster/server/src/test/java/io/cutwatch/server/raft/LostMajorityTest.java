@@ -88,6 +88,7 @@ class LostMajorityTest extends ClusterFixture {
     String better = cluster.seated(1);
     cluster.backUp(0);
     cluster.record(1, 10);
+    cluster.assertStored(1);
     cluster.backUp(1);
     cluster.stop(2);
     cluster.witness(1, better, 1_000);

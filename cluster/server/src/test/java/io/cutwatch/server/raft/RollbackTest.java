@@ -181,7 +181,7 @@ class RollbackTest extends ClusterFixture {
   @Test
   void aWordIsUsedOnce() throws IOException {
     cluster.found(3);
-    IntStream.range(0, 3).forEach(cluster::seated);
+    IntStream.range(0, 3).forEach(cluster::assertStored);
     loseAllDisksBut0();
     cluster.force(0);
     IntStream.range(0, 3).forEach(cluster::seated);
@@ -346,7 +346,7 @@ class RollbackTest extends ClusterFixture {
   @Test
   void aBackupThatIsStartedAtAnotherAddressIsKept() throws IOException {
     cluster.found(3);
-    cluster.assertComplete(1);
+    cluster.assertStored(1);
     cluster.stop(1);
     TestCluster.copy(cluster.directory(1), cluster.directory(3));
     cluster.start(3, false);
@@ -370,7 +370,7 @@ class RollbackTest extends ClusterFixture {
   private void foundAndReboot() throws IOException {
     cluster.found(3);
     cluster.record(0, 10);
-    IntStream.range(0, 3).forEach(cluster::assertComplete);
+    IntStream.range(0, 3).forEach(cluster::assertStored);
     cluster.stop(0, 1, 2);
     for (int node = 0; node < 3; node++) {
       cluster.reboot(node);

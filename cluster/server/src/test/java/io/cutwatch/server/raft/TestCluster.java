@@ -424,9 +424,10 @@ final class TestCluster implements AutoCloseable {
     assertHasFirst(node, recorded);
   }
 
-  /** The node shows just so many of them. */
+  /** The node shows just so many of them. If it votes, they are on its disk too. */
   void assertHasFirst(int node, long count) {
     done(node(node).barrier());
+    long shown = node(node).status().applied();
     LedgerView view = node(node).view();
     assertThat(view.run(RUN).watch(WATCH).detections()).isEqualTo(count);
     for (long from = 0; from < count; from += 1000) {
@@ -434,6 +435,28 @@ final class TestCluster implements AutoCloseable {
           .extracting(RecordedDetection::detection)
           .isEqualTo(Findings.range(WATCH, from, Math.min(from + 1000, count)));
     }
+    awaitOwnLog(node, shown);
+  }
+
+  /**
+   * A voter that has only just heard of its leader may show entries that it copied as an observer.
+   */
+  private void awaitOwnLog(int node, long index) {
+    try (var rpc = new Rpc(credential, Address::ledger)) {
+      var greeting = new Request.Greet(null, Voters.NONE);
+      until(
+          () ->
+              node(node).status().memberId() == null
+                  || rpc.call(address(node), greeting, PeerState.class, PATIENCE)
+                      .handle((state, silence) -> state != null && state.durable().index() >= index)
+                      .join());
+    }
+  }
+
+  /** The node votes, and its own disk has all that {@link #record} has committed. */
+  void assertStored(int node) {
+    seated(node);
+    assertComplete(node);
   }
 
   /** The node comes back with entries that the others have lost, says so, and keeps its log. */
