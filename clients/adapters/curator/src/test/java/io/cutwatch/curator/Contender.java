@@ -4,6 +4,9 @@ import io.cutwatch.harness.Holder;
 import io.cutwatch.probe.Probe;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderSelector;
@@ -19,6 +22,7 @@ final class Contender {
   private final LeaderSelector selector;
   private final InterProcessLock lock;
   private final CountDownLatch selected = new CountDownLatch(1);
+  private final ExecutorService selecting = Executors.newSingleThreadExecutor();
 
   Contender(Probe probe, CuratorFramework client) throws Exception {
     CuratorOwnership ownership = new CuratorOwnership(probe, client);
@@ -36,6 +40,7 @@ final class Contender {
         new LeaderSelector(
             client,
             "/selector",
+            selecting,
             ownership.selectorListener("selector", "/selector", untilInterrupted));
     selector.autoRequeue();
     latch.start();
@@ -52,6 +57,9 @@ final class Contender {
     latch.close();
     selector.close();
     lock.release();
+    // A selector's close only interrupts its leader, whose flag falls some time later.
+    selecting.shutdown();
+    selecting.awaitTermination(1, TimeUnit.DAYS);
   }
 
   /** The program of a {@link Holder}: the server's address and the session timeout. */
