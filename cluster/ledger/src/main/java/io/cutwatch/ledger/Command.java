@@ -388,8 +388,12 @@ public sealed interface Command {
   /** Made by {@link ConclusionBatches}. If one is refused, those before it stand. */
   record ConcludeAll(String run, List<Conclude> conclusions) implements Repeatable {}
 
-  /** Asks the hosts of a live run which histories they have. */
-  record CallRoll(String run, long number) implements Repeatable {}
+  /**
+   * Asks the hosts of a live run which histories they have.
+   *
+   * @param afterMicros a time that the run's histories have shown. Null before version 8
+   */
+  record CallRoll(String run, long number, @Nullable Long afterMicros) implements Repeatable {}
 
   /** As {@code HostRequest.AnswerRoll}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.

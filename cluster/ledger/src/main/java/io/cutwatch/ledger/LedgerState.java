@@ -252,7 +252,7 @@ public final class LedgerState implements LedgerView {
       catalog.run(report.run()).reportClock(report);
       return report.run();
     } else if (command instanceof Command.CallRoll call) {
-      catalog.run(call.run()).callRoll(call.number());
+      catalog.run(call.run()).callRoll(call.number(), call.afterMicros());
       return call.run();
     } else if (command instanceof Command.AnswerRoll answer) {
       catalog.run(answer.run()).answerRoll(answer);

@@ -33,6 +33,10 @@ final class RunClocks {
    * @param reporter null if the run did not wait for it, or before version 8
    */
   private record Lasting(long id, Breach breach, @Nullable HostId reporter, long marginMicros) {
+    boolean isOrphaned(Predicate<HostId> awaited) {
+      return reporter != null && !awaited.test(reporter);
+    }
+
     Breach endedAt(long toMicros) {
       return new Breach(breach.fromMicros(), toMicros, breach.cause());
     }
@@ -46,6 +50,9 @@ final class RunClocks {
   private List<Breach> ended = List.of();
   private List<ClockJump> jumps = List.of();
   private final Map<Long, ClockSettings> settingsByClock = new TreeMap<>();
+
+  /** By clock, the jumps that were reported before version 8, with no settings to know them by. */
+  private final Map<Long, List<ClockJump>> jumpsBeforeSettings = new TreeMap<>();
 
   /** Two hosts have been compared if they share one of these, or each does with a third. */
   private final Map<String, TreeSet<Long>> referencesByHost = new TreeMap<>();
@@ -95,12 +102,22 @@ final class RunClocks {
   }
 
   private void takeSettings(String host, ClockAccount account) {
+    if (!settingsByClock.containsKey(account.clock())) {
+      jumpsBeforeSettings.put(
+          account.clock(),
+          jumps.stream().filter(jump -> jump.hosts().contains(account.clock())).toList());
+    }
+    List<ClockJump> reported = jumpsBeforeSettings.getOrDefault(account.clock(), List.of());
     ClockSettings before = settingsByClock.getOrDefault(account.clock(), ClockSettings.UNKNOWN);
     ClockSettings all = before.with(account.settings().sightings());
     List<ClockSettings.Change> known = before.changes();
     for (ClockSettings.Change change : all.changes()) {
+      ClockJump jump = change.toJump(host, account.keys());
+      if (jump.isMadeUpOf(reported)) {
+        continue;
+      }
       if (known.stream().noneMatch(each -> each.covers(change))) {
-        add(change.toJump(host, account.keys()));
+        add(jump);
       }
       if (change.isUnseenBreach(toleranceMicros)) {
         end(change.toBreach(host, toleranceMicros));
@@ -109,13 +126,17 @@ final class RunClocks {
     settingsByClock.put(account.clock(), all.recent());
   }
 
-  /** Some host has just been calm, so what those that have gone could not end is over. */
-  void endBreachesOfThoseGone(Predicate<HostId> awaited) {
+  boolean hasBreachOfOneGone(Predicate<HostId> awaited) {
+    return lastingByHost.values().stream().anyMatch(lasting -> lasting.isOrphaned(awaited));
+  }
+
+  /** Hosts that have gone cannot end their breaches. Another has shown this time since. */
+  void endBreachesOfThoseGone(Predicate<HostId> awaited, long wallMicros) {
     for (var each = lastingByHost.values().iterator(); each.hasNext(); ) {
       Lasting lasting = each.next();
-      if (lasting.reporter() != null && !awaited.test(lasting.reporter())) {
+      if (lasting.isOrphaned(awaited)) {
         each.remove();
-        end(lasting.endedAt(latestWallMicros() + lasting.marginMicros()));
+        end(lasting.endedAt(wallMicros + lasting.marginMicros()));
       }
     }
   }

@@ -91,6 +91,11 @@ final class RunHosts {
     return !placesOf(host).isEmpty();
   }
 
+  /** A place that is kept for any spool of its name does not count. */
+  boolean awaitsExactly(HostId host) {
+    return awaitedSpools(host.name()).contains(host.spool());
+  }
+
   /** Returns whether it was awaited. */
   boolean confirm(HostId host) {
     List<Long> places = placesOf(host);

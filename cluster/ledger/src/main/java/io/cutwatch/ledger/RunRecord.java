@@ -275,7 +275,8 @@ final class RunRecord {
     boolean joins = finishedMicros == null && (!onlyNamedHosts || spools.isNamed(host.name()));
     spools.register(host, earlierSpools, joins);
     lengths.hostRegistered(host, earlierSpools);
-    return (roll != null || spools.awaitsName(host.name()) != wasAwaited) && hostsChanged();
+    boolean isCalled = roll != null || (finishedMicros == null && hasBreachOfOneGone());
+    return (isCalled || spools.awaitsName(host.name()) != wasAwaited) && hostsChanged();
   }
 
   boolean hostRetired(HostId host) {
@@ -394,16 +395,19 @@ final class RunRecord {
     if (clocks != null) {
       Clocks before = clocks();
       ClockAccount account = report.account();
-      Set<HostId> awaited = new HashSet<>(awaitedHosts());
-      clocks.take(report, awaited::contains);
+      clocks.take(report, spools::awaitsExactly);
       if (account != null && account.calm() && finishedMicros == null) {
-        clocks.endBreachesOfThoseGone(awaited::contains);
+        clocks.endBreachesOfThoseGone(spools::awaitsExactly, clocks.latestWallMicros());
       }
       if (!clocks().equals(before)) {
         factsChanged();
         clocksVersion = account == null ? clocksVersion : factsVersion;
       }
     }
+  }
+
+  private boolean hasBreachOfOneGone() {
+    return clocks != null && clocks.hasBreachOfOneGone(spools::awaitsExactly);
   }
 
   private Clocks clocks() {
@@ -413,7 +417,7 @@ final class RunRecord {
 
   void abandonHost(String host, List<Long> connected) {
     if (spools.abandon(name, host, connected)
-        && !loseUnlisted("host \"" + host + "\" was abandoned")) {
+        && (!loseUnlisted("host \"" + host + "\" was abandoned") || finishedMicros == null)) {
       hostsChanged();
     }
   }
@@ -435,20 +439,28 @@ final class RunRecord {
     rollCall = null;
     if (finishedMicros != null) {
       factsChanged();
+    } else if (hasBreachOfOneGone()) {
+      callRoll(rollCall().number() + 1, null); // The first answer tells when that breach is over.
     }
     return finishedMicros != null || roll != null;
   }
 
-  void callRoll(long number) {
+  void callRoll(long number, @Nullable Long afterMicros) {
     if (finishedMicros == null) {
       roll = roll == null ? new RunRoll() : roll;
-      roll.call(number, this);
+      roll.call(number, afterMicros, this);
       rollCall = null;
     }
   }
 
   void answerRoll(Command.AnswerRoll answer) {
     if (roll != null) {
+      if (clocks != null && roll.tellsTheTime(answer) && hasBreachOfOneGone()) {
+        long latest = Math.max(answer.throughMicros(), clocks.latestWallMicros());
+        clocks.endBreachesOfThoseGone(spools::awaitsExactly, latest);
+        factsChanged();
+        clocksVersion = factsVersion;
+      }
       roll.take(answer, this);
       rollCall = null;
     }

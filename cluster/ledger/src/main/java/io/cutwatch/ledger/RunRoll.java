@@ -40,8 +40,11 @@ final class RunRoll {
   private boolean repeated;
 
   /** Also forgets the hosts that have gone, and the lengths that a list now shows. */
-  void call(long wanted, RunRecord run) {
+  void call(long wanted, @Nullable Long afterMicros, RunRecord run) {
     if (wanted > number) {
+      if (afterMicros != null) {
+        calledAfterMicros = Math.max(calledAfterMicros, afterMicros);
+      }
       begin(wanted, run);
       repeated = false;
     }
@@ -68,6 +71,11 @@ final class RunRoll {
 
   private Stream<Answer> all() {
     return answers.values().stream().flatMap(spools -> spools.values().stream());
+  }
+
+  /** Whether it shows a checked clock at some time since the latest call. */
+  boolean tellsTheTime(Command.AnswerRoll given) {
+    return given.call() == number && given.complete() && !given.unchecked();
   }
 
   void take(Command.AnswerRoll given, RunRecord run) {

@@ -108,14 +108,9 @@ final class RunClock {
     hasNews |= !settings.changes().equals(known);
   }
 
-  /** The ledger ends the breach of a host that has gone by what the others say afterwards. */
+  /** The ledger ends a breach whose reporter it no longer waits for. */
   void hostsChanged() {
-    if (breach != null && reportedSpool != watch.spool.getAsLong()) {
-      hasNews = true;
-    } else if (breach == null && breachId != 0 && !calmIsDue) {
-      calmIsDue = true;
-      calmSinceMillis = clock.millis();
-    }
+    hasNews |= breach != null && reportedSpool != watch.spool.getAsLong();
   }
 
   void compared(TimekeeperLink link, long timekeeper, ClockDifference difference) {

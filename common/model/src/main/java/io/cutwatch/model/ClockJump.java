@@ -37,6 +37,15 @@ public record ClockJump(Clocks.Breach stretch, long sizeMicros, List<Long> hosts
     return new ClockJump(both, size, Stream.concat(hosts.stream(), other.hosts.stream()).toList());
   }
 
+  /** Whether those of the others that lie within its stretch add up to its size. */
+  public boolean isMadeUpOf(List<ClockJump> others) {
+    long error = 2 * ClockSettings.ERROR_MICROS;
+    List<ClockJump> within =
+        others.stream().filter(each -> each.from() >= from() - error && each.to() <= to()).toList();
+    long size = within.stream().mapToLong(ClockJump::sizeMicros).sum();
+    return !within.isEmpty() && Math.abs(size - sizeMicros) <= error * within.size();
+  }
+
   /** Lowers a bound on what the clock showed so long after one of its times. */
   long lower(long bound, long wallMicros, long laterByMicros) {
     long least = Math.max(bound - sizeMicros, from() + Math.min(0, laterByMicros));

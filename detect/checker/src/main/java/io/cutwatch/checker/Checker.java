@@ -247,6 +247,14 @@ public final class Checker {
     return run.attendance().wantsRollCall();
   }
 
+  /** The latest time that a live history has shown. */
+  public long latestWallMicros() {
+    return run.opened().stream()
+        .filter(process -> !process.isScripted())
+        .mapToLong(process -> Math.max(process.latestWall(), process.lastSeenDownWall()))
+        .reduce(-Clocks.FOREVER, Math::max);
+  }
+
   /**
    * How much of each lost history is stored, and so must be read before its loss counts. Unless the
    * checker is told of bytes as they are confirmed, call this along with any loss.

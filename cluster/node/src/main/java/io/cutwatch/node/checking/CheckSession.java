@@ -111,7 +111,7 @@ final class CheckSession {
     boolean busy = checker.step(nowNanos);
     searching = busy;
     if (checker.wantsRollCall()) {
-      rollCaller.callIfDue(run, nowNanos);
+      rollCaller.callIfDue(run, checker::latestWallMicros, nowNanos);
     }
     boolean more = outbox.pump(context.scheduler().nanoTime());
     more |= resumption.step(run, busy, nowNanos);

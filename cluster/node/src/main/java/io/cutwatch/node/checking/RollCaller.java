@@ -6,6 +6,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.RollCall;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Has the ledger call a run's roll when its checker waits for that. */
 final class RollCaller {
@@ -23,11 +24,13 @@ final class RollCaller {
     dueNanos = nowNanos;
   }
 
-  void callIfDue(Run run, long nowNanos) {
+  void callIfDue(Run run, LongSupplier latestWallMicros, long nowNanos) {
     RollCall last = run.rollCall();
     if (last.silentHosts().isEmpty() && commit.isDone() && nowNanos - dueNanos >= 0) {
       dueNanos = nowNanos + PAUSE_NANOS;
-      commit = ledger.submit(new Command.CallRoll(run.name(), last.number() + 1));
+      commit =
+          ledger.submit(
+              new Command.CallRoll(run.name(), last.number() + 1, latestWallMicros.getAsLong()));
     }
   }
 }
