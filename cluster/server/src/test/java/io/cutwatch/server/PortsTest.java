@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node takes on its ports, and what it sends to those of others. */
 @Timeout(120)
@@ -56,9 +55,6 @@ class PortsTest {
 
   @Test
   @Tag("root")
-  @ExpectedToFail(
-      value = "without a credential, a node cannot tell the machine's users apart",
-      withExceptions = AssertionError.class)
   void anotherUserOfTheMachineCannotDeleteARun() throws Exception {
     try (var cluster = new TestCluster(root, 1, null)) {
       cluster.client.startRun("r", RunStart.watching(List.of()));
@@ -68,6 +64,23 @@ class PortsTest {
           .start()
           .waitFor();
       assertThat(cluster.client.runs()).hasSize(1);
+    }
+  }
+
+  /** It says nothing. A port that took it would keep it waiting, or send it pulses. */
+  @Test
+  @Tag("root")
+  void theOtherPortsHangUpOnAnotherUser() throws Exception {
+    try (var cluster = new TestCluster(root, 1, null)) {
+      Address node = cluster.addresses.get(0);
+      for (Address port : List.of(node.store(), node.ledger())) {
+        String listen = "exec timeout 30 cat </dev/tcp/%s/%d".formatted(port.host(), port.port());
+        Process stranger =
+            new ProcessBuilder("setpriv", "--reuid=65534", "bash", "-c", listen).start();
+
+        assertThat(stranger.getInputStream().readAllBytes()).as(port.toString()).isEmpty();
+        assertThat(stranger.waitFor()).as(port.toString()).isZero();
+      }
     }
   }
 

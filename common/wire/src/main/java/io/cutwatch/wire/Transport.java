@@ -3,6 +3,7 @@ package io.cutwatch.wire;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.LocalCallers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -139,15 +140,14 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    if (handshakes.get() >= MAX_HANDSHAKES) {
+                    if (credential == null) {
+                      openForOwnUser(channel, accept);
+                    } else if (handshakes.get() < MAX_HANDSHAKES) {
+                      open(channel, accept);
+                    } else {
                       // Turning a caller away costs next to nothing, and it will dial again.
                       channel.close();
-                      return;
                     }
-                    LinkThread thread = threadOf(channel.eventLoop());
-                    TcpLink link = new TcpLink(own.codec, thread);
-                    configure(channel, link, false);
-                    thread.toOwner(() -> attach(link, channel, accept.apply(link)));
                   }
                 })
             .bind(address.resolve())
@@ -157,6 +157,36 @@ public final class Transport implements Link.Dialer, Loop, AutoCloseable {
     }
     return new Address(
         address.host(), ((InetSocketAddress) bound.channel().localAddress()).getPort());
+  }
+
+  private void openForOwnUser(Channel accepted, Function<Link, Link.Handler> accept) {
+    accepted.config().setAutoRead(false);
+    LocalCallers.identify(accepted.localAddress(), accepted.remoteAddress())
+        .thenAcceptAsync(
+            caller -> {
+              if (caller == LocalCallers.Identity.TRUSTED && accepted.isOpen()) {
+                accepted.config().setAutoRead(true);
+                open(accepted, accept);
+              } else {
+                accepted.close();
+              }
+            },
+            accepted.eventLoop())
+        .exceptionally(
+            failure -> {
+              if (!group.isShuttingDown()) {
+                LOG.error("Cannot open a link", failure);
+                accepted.close();
+              }
+              return null;
+            });
+  }
+
+  private void open(Channel accepted, Function<Link, Link.Handler> accept) {
+    LinkThread thread = threadOf(accepted.eventLoop());
+    TcpLink link = new TcpLink(own.codec, thread);
+    configure(accepted, link, false);
+    thread.toOwner(() -> attach(link, accepted, accept.apply(link)));
   }
 
   /** Call it on the transport's thread. */

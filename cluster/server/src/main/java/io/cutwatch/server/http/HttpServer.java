@@ -16,6 +16,7 @@ import io.javalin.util.JavalinException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -43,14 +44,18 @@ public final class HttpServer implements AutoCloseable {
    */
   public static HttpServer forMembers(
       Address self, Address listen, @Nullable Credential credential, List<Routes> routes) {
+    List<Routes> guards = new ArrayList<>();
+    guards.add(new SameSiteGuard(List.of(self, listen), credential != null));
     SslContextFactory.Server tls = null;
-    if (credential != null) {
+    if (credential == null) {
+      guards.add(new OwnerGuard());
+    } else {
       tls = new SslContextFactory.Server();
       tls.setSslContext(credential.sslContextForIssuedClients());
       tls.setNeedClientAuth(true);
     }
-    var guard = new SameSiteGuard(List.of(self, listen), credential != null);
-    return new HttpServer(listen, tls, List.of(guard, new PeerNameGuard(self)), routes);
+    guards.add(new PeerNameGuard(self));
+    return new HttpServer(listen, tls, guards, routes);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.cutwatch.server.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.os.Daemons;
+import io.cutwatch.os.LocalCallers;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.BufferedInputStream;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers calls, with a thread for each connection. With a credential it speaks only TLS, and only
- * to holders of the same.
+ * to holders of the same. Without one, it speaks only to its own user.
  */
 public final class Acceptor implements AutoCloseable {
   /** A machine that lost power closes no connection. */
@@ -79,6 +80,9 @@ public final class Acceptor implements AutoCloseable {
   private void serve(Socket plain) {
     try (plain) {
       plain.setTcpNoDelay(true);
+      if (credential == null) {
+        LocalCallers.requireTrusted(plain);
+      }
       Socket socket = credential == null ? plain : secure(plain, credential);
       plain.setSoTimeout(Math.toIntExact(IDLE.toMillis()));
       var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));

@@ -3,6 +3,7 @@ package io.cutwatch.load.rig;
 import io.cutwatch.load.rig.AgentWire.Request;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.os.LocalCallers;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.EOFException;
@@ -76,6 +77,9 @@ public final class Agent implements AutoCloseable {
   }
 
   private void serve(Socket socket) throws IOException {
+    if (!(listener instanceof SSLServerSocket)) {
+      LocalCallers.requireTrusted(socket);
+    }
     socket.setSoTimeout(FIRST_REQUEST_TIMEOUT_MS);
     AgentWire wire = new AgentWire(socket);
     while (true) {
