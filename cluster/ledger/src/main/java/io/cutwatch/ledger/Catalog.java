@@ -30,6 +30,9 @@ final class Catalog {
   final TreeSet<String> leaving = new TreeSet<>();
   final TreeSet<String> slow = new TreeSet<>();
 
+  /** No command's outcome may rest on it, since a catalog before version 8 has none. */
+  final TreeSet<String> departed = new TreeSet<>();
+
   private final Map<String, Presence> notPresent = new TreeMap<>();
   final TreeSet<String> revoked = new TreeSet<>();
   final ActLog acts = new ActLog();
@@ -107,7 +110,14 @@ final class Catalog {
   void putMember(Member member) {
     members.merge(member.name(), member, (known, given) -> given.zone().isEmpty() ? known : given);
     leaving.remove(member.name());
+    departed.remove(member.name());
     membersChanged();
+  }
+
+  void callOffLeave(String name) {
+    if (leaving.remove(name)) {
+      membersChanged();
+    }
   }
 
   void setZone(String name, String zone) {
@@ -221,6 +231,7 @@ final class Catalog {
       throw new BadInputException(name + " has joined again, so it stays");
     }
     members.remove(name);
+    departed.add(name);
     notPresent.remove(name);
     leaving.remove(name);
     slow.remove(name);

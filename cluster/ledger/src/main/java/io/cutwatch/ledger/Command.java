@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.LoseAll.class),
   @JsonSubTypes.Type(Command.AbandonHost.class),
   @JsonSubTypes.Type(Command.Refuse.class),
+  @JsonSubTypes.Type(Command.Done.class),
   @JsonSubTypes.Type(Command.RecordDetections.class),
   @JsonSubTypes.Type(Command.RecordAll.class),
   @JsonSubTypes.Type(Command.Conclude.class),
@@ -73,6 +74,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.ReportLengths.class),
   @JsonSubTypes.Type(Command.WriteOff.class),
   @JsonSubTypes.Type(Command.Verified.class),
+  @JsonSubTypes.Type(Command.CallOffLeave.class),
   @JsonSubTypes.Type(Command.FinishLeave.class),
   @JsonSubTypes.Type(Command.EndLeave.class),
   @JsonSubTypes.Type(Command.MarkSlow.class),
@@ -147,6 +149,9 @@ public sealed interface Command {
 
   /** Stands for a request that a node has refused, so that a repeat has the first outcome. */
   record Refuse(String cause) implements Command {}
+
+  /** Stands for a request whose several steps are all committed, for the same purpose. */
+  record Done() implements Command {}
 
   /**
    * A command that adds terms, which a node has found room for. Refused if other such commands have
@@ -540,6 +545,9 @@ public sealed interface Command {
 
   /** Says how far a node is in a round. It is dropped if that round is over. */
   record Verified(String node, long round, Handover.Progress progress) implements Repeatable {}
+
+  /** Keeps a member that is leaving. It changes nothing if the leave has ended meanwhile. */
+  record CallOffLeave(String name) implements Command {}
 
   /** Removes a member. Refused unless it is still leaving, and {@link Handover#permitsRemoval}. */
   record FinishLeave(String name) implements Command {}

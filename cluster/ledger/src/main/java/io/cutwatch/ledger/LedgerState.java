@@ -181,6 +181,9 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.BeginLeave leave) {
       catalog.beginLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.CallOffLeave leave) {
+      catalog.callOffLeave(leave.name());
+      news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.EndLeave leave) {
       catalog.endLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
@@ -201,7 +204,7 @@ public final class LedgerState implements LedgerView {
       if (command instanceof Command.CommitBase || command instanceof Command.Trim) {
         news.add(listener -> listener.runChanged(change.run()));
       }
-    } else {
+    } else if (!(command instanceof Command.Done)) {
       String run = changeRun(command);
       news.add(listener -> listener.runChanged(run));
     }
@@ -480,6 +483,11 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized Set<String> leaving() {
     return Set.copyOf(shown().leaving);
+  }
+
+  @Override
+  public synchronized boolean hasLeft(String node) {
+    return shown().departed.contains(node);
   }
 
   @Override

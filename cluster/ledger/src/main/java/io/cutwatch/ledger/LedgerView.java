@@ -96,6 +96,9 @@ public interface LedgerView {
   /** The members that are handing their copies and their votes to the others. */
   Set<String> leaving();
 
+  /** Whether a member of this name was taken out, and none has joined under it since. */
+  boolean hasLeft(String node);
+
   /** The members that sync far more slowly than most voters, or are far from them. */
   Set<String> slow();
 

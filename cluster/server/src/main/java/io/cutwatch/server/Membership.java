@@ -23,6 +23,7 @@ final class Membership {
   private final StoreOwner owner;
 
   private final Map<String, Address> parsed = new ConcurrentHashMap<>();
+  private volatile boolean hasCaughtUp;
 
   Membership(NodeConfig config, RaftLedger ledger, StoreOwner owner) {
 
@@ -33,6 +34,11 @@ final class Membership {
 
   List<Address> members() {
     return ledger.view().members().stream().map(this::addressOf).toList();
+  }
+
+  /** Until the node has caught up, its ledger shows only the members of its snapshot, if any. */
+  List<Address> lastKnownMembers() {
+    return hasCaughtUp ? members() : ledger.rememberedMembers();
   }
 
   List<ClusterView.Member> stores() {
@@ -73,6 +79,7 @@ final class Membership {
   /** Throws an {@link UnavailableException} if no majority answers. */
   private void catchUp() {
     Threads.await(ledger.barrier(), PATIENCE);
+    hasCaughtUp = true;
   }
 
   /**
@@ -85,11 +92,18 @@ final class Membership {
     boolean unused = ledger.view().runs().isEmpty() && ledger.view().deletedRuns().isEmpty();
     // A founder may be started again before it has got in. Once it has, only a leave takes it out.
     boolean founding = unused && owner.isUnclaimed();
-    if (config.start() == NodeConfig.Start.INITIALISE && founding && !isMember()) {
+    if (isMember()) {
+      stayIfOrderedToJoin();
+    } else if (!owner.isUnclaimed() && ledger.view().hasLeft(config.self().toString())) {
+      // A service manager restarts a node that has left, with the arguments that it had.
+      throw new BadInputException(
+          "%s is not a member of the cluster: it has left. To join it again, move %s away"
+              .formatted(config.self(), config.directory()));
+    } else if (config.start() == NodeConfig.Start.INITIALISE && founding) {
       add(foundersThatHaveNotLeft());
     } else if (config.start() == NodeConfig.Start.JOIN || founding) {
       add(List.of(config.self()));
-    } else if (!isMember()) {
+    } else {
       throw new BadInputException(
           config.self() + " is not a member of the cluster; start it with the order to join");
     }
@@ -120,9 +134,13 @@ final class Membership {
   }
 
   private void add(List<Address> nodes) {
-    if (!members().containsAll(nodes) || (config.start() == NodeConfig.Start.JOIN && isLeaving())) {
-      List<Member> members = nodes.stream().map(this::asMember).toList();
-      Threads.await(ledger.submit(new Command.PutMembers(members)), PATIENCE);
+    List<Member> members = nodes.stream().map(this::asMember).toList();
+    Threads.await(ledger.submit(new Command.PutMembers(members)), PATIENCE);
+  }
+
+  private void stayIfOrderedToJoin() {
+    if (config.start() == NodeConfig.Start.JOIN && isLeaving()) {
+      Threads.await(ledger.submit(new Command.CallOffLeave(config.self().toString())), PATIENCE);
     }
   }
 }

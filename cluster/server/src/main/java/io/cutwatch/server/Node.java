@@ -124,7 +124,7 @@ public final class Node implements AutoCloseable {
             ledger.view(),
             this::holds,
             () -> quorum(ledger.status()));
-    peers = resources.add(new Peers(self, local, cluster::members, config.credential()));
+    peers = resources.add(new Peers(self, local, cluster::lastKnownMembers, config.credential()));
 
     standby = new Standby(ledger.view(), plans);
     spreader = new Spreader(ledger, plans, peers::spooledBytes);

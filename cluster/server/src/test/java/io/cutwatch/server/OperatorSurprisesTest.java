@@ -1,15 +1,16 @@
 package io.cutwatch.server;
 
 import static io.cutwatch.node.Patience.PATIENCE;
-import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Json;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.ledger.Command;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.os.Directories;
 import io.cutwatch.server.NodeConfig.Start;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.shipper.ShipperConfig;
@@ -24,29 +25,40 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Open bugs in what an operator asks of a cluster. */
+/** What an operator asks of a cluster, in situations that are easy to overlook. */
 @Tag("slow")
 class OperatorSurprisesTest extends LeaveFixture {
   private static final List<WatchSpec> WATCHES = List.of(new WatchSpec("w", "f@a", null));
 
   /** A StatefulSet restarts a node after any exit, with the arguments that it had. */
-  @Test
-  @ExpectedToFail(
-      value = "any node with the order to join is added, even if its directory has left",
-      withExceptions = AssertionError.class)
-  void aNodeThatHasLeftStaysOutWhenItsPodRestarts() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(300)
+  void aNodeThatHasLeftStaysOutWhenItsPodRestarts(boolean sawItsLeave) throws IOException {
     TestCluster cluster = cleanCluster(3);
     Address leaver = cluster.addresses.get(2);
-    cluster.client.removeMember(leaver);
-    eventually("it is out", () -> cluster.ledger(0).view().members().size() == 2);
-    cluster.stop(2);
+    if (sawItsLeave) {
+      cluster.client.removeMember(leaver);
+      cluster.stop(2);
+    } else {
+      cluster.stop(2);
+      cluster.client.removeMember(leaver);
+    }
 
     Node restarted = cluster.start(2, Start.JOIN);
-    eventually("it has started", restarted::isInTouch);
 
-    assertThat(restarted.ledger().view().members()).hasSize(2);
+    assertThatThrownBy(restarted::awaitTermination).hasMessageContaining("it has left");
+    cluster.ledger(0).barrier().join();
+    assertThat(cluster.ledger(0).view().members()).hasSize(2);
+    cluster.stop(2);
+    Directories.deleteTree(cluster.directory(2));
+    cluster.start(2, Start.JOIN);
+    awaitClean(cluster.client, 3);
   }
 
   @Test
@@ -70,9 +82,6 @@ class OperatorSurprisesTest extends LeaveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restarted node applies nothing of its ledger until it reaches a majority",
-      withExceptions = AssertionError.class)
   void aNodeThatRestartsAloneStillListsItsPeers() {
     TestCluster cluster = cleanCluster(3);
     IntStream.range(0, 3).forEach(cluster::stop);
@@ -82,9 +91,6 @@ class OperatorSurprisesTest extends LeaveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the acceptance of a loss stores no outcome under its request's key",
-      withExceptions = AssertionError.class)
   void aRepeatedAcceptanceOfALossHasItsFirstOutcome() throws Exception {
     TestCluster cluster = cleanCluster(4);
     cluster.startShipper();
@@ -93,19 +99,28 @@ class OperatorSurprisesTest extends LeaveFixture {
     cluster.stopShipper();
     cluster.stop(3);
     Address dead = cluster.addresses.get(3);
-    assertThatThrownBy(() -> cluster.client.removeMember(dead)).hasMessageContaining("only copies");
+    HttpRequest leave = keyed(cluster, "DELETE", "/api/members?address=" + dead, "");
+    assertThat(outcomeOf(leave).body()).contains("only copies");
     String shown = Json.MAPPER.writeValueAsString(cluster.client.shortage(dead));
-    HttpRequest acceptance =
-        HttpRequest.newBuilder(
-                URI.create("http://" + cluster.addresses.get(0) + "/api/shortage?address=" + dead))
-            .header("Content-Type", "application/json")
-            .header("Idempotency-Key", UUID.randomUUID().toString())
-            .POST(HttpRequest.BodyPublishers.ofString(shown))
-            .build();
-    assertThat(statusOf(acceptance)).as("the first outcome").isEqualTo(204);
+    HttpRequest acceptance = keyed(cluster, "POST", "/api/shortage?address=" + dead, shown);
+    assertThat(outcomeOf(acceptance).statusCode()).as("the first outcome").isEqualTo(204);
     cluster.client.removeMember(dead);
 
-    assertThat(statusOf(acceptance)).as("the repeat's outcome").isEqualTo(204);
+    assertThat(outcomeOf(acceptance).statusCode()).as("the repeat's outcome").isEqualTo(204);
+    assertThat(outcomeOf(leave).body()).as("the refused leave's repeat").contains("only copies");
+  }
+
+  @Test
+  void aShortageThatLacksAPartIsRefused() throws Exception {
+    TestCluster cluster = cleanCluster(3);
+    Address leaver = cluster.addresses.get(2);
+    cluster.ledger(0).submit(new Command.BeginLeave(leaver.toString())).join();
+
+    for (String body :
+        List.of("{}", "{\"histories\":[null],\"hosts\":[]}", "{\"histories\":[{}],\"hosts\":[]}")) {
+      HttpRequest acceptance = keyed(cluster, "POST", "/api/shortage?address=" + leaver, body);
+      assertThat(outcomeOf(acceptance).statusCode()).as(body).isEqualTo(400);
+    }
   }
 
   @Test
@@ -127,8 +142,22 @@ class OperatorSurprisesTest extends LeaveFixture {
     return cluster;
   }
 
-  private static int statusOf(HttpRequest request) throws IOException, InterruptedException {
+  private static HttpRequest keyed(TestCluster cluster, String method, String target, String body) {
+    return HttpRequest.newBuilder(URI.create("http://" + cluster.addresses.get(0) + target))
+        .header("Content-Type", "application/json")
+        .header("Idempotency-Key", UUID.randomUUID().toString())
+        .method(method, HttpRequest.BodyPublishers.ofString(body))
+        .build();
+  }
+
+  /** Repeats the request for as long as the node tells it to. */
+  private static HttpResponse<String> outcomeOf(HttpRequest request)
+      throws IOException, InterruptedException {
     HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    HttpResponse<String> answer;
+    do {
+      answer = client.send(request, HttpResponse.BodyHandlers.ofString());
+    } while (answer.statusCode() == 409 || answer.statusCode() == 503);
+    return answer;
   }
 }

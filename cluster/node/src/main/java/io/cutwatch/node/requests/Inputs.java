@@ -1,12 +1,14 @@
 package io.cutwatch.node.requests;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.Shortage;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.KnownBindings;
 import io.cutwatch.watch.Names;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the numbers in a request, and puts its names into their normal form. */
@@ -44,6 +46,16 @@ public final class Inputs {
       KnownBindings.of(watch, ConditionParser.parseNew(watch.condition()));
     } catch (BadInputException e) {
       throw new BadInputException("watch " + Names.excerpt(watch.name()) + ": " + e.getMessage());
+    }
+  }
+
+  static void checkShortage(Shortage shown) {
+    if (shown.histories() == null
+        || shown.hosts() == null
+        || shown.hosts().stream().anyMatch(Objects::isNull)
+        || shown.histories().stream()
+            .anyMatch(each -> each == null || each.run() == null || each.history() == null)) {
+      throw new BadInputException("a shortage needs its histories and hosts, as they were shown");
     }
   }
 

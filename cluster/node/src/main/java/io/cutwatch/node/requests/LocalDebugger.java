@@ -462,9 +462,9 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void removeMember(Address node) {
-    caughtUp();
-    logAhead();
-    parts.removeMember().accept(requestIds.get(), node);
+    // The step that ends a leave shows its success. The node that leaves may not live to add
+    // another.
+    inStepsOnce(outcome -> parts.removeMember().accept(requestIds.get(), node));
   }
 
   @Override
@@ -475,9 +475,12 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public void acceptLoss(Address node, Shortage shown) {
-    caughtUp();
-    logAhead();
-    leaves.acceptLoss(node, shown, this::commitHarmless);
+    Inputs.checkShortage(shown);
+    inStepsOnce(
+        outcome -> {
+          leaves.acceptLoss(node, shown, this::commitHarmless);
+          commit(outcome, new Command.Done());
+        });
   }
 
   @Override
@@ -514,12 +517,38 @@ public class LocalDebugger implements Debugger {
   /** For a command that depends on how things stand, which a repeat must not work out afresh. */
   private void commitOnce(Supplier<Command> command) {
     UUID request = requestIds.get();
-    Optional<String> outcome = caughtUp().outcome(request);
-    if (outcome.isEmpty()) {
+    if (!wasAccepted(request)) {
       commit(request, logged(command.get()));
-    } else if (!outcome.get().isEmpty()) {
+    }
+  }
+
+  /** As {@link #commitOnce}. The steps are given the id under which the outcome is remembered. */
+  private void inStepsOnce(Consumer<UUID> steps) {
+    UUID outcome = idOfPart("outcome");
+    if (wasAccepted(outcome)) {
+      return;
+    }
+    if (act != null) {
+      commit(idOfPart("act"), new Command.Logged(null, act));
+    }
+    try {
+      steps.accept(outcome);
+    } catch (BadInputException refusal) {
+      commit(outcome, new Command.Refuse(String.valueOf(refusal.getMessage())));
+    }
+  }
+
+  private UUID idOfPart(String part) {
+    return UUID.nameUUIDFromBytes((part + " " + requestIds.get()).getBytes(UTF_8));
+  }
+
+  /** Throws the refusal of a request that has had one. */
+  private boolean wasAccepted(UUID request) {
+    Optional<String> outcome = caughtUp().outcome(request);
+    if (outcome.isPresent() && !outcome.get().isEmpty()) {
       throw new BadInputException(outcome.get());
     }
+    return outcome.isPresent();
   }
 
   public void commit(Command command) {
@@ -528,15 +557,6 @@ public class LocalDebugger implements Debugger {
 
   private Command logged(Command command) {
     return act == null ? command : new Command.Logged(command, act);
-  }
-
-  /** For a change of several steps. Its repeats are logged as one. */
-  private void logAhead() {
-    if (act != null) {
-      commit(
-          UUID.nameUUIDFromBytes(("act " + requestIds.get()).getBytes(UTF_8)),
-          new Command.Logged(null, act));
-    }
   }
 
   /** For one of a request's several commands, all of which may be repeated. */

@@ -34,11 +34,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,6 +223,17 @@ public final class RaftLedger implements Ledger {
   /** Whether it has {@linkplain #haltIfSetBack halted}. It then commits and applies nothing. */
   public boolean wasSetBack() {
     return divergence.hasHalted();
+  }
+
+  /** The members as far as this node can tell with no majority, by name. */
+  public List<Address> rememberedMembers() {
+    Set<Address> remembered = knownPeers.members().present();
+    return Stream.concat(
+            Stream.of(self),
+            (remembered.isEmpty() ? knownPeers.possibleVoters() : remembered).stream())
+        .distinct()
+        .sorted(Comparator.comparing(Address::toString))
+        .toList();
   }
 
   public Forcing forcing() {

@@ -13,6 +13,7 @@ import io.cutwatch.server.raft.log.Rpc;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 
 /**
@@ -39,16 +40,30 @@ final class Removal {
 
   void run(UUID request, Runnable handOverCopies) {
     Threads.await(ledger.barrier(), PATIENCE);
+    int attempt = 0;
+    while (outcomeOfEnd(request, attempt).equals(Optional.of(Refusals.UNVERIFIED))) {
+      attempt++;
+    }
+    if (outcomeOfEnd(request, attempt).equals(Optional.of(""))) {
+      return; // By now, the node may have joined again.
+    }
     if (!isMember() && supervisor.voters().addresses().contains(node)) {
       askLeader(new Request.Dismiss(node, false)); // An earlier release's leave was cut short.
       return;
     }
     askLeader(new Request.Dismiss(node, true));
     Threads.await(ledger.submit(request, new Command.BeginLeave(node.toString())), PATIENCE);
-    int attempt = 0;
     do {
       handOverCopies.run();
-    } while (!finish(UUID.nameUUIDFromBytes((request + " end " + attempt++).getBytes(UTF_8))));
+    } while (!finish(idOfEnd(request, attempt++)));
+  }
+
+  private Optional<String> outcomeOfEnd(UUID request, int attempt) {
+    return ledger.view().outcome(idOfEnd(request, attempt));
+  }
+
+  private static UUID idOfEnd(UUID request, int attempt) {
+    return UUID.nameUUIDFromBytes((request + " end " + attempt).getBytes(UTF_8));
   }
 
   /** Returns false if the members have changed since the hand-over, which must then be redone. */
