@@ -441,9 +441,11 @@ public sealed interface Command {
   record PutBasePiece(String run, long draft, long offset, byte[] bytes) implements OfRetention {}
 
   /**
-   * Refused unless {@code parent} is still {@link Retention#startFor} the run's watches.
+   * Refused unless {@code parent} is still {@link Retention#startFor} the watches that it covers.
    *
    * @param sources the earlier bases to whose bytes it refers. Logs of release 0.1.0 lack this
+   * @param newest the base that must still be the newest. Logs up to release 0.4.0 lack this, and
+   *     there a base must cover all of the run's watches
    */
   record CommitBase(
       String run,
@@ -451,8 +453,14 @@ public sealed interface Command {
       long parent,
       long lastWatchId,
       long nowMicros,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> sources)
-      implements OfRetention {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> sources,
+      @Nullable Long newest)
+      implements OfRetention {
+    public CommitBase(
+        String run, long draft, long parent, long lastWatchId, long nowMicros, List<Long> sources) {
+      this(run, draft, parent, lastWatchId, nowMicros, sources, null);
+    }
+  }
 
   /** Stores a detection's encoded {@link Evidence}, unless it has some. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -461,8 +469,16 @@ public sealed interface Command {
   /** The evidence of several of one run's detections, in one commit. */
   record KeepAllEvidence(String run, List<KeepEvidence> parts) implements OfRetention {}
 
-  /** Gives up, for good, the history before a base. Refused while a new watch may need it. */
-  record Trim(String run, long base) implements OfRetention {}
+  /**
+   * Gives up, for good, the history before a base. Refused while a new watch may need it.
+   *
+   * @param lastWatchId later watches count as added after the trim. Null if none does
+   */
+  record Trim(String run, long base, @Nullable Long lastWatchId) implements OfRetention {
+    public Trim(String run, long base) {
+      this(run, base, null);
+    }
+  }
 
   /** As {@link PutMembers}, for one node. Logs that release 0.1.0 wrote hold it. */
   record PutMember(Member member) implements Command {}

@@ -15,6 +15,9 @@ public record Retention(long retainMillis, List<StoredBase> bases, long evidence
   /** A hundred years, so that it fits a wall time in microseconds. */
   public static final long MAX_MILLIS = 36_500L * 86_400_000;
 
+  /** As a last id of watches. */
+  public static final long EVERY_WATCH = Long.MAX_VALUE;
+
   /**
    * A cut of the run with all that a checker needs of what came before it.
    *
@@ -38,14 +41,17 @@ public record Retention(long retainMillis, List<StoredBase> bases, long evidence
     return bases.get(bases.size() - 1);
   }
 
-  /** Whether a watch was added since the newest base, and so needs all the history there is. */
-  public boolean hasLatecomer(List<RunWatch> watches) {
-    return !watches.stream().allMatch(newest()::covers);
+  /** Whether an arming up to this id came since the newest base, and so needs all kept history. */
+  public boolean hasLatecomer(List<RunWatch> watches, long lastWatchId) {
+    return watches.stream()
+        .filter(watch -> !newest().covers(watch))
+        .flatMap(watch -> watch.armings().stream())
+        .anyMatch(arming -> arming.id() > newest().lastWatchId() && arming.id() <= lastWatchId);
   }
 
   /** What the next base is made from: for a late watch, it must count all history that is kept. */
-  public StoredBase startFor(List<RunWatch> watches) {
-    return hasLatecomer(watches) ? oldest() : newest();
+  public StoredBase startFor(List<RunWatch> watches, long lastWatchId) {
+    return hasLatecomer(watches, lastWatchId) ? oldest() : newest();
   }
 
   /**

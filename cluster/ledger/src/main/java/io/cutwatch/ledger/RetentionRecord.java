@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * What the state machine keeps of a run's bases, and their rules. The fields are a stored format.
  *
  * <p>Every base but the oldest covers the same watches. So a watch always starts either at a base
- * that covers it, or where it first started.
+ * that covers it, or at the oldest.
  */
 final class RetentionRecord {
   /** A maker that dies leaves its draft, until some base is committed. */
@@ -72,8 +72,12 @@ final class RetentionRecord {
     } else if (command instanceof Command.KeepAllEvidence all) {
       keep(all.parts(), now, run.id, table);
     } else {
-      long number = ((Command.Trim) command).base();
-      require(!toRetention().hasLatecomer(now.watches()), "a watch was added since the last base");
+      var trim = (Command.Trim) command;
+      long number = trim.base();
+      long lastWatchId = Objects.requireNonNullElse(trim.lastWatchId(), Retention.EVERY_WATCH);
+      require(
+          !toRetention().hasLatecomer(now.watches(), lastWatchId),
+          "a watch was added since the last base");
       require(
           number > 0 && bases.stream().anyMatch(base -> base.number() == number),
           "there is no such base");
@@ -115,13 +119,16 @@ final class RetentionRecord {
             commit.lastWatchId(),
             now.detections());
     require(bytes > 0, OVERTAKEN);
+    Long newest = commit.newest();
     require(
-        before.startFor(watches).number() == commit.parent()
-            && watches.stream().allMatch(base::covers),
+        before.startFor(watches, commit.lastWatchId()).number() == commit.parent()
+            && (newest == null
+                ? watches.stream().allMatch(base::covers)
+                : newest == before.newest().number()),
         "the watches or bases have changed meanwhile");
     require(drafts.keySet().containsAll(commit.sources()), "it refers to bytes that are not kept");
     sources.put(base.number(), commit.sources());
-    if (before.hasLatecomer(watches)) {
+    if (before.hasLatecomer(watches, commit.lastWatchId())) {
       drop(before.bases().subList(1, bases.size()), run, table);
     }
     bases.add(base);

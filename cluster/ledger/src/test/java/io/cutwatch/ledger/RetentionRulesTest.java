@@ -101,6 +101,21 @@ class RetentionRulesTest {
   }
 
   @Test
+  void aBaseStandsThoughAWatchCameWhileItWasMade() {
+    apply(new Command.PutBasePiece(RUN, 11, 0, new byte[1]));
+    apply(new Command.AddWatches(RUN, List.of(new WatchSpec("late", "y@a", null))));
+
+    assertThat(apply(new Command.CommitBase(RUN, 11, 0, 1, 5, List.of(), 0L))).isEmpty();
+
+    apply(new Command.PutBasePiece(RUN, 12, 0, new byte[1]));
+    assertThat(apply(new Command.CommitBase(RUN, 12, 0, 2, 5, List.of(), 0L)))
+        .as("overtaken")
+        .isPresent();
+    assertThat(apply(new Command.Trim(RUN, 1, 2L))).isPresent();
+    assertThat(apply(new Command.Trim(RUN, 1, 1L))).isEmpty();
+  }
+
+  @Test
   void aFinishedRunIsTrimmedNoFurther() {
     assertThat(makeBase(11, 0, 1)).isEmpty();
     apply(new Command.FinishRun(RUN, null, List.of(), 9));

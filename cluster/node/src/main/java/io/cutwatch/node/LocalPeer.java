@@ -123,8 +123,8 @@ public final class LocalPeer implements Peer {
   }
 
   @Override
-  public @Nullable Survey survey(Job job, long base, long goneAfterMicros) {
-    return snapshots.survey(job, base, goneAfterMicros).join();
+  public @Nullable Survey survey(Job job, long base, long lastWatchId, long goneAfterMicros) {
+    return snapshots.survey(job, base, lastWatchId, goneAfterMicros).join();
   }
 
   @Override

@@ -461,7 +461,13 @@ public final class Checker {
    *     so long
    */
   public NeedsSurvey survey(long goneAfterMicros) {
-    return new NeedsSurvey(run, bases().newest(), watches.partsOfEach(), goneAfterMicros);
+    return survey(Long.MAX_VALUE, goneAfterMicros);
+  }
+
+  /** For a base that is made without the armings after this one. */
+  public NeedsSurvey survey(long lastArmingId, long goneAfterMicros) {
+    return new NeedsSurvey(
+        run, bases().newest(), watches.partsOfEach(lastArmingId), goneAfterMicros);
   }
 
   private RunGaps gaps() {

@@ -201,11 +201,14 @@ final class Watches {
         : understudies.of(watch);
   }
 
-  /** Of each pool, and then of each watch. */
-  List<List<WatchChecker>> partsOfEach() {
+  /** Of each pool, and then of each arming up to this one. */
+  List<List<WatchChecker>> partsOfEach(long lastArmingId) {
     regroup();
     return Stream.concat(
-            pools.all().stream().map(pool -> pool.parts), all().map(watch -> watch.shares))
+            pools.all().stream().map(pool -> pool.parts),
+            all()
+                .filter(watch -> watch.assignment.arming().id() <= lastArmingId)
+                .map(watch -> watch.shares))
         .toList();
   }
 
@@ -328,13 +331,19 @@ final class Watches {
     return false;
   }
 
-  /** The watches that are still within the cut, which only another checker can have got past. */
+  /**
+   * The watches that are still within the cut, which only another checker can have got past, and
+   * those that the trim did not wait for.
+   */
   List<Assignment> stragglers(Base trimmed) {
     if (!pools.haveAllPassed(trimmed)) {
       closeEmptyPools();
     }
     return watches.values().stream()
-        .filter(watch -> !watch.shares.stream().allMatch(share -> share.hasPassed(trimmed)))
+        .filter(
+            watch ->
+                !trimmed.covers(watch.assignment.arming())
+                    || !watch.shares.stream().allMatch(share -> share.hasPassed(trimmed)))
         .map(watch -> watch.assignment)
         .toList();
   }

@@ -50,11 +50,21 @@ class LateWatchesTest {
   @ParameterizedTest
   @EnumSource
   void theyMissNothingWithoutAGapAndTheirNumbersAreNeverTooHigh(StampKind kind) {
+    check(kind, false);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norIfBasesAndTrimsDoNotWaitForThem(StampKind kind) {
+    check(kind, true);
+  }
+
+  private void check(StampKind kind, boolean leftOut) {
     for (Shape shape : List.of(Shape.TINY, Shape.SMALL, Shape.MEDIUM)) {
       Seeds.check(
           shape == Shape.MEDIUM ? 6 : 250,
           seed -> Timed.generate(seed, shape),
-          (scenario, seed) -> new Trial(scenario, kind, Seeds.random(seed)).run());
+          (scenario, seed) -> new Trial(scenario, kind, Seeds.random(seed)).run(leftOut));
     }
     assertThat(found.sum()).isGreaterThan(100);
     assertThat(bounds.sum()).isGreaterThan(20);
@@ -101,7 +111,7 @@ class LateWatchesTest {
       judge = new Judge(scenario);
     }
 
-    void run() {
+    void run(boolean leftOut) {
       var host = new TrimmingHost(random, scenario, recording, this::detected);
       List<RunFacts> facts = Runs.facts(recording);
       List<WatchSpec> watches = Judge.watches(scenario);
@@ -127,6 +137,10 @@ class LateWatchesTest {
         } else {
           host.addWatch(watches.get(i));
         }
+      }
+      if (leftOut) {
+        host.leaveOutLateWatches();
+        counted.clear();
       }
       host.play(middle, scenario.steps().size(), ROUNDS);
       host.finish(facts.get(2));

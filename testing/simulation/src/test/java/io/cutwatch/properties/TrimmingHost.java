@@ -78,6 +78,11 @@ final class TrimmingHost implements Findings {
   private boolean splits;
   private boolean failsBetweenBases;
   private boolean makingABase;
+  private boolean leavesOutLateWatches;
+
+  /** The base in hand is made without later watches. */
+  private long lastClaimant;
+
   private final List<RunFacts> factsTold = new ArrayList<>();
   private final Set<List<String>> committedAtBase = new HashSet<>();
   private final Map<List<String>, List<List<Long>>> cuts = new HashMap<>();
@@ -112,6 +117,11 @@ final class TrimmingHost implements Findings {
   /** A checker then often loses what it has found out since the last base. */
   void failBetweenBases() {
     failsBetweenBases = true;
+  }
+
+  /** Half of its bases, and the trims to them, then do not allow for watches that are new. */
+  void leaveOutLateWatches() {
+    leavesOutLateWatches = true;
   }
 
   /** The heirs go on from the donor's snapshot, and the donor narrows as it runs. */
@@ -336,8 +346,12 @@ final class TrimmingHost implements Findings {
   }
 
   private void makeBase() {
+    lastClaimant = leavesOutLateWatches && random.nextBoolean() ? coveredWatchId : lastWatchId;
+    Map<String, Long> ids = new HashMap<>();
+    watches.forEach((key, arming) -> ids.put(key, arming.id()));
+    ids.values().removeIf(id -> id > lastClaimant);
     List<Needs> needs = checkers.stream().map(this::survey).toList();
-    boolean late = lastWatchId > coveredWatchId;
+    boolean late = lastClaimant > coveredWatchId;
     Base newest = bases().newest();
     MemoryBase parent = kept.get(late ? 0 : kept.size() - 1);
     boolean again = parent.base().number() != newest.number();
@@ -353,15 +367,13 @@ final class TrimmingHost implements Findings {
     boolean goesBack =
         !needs.stream().allMatch(own -> own.spares(newest))
             && needs.stream().allMatch(own -> own.sparesAllButEnded(newest));
-    if (needs.stream().allMatch(own -> own.coverages().size() == watches.size())
+    if (needs.stream().allMatch(own -> own.coverages().size() == ids.size())
         && (goesBack || maker.reaches(newest))) {
       cutsThatWentBack += goesBack ? 1 : 0;
-      Map<String, Long> ids = new HashMap<>();
-      watches.forEach((key, arming) -> ids.put(key, arming.id()));
       MemoryBase made = parent.next(newest.number() + 1, maker, ids);
       kept.subList(kept.indexOf(parent) + 1, kept.size()).clear();
       kept.add(made);
-      coveredWatchId = lastWatchId;
+      coveredWatchId = lastClaimant;
       committedAtBase.addAll(committed);
       if (random.nextBoolean()) {
         followBases();
@@ -403,7 +415,7 @@ final class TrimmingHost implements Findings {
   }
 
   private Needs survey(Checker checker) {
-    NeedsSurvey survey = checker.survey(goneAfterMicros);
+    NeedsSurvey survey = checker.survey(lastClaimant, goneAfterMicros);
     Needs needs = survey.step();
     for (; needs == null; needs = survey.step()) {
       step(1);

@@ -139,12 +139,13 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
   }
 
   /** As {@link Peer#survey}. */
-  public CompletableFuture<Peer.@Nullable Survey> survey(Job job, long base, long goneAfterMicros) {
+  public CompletableFuture<Peer.@Nullable Survey> survey(
+      Job job, long base, long lastWatchId, long goneAfterMicros) {
     SnapshotResumption found = open.get(job);
     return found == null
         ? CompletableFuture.completedFuture(null)
         : found
-            .survey(base, goneAfterMicros)
+            .survey(base, lastWatchId, goneAfterMicros)
             .orTimeout(Peer.Survey.PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
             .handle((survey, late) -> survey);
   }

@@ -7,6 +7,7 @@ import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.model.Share;
 import io.cutwatch.node.peers.Peer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what history a checker still needs. Any thread asks, and the checker's own answers. */
 final class NeedsRequests {
-  private record Request(long base, long goneAfterMicros, CompletableFuture<Peer.Survey> answer) {}
+  private record Request(
+      long base, long lastWatchId, long goneAfterMicros, CompletableFuture<Peer.Survey> answer) {}
 
   private final AtomicReference<@Nullable Request> request = new AtomicReference<>();
   private @Nullable Request current;
@@ -31,10 +33,10 @@ final class NeedsRequests {
    * Joins any request that is under way. Completing the result withdraws it. {@code base} is the
    * number of the newest one.
    */
-  CompletableFuture<Peer.Survey> ask(long base, long goneAfterMicros) {
-    var mine = new Request(base, goneAfterMicros, new CompletableFuture<>());
+  CompletableFuture<Peer.Survey> ask(long base, long lastWatchId, long goneAfterMicros) {
+    var mine = new Request(base, lastWatchId, goneAfterMicros, new CompletableFuture<>());
     Request joined = request.updateAndGet(old -> old == null || old.answer.isDone() ? mine : old);
-    return joined != null && joined.base == base
+    return joined != null && joined.base == base && joined.lastWatchId == lastWatchId
         ? joined.answer
         : CompletableFuture.failedFuture(new CancellationException());
   }
@@ -72,8 +74,9 @@ final class NeedsRequests {
       refuse();
     } else if (asked != null && asked.base == surveyed.newest().number()) {
       current = asked;
-      survey = checker.survey(asked.goneAfterMicros);
-      watchIds = outbox.watchIds();
+      survey = checker.survey(asked.lastWatchId, asked.goneAfterMicros);
+      watchIds = new HashMap<>(outbox.watchIds());
+      watchIds.values().removeIf(id -> id > asked.lastWatchId);
     }
   }
 

@@ -115,8 +115,8 @@ final class SnapshotResumption implements Resumption {
     return examined ? Optional.of(lender) : Optional.empty();
   }
 
-  CompletableFuture<Peer.Survey> survey(long base, long goneAfterMicros) {
-    CompletableFuture<Peer.Survey> answer = needsRequests.ask(base, goneAfterMicros);
+  CompletableFuture<Peer.Survey> survey(long base, long lastWatchId, long goneAfterMicros) {
+    CompletableFuture<Peer.Survey> answer = needsRequests.ask(base, lastWatchId, goneAfterMicros);
     wake.run();
     return answer;
   }

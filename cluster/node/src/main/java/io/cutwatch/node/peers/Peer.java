@@ -109,10 +109,11 @@ public interface Peer {
    * Null unless the node has a checker of the job whose newest base is this one, and that can say
    * in time.
    *
+   * @param lastWatchId later armings are left out
    * @param goneAfterMicros nothing is kept for a process that the checker has known to be dead for
    *     so long
    */
-  @Nullable Survey survey(Job job, long base, long goneAfterMicros);
+  @Nullable Survey survey(Job job, long base, long lastWatchId, long goneAfterMicros);
 
   /** Empty if the node is not checking the run. */
   List<WatchProgress> progress(String run);

@@ -93,8 +93,10 @@ public final class RemotePeer implements Peer, SnapshotSource {
   }
 
   @Override
-  public @Nullable Survey survey(Job job, long base, long goneAfterMicros) {
-    String target = job.target("/peer/survey", "base", base, "gone_after", goneAfterMicros);
+  public @Nullable Survey survey(Job job, long base, long lastWatchId, long goneAfterMicros) {
+    String target =
+        job.target(
+            "/peer/survey", "base", base, "last_watch", lastWatchId, "gone_after", goneAfterMicros);
     byte[] packed = get(byte[].class, target, Survey.PATIENCE.plus(SILENCE));
     return packed.length == 0 ? null : Codec.decode(packed, Survey.class);
   }

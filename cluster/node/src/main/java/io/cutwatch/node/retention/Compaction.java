@@ -50,13 +50,23 @@ final class Compaction {
   private final Run run;
   private final StoredBase parent;
   private final StoredBase newest;
+
+  /** The base is made without later watches. */
+  private final long lastWatchId;
+
   private final Forgetting forgetting;
   private final long goneAfterMicros;
   private final LongSupplier wallMicros;
   private long cutMicros;
+  private boolean committed;
 
   Compaction(
-      Retainer.Parts parts, Run run, Retention retention, long nowMicros, boolean hostsAreHeard) {
+      Retainer.Parts parts,
+      Run run,
+      Retention retention,
+      long lastClaimant,
+      long nowMicros,
+      boolean hostsAreHeard) {
     ledger = parts.ledger();
     peers = parts.peers();
     plans = parts.plans();
@@ -64,7 +74,8 @@ final class Compaction {
     this.run = run;
     wallMicros = parts.scheduler()::wallMicros;
     cutMicros = nowMicros;
-    parent = retention.startFor(run.watches());
+    lastWatchId = Math.min(lastClaimant, Claims.lastWatchId(run));
+    parent = retention.startFor(run.watches(), lastWatchId);
     newest = retention.newest();
     forgetting = Forgetting.after(retention.retainMillis());
     // A host that is away may have restarted its dead processes long ago.
@@ -84,7 +95,8 @@ final class Compaction {
     List<Needs.Hold> holds = new ArrayList<>();
     boolean whole = true;
     for (Job job : new Split(run).jobs()) {
-      Map<String, Long> ids = Split.armingIds(job, run);
+      Map<String, Long> ids = new HashMap<>(Split.armingIds(job, run));
+      ids.values().removeIf(id -> id > lastWatchId);
       if (!ids.isEmpty()) {
         Needs own = needsOf(job, ids);
         if (own == null) {
@@ -108,6 +120,10 @@ final class Compaction {
     return holds.stream().distinct().toList();
   }
 
+  boolean hasCommitted() {
+    return committed;
+  }
+
   /** All history in the cut is older than this. Before there is a cut, it is the try's start. */
   long cutMicros() {
     return cutMicros;
@@ -125,7 +141,7 @@ final class Compaction {
     for (Address node : Stream.concat(level, Stream.of(peers.self())).toList()) {
       Peer.Survey survey;
       try {
-        survey = peers.at(node).survey(job, newest.number(), goneAfterMicros);
+        survey = peers.at(node).survey(job, newest.number(), lastWatchId, goneAfterMicros);
       } catch (UncheckedIOException down) {
         continue;
       }
@@ -167,8 +183,8 @@ final class Compaction {
     if (maker.advances() && (goesBack || maker.reaches(last))) {
       var draft = new Draft(ledger, run.name());
       Set<Long> sources = maker.write(watchIds, forgetting, draft::append);
-      long lastWatchId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
-      draft.commit(parent.number(), lastWatchId, cutMicros, sources);
+      draft.commit(parent.number(), newest.number(), lastWatchId, cutMicros, sources);
+      committed = true;
     } else if (goesBack) {
       return holdsOfLateWatches(needs, last);
     }

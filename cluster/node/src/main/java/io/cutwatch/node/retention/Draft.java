@@ -37,9 +37,11 @@ final class Draft {
     }
   }
 
-  void commit(long parent, long lastWatchId, long madeMicros, Set<Long> sources) {
+  void commit(long parent, long newest, long lastWatchId, long madeMicros, Set<Long> sources) {
     putPiece();
-    submit(new Command.CommitBase(run, id, parent, lastWatchId, madeMicros, List.copyOf(sources)));
+    submit(
+        new Command.CommitBase(
+            run, id, parent, lastWatchId, madeMicros, List.copyOf(sources), newest));
   }
 
   private void putPiece() {

@@ -59,6 +59,7 @@ final class RunRetainer {
   private final Executor background;
   private final Lock turn;
   private final BaseAges ages;
+  private final Claims claims;
 
   /** Of the time between bases, how much longer it waits than the first checker would. */
   private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
@@ -95,6 +96,7 @@ final class RunRetainer {
     this.turn = turn;
     this.parts = parts;
     this.background = background;
+    claims = new Claims(parts.ledger());
   }
 
   /** {@code nowMicros}, here and below, is by the steady clock. */
@@ -111,16 +113,17 @@ final class RunRetainer {
     long spacingMicros = spacingMicros(retention);
     long waitMicros = parts.plans().isFirst(lead) ? 0 : (long) (reluctance * spacingMicros);
     Retention dated = ages.bySteadyClock(retention);
-    boolean latecomer = retention.hasLatecomer(run.watches());
+    long lastClaimant = claims.lastClaimant(run, dated, nowMicros);
+    boolean latecomer = retention.hasLatecomer(run.watches(), lastClaimant);
     boolean due =
         (nowMicros >= dated.newest().madeMicros() + spacingMicros + waitMicros
                 && !retention.awaitsTrim())
             || (latecomer && retention.bases().size() > 1);
     if (due && !making && nowMicros >= notBeforeMicros) {
-      beginBase(run, retention, lead, nowMicros);
+      beginBase(run, retention, lead, lastClaimant, nowMicros);
     }
     if (!latecomer) {
-      trim(run, retention, dated, nowMicros, waitMicros);
+      trim(run, retention, dated, lastClaimant, nowMicros, waitMicros);
     }
   }
 
@@ -142,18 +145,23 @@ final class RunRetainer {
   }
 
   private void trim(
-      Run run, Retention retention, Retention dated, long nowMicros, long waitMicros) {
+      Run run,
+      Retention retention,
+      Retention dated,
+      long lastClaimant,
+      long nowMicros,
+      long waitMicros) {
     StoredBase oldest = dated.oldest();
     boolean hasDetections =
-        dated.expiredBy(nowMicros - waitMicros).detections() > oldest.detections();
+        expiredBy(run, dated, nowMicros - waitMicros).detections() > oldest.detections();
     int before = Math.min(MOST_NODES_AWAITED, parts.plans().rank(run, Split.leadOf(run)));
     long longer = hasDetections ? before * EVIDENCE_WAIT_MICROS : 0;
-    StoredBase expired = dated.expiredBy(nowMicros - waitMicros - longer);
+    StoredBase expired = expiredBy(run, dated, nowMicros - waitMicros - longer);
     if (takingEvidence || expired.number() <= Math.max(oldest.number(), passedOver)) {
       return;
     }
     if (expired.detections() <= oldest.detections()) {
-      commitTrim(run, expired);
+      commitTrim(run, expired, lastClaimant);
       return;
     }
     if (nowMicros - longer < progressMicros) {
@@ -165,7 +173,7 @@ final class RunRetainer {
         () -> {
           try {
             if (takeEvidence(run, retention, expired, nowMicros)) {
-              commitTrim(run, expired);
+              commitTrim(run, expired, lastClaimant);
             } else {
               passedOver = expired.number();
             }
@@ -175,8 +183,19 @@ final class RunRetainer {
         });
   }
 
-  private void commitTrim(Run run, StoredBase expired) {
-    Threads.await(parts.ledger().submit(new Command.Trim(run.name(), expired.number())), PATIENCE);
+  /** A watch that the base was made without may have found detections in its cut since. */
+  private static StoredBase expiredBy(Run run, Retention dated, long micros) {
+    StoredBase base = dated.expiredBy(micros);
+    return dated.hasLatecomer(run.watches(), Retention.EVERY_WATCH)
+        ? new StoredBase(
+            base.number(), base.bytes(), base.madeMicros(), base.lastWatchId(), run.detections())
+        : base;
+  }
+
+  private void commitTrim(Run run, StoredBase expired, long lastClaimant) {
+    Threads.await(
+        parts.ledger().submit(new Command.Trim(run.name(), expired.number(), lastClaimant)),
+        PATIENCE);
   }
 
   /** Returns whether to trim. */
@@ -184,6 +203,7 @@ final class RunRetainer {
     try {
       return new EvidenceTaker(parts, run, retention).takeBefore(expired, passedOver, turn);
     } catch (RuntimeException e) {
+      claims.reopen();
       Failure before = failureAfter(retention.oldest());
       long sinceMicros = before == null ? nowMicros : before.sinceMicros();
       // Time without a ledger does not count: a checker needs a moment once it is back.
@@ -223,7 +243,8 @@ final class RunRetainer {
   }
 
   /** Only the few nodes that check the lead job try, since each try reads the history. */
-  private void beginBase(Run run, Retention retention, Job lead, long nowMicros) {
+  private void beginBase(
+      Run run, Retention retention, Job lead, long lastClaimant, long nowMicros) {
     if (!run.watches().isEmpty() && parts.peers().local().health().checking(lead) == null) {
       // The retainer makes no more tries, so what held back its last would be shown for ever.
       held = Held.NOTHING;
@@ -231,17 +252,20 @@ final class RunRetainer {
     }
     making = true;
     notBeforeMicros = nowMicros + retention.retainMillis() * 1_000 / TRIES_PER_RETENTION;
-    background.execute(() -> make(run, retention, nowMicros));
+    background.execute(() -> make(run, retention, lastClaimant, nowMicros));
   }
 
-  private void make(Run run, Retention retention, long nowMicros) {
+  private void make(Run run, Retention retention, long lastClaimant, long nowMicros) {
+    boolean committed = false;
     long wallMicros = parts.scheduler().wallMicros();
     try {
       // One that was away at the last try may still be shipping what it had.
       boolean away = hasHostAway(run);
-      var compaction = new Compaction(parts, run, retention, wallMicros, !away && !hostWasAway);
+      var compaction =
+          new Compaction(parts, run, retention, lastClaimant, wallMicros, !away && !hostWasAway);
       hostWasAway = away;
       List<Needs.Hold> holds = compaction.make(turn);
+      committed = compaction.hasCommitted();
       if (holds == null) {
         notBeforeMicros = Math.min(notBeforeMicros, nowMicros + ASK_AGAIN_MICROS);
       } else {
@@ -256,6 +280,9 @@ final class RunRetainer {
               List.of(new Needs.Hold(reason, retention.newest().madeMicros())));
       throw e;
     } finally {
+      if (!committed) {
+        claims.reopen();
+      }
       making = false;
     }
   }

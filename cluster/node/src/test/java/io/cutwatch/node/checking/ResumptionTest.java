@@ -495,7 +495,8 @@ class ResumptionTest {
 
   private void makeBase(Node node) {
     long parent = run().retention().newest().number();
-    CompletableFuture<Peer.Survey> survey = node.snapshots.survey(JOB, parent, Long.MAX_VALUE);
+    CompletableFuture<Peer.Survey> survey =
+        node.snapshots.survey(JOB, parent, Long.MAX_VALUE, Long.MAX_VALUE);
     time.pass(Duration.ofSeconds(1));
     var maker =
         new BaseMaker(

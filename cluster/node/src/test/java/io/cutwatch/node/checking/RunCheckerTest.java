@@ -149,7 +149,7 @@ class RunCheckerTest {
     RunChecker checker = open("many", true);
     time.settle();
 
-    var survey = saved.survey(checker.job, 0, 0);
+    var survey = saved.survey(checker.job, 0, Long.MAX_VALUE, 0);
     for (int step = 0; step < 50; step++) {
       time.passWithNoStep(Duration.ofMillis(100));
       checker.step(time.nanoTime());

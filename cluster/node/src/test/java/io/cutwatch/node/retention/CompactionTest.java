@@ -47,7 +47,8 @@ class CompactionTest {
       Run run = ledger.view().run("r");
       Scheduler clock = answering(Scheduler.class, micros::get);
       var parts = new Retainer.Parts(ledger, null, peers, null, clock, Runnable::run, null);
-      var compaction = new Compaction(parts, run, run.retention(), micros.get(), true);
+      var compaction =
+          new Compaction(parts, run, run.retention(), Long.MAX_VALUE, micros.get(), true);
 
       compaction.make(new ReentrantLock());
 

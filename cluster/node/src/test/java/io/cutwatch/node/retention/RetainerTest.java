@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a node trims to a base, whatever the wall clocks say. */
 class RetainerTest {
@@ -98,9 +97,6 @@ class RetainerTest {
 
   /** Under load, the watches change again before a base that covers them has been made. */
   @Test
-  @ExpectedToFail(
-      value = "a late watch holds all history until a base covers it, whatever its \"since\"",
-      withExceptions = AssertionError.class)
   void watchesThatKeepChangingHoldNothingFromBeforeTheirSince() {
     commitBase(1, 0, MADE_MICROS);
     pass(RETAIN_SECONDS - 1);
@@ -111,6 +107,37 @@ class RetainerTest {
       commit(new Command.RemoveWatches("r", List.of(name)));
     }
     assertThat(isTrimmed()).as("trimmed after five retentions").isTrue();
+  }
+
+  @Test
+  void norDoesAWatchThatIsRearmedAgainAndAgain() {
+    commit(new Command.AddWatches("r", List.of(new WatchSpec("w", "up@a", null))));
+    commitBase(1, 1, MADE_MICROS);
+    pass(RETAIN_SECONDS - 1);
+    for (int change = 0; change < RETAIN_SECONDS / 2; change++) {
+      commit(new Command.RearmWatch("r", "w", wallMicros, wallMicros));
+      pass(4);
+    }
+    assertThat(isTrimmed()).as("trimmed under an arming that came in time").isFalse();
+
+    commit(new Command.PutBasePiece("r", 2, 0, new byte[1]));
+    commit(new Command.CommitBase("r", 2, 0, 2, MADE_MICROS, List.of(), 1L));
+    pass(2);
+
+    assertThat(isTrimmed()).isTrue();
+  }
+
+  @Test
+  void aLateWatchKeepsItsClaimForGoodAndThroughARestart() {
+    commitBase(1, 0, MADE_MICROS);
+    pass(RETAIN_SECONDS - 1);
+    commit(new Command.AddWatches("r", List.of(new WatchSpec("late", "up@a", null))));
+
+    pass(5 * RETAIN_SECONDS);
+    restart();
+    pass(5 * RETAIN_SECONDS);
+
+    assertThat(isTrimmed()).isFalse();
   }
 
   private void assertTrimAfter(int seconds) {

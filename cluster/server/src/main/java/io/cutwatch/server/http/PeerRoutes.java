@@ -94,7 +94,10 @@ public final class PeerRoutes implements Routes {
   private void survey(Context request) {
     Peer.Survey survey =
         local.survey(
-            job(request), Routes.number(request, "base"), Routes.number(request, "gone_after"));
+            job(request),
+            Routes.number(request, "base"),
+            Routes.number(request, "last_watch"),
+            Routes.number(request, "gone_after"));
     answer(request, survey == null ? new byte[0] : Codec.encode(survey));
   }
 
