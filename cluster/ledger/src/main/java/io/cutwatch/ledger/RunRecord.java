@@ -348,7 +348,24 @@ final class RunRecord {
     if (lost().add(subject(loss))) {
       losses.add(loss);
       factsChanged();
+    } else if (loss.deadByMicros() != null) {
+      date(subject(loss), loss.deadByMicros());
     }
+  }
+
+  /** Once every host has spoken, a verdict may be final. */
+  private void date(Object subject, long deadByMicros) {
+    for (int i = 0; i < losses.size(); i++) {
+      Loss known = losses.get(i);
+      if (known.deadByMicros() == null && subject(known).equals(subject) && !hasEveryList()) {
+        losses.set(i, known.deadBy(deadByMicros));
+        factsChanged();
+      }
+    }
+  }
+
+  private boolean hasEveryList() {
+    return finishedMicros != null && awaitedHosts().isEmpty();
   }
 
   private Set<Object> lost() {
@@ -411,8 +428,7 @@ final class RunRecord {
   }
 
   private Clocks clocks() {
-    boolean hasEveryList = finishedMicros != null && awaitedHosts().isEmpty();
-    return clocks == null ? Clocks.EXACT : clocks.toClocks(hasEveryList);
+    return clocks == null ? Clocks.EXACT : clocks.toClocks(hasEveryList());
   }
 
   void abandonHost(String host, List<Long> connected) {
@@ -536,7 +552,7 @@ final class RunRecord {
   private Loss named(Loss loss) {
     Listed known = loss.history() == null ? null : listed.get(loss.history());
     return known != null && loss.process().equals(Gap.UNKNOWN_PROCESS)
-        ? new Loss(loss.history(), known.process(), loss.cause())
+        ? new Loss(loss.history(), known.process(), loss.cause(), loss.deadByMicros())
         : loss;
   }
 

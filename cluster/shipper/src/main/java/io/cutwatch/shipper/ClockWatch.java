@@ -3,6 +3,7 @@ package io.cutwatch.shipper;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
@@ -84,17 +85,30 @@ final class ClockWatch {
 
   /** The run's clock is watched from its first history on this host, until {@link #drop}. */
   void spoolOpened(ClusterView.@Nullable Run run, Spools.@Nullable Creation creation) {
+    RunClock watched = watch(run);
+    if (watched != null && creation != null) {
+      watched.wasSeen(sightingsSince(creation));
+    }
+  }
+
+  /** Reports the loss again with the time of this boot, once that time has been checked. */
+  void killedByReboot(ClusterView.@Nullable Run run, RunFacts.Loss loss) {
+    RunClock watched = watch(run);
+    if (watched != null) {
+      watched.date(loss);
+    }
+  }
+
+  private @Nullable RunClock watch(ClusterView.@Nullable Run run) {
     if (latest == null || run == null) {
-      return;
+      return null;
     }
     lookForJump();
     RunClock watched =
         runs.computeIfAbsent(
             run.name(), name -> new RunClock(this, name, run.clockToleranceMicros()));
-    if (creation != null) {
-      watched.wasSeen(sightingsSince(creation));
-    }
     links().forEach(link -> link.askIfDue(!watched.wasComparedBy(link)));
+    return watched;
   }
 
   /** A spool's header is a sighting, so a jump shows though no shipper ran at the time. */

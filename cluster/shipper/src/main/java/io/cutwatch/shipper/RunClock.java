@@ -5,9 +5,11 @@ import io.cutwatch.model.ClockAccount;
 import io.cutwatch.model.ClockSettings;
 import io.cutwatch.model.ClockSettings.Sighting;
 import io.cutwatch.model.Clocks;
+import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.ClockDifference;
 import io.cutwatch.wire.HostRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -49,6 +51,7 @@ final class RunClock {
   private final Map<TimekeeperLink, Long> soundAtMicros = new HashMap<>();
 
   private final Set<Long> references = new LinkedHashSet<>();
+  private final List<RunFacts.Loss> undated = new ArrayList<>();
 
   private ClockSettings settings;
   private int referencesReported;
@@ -106,6 +109,12 @@ final class RunClock {
     List<ClockSettings.Change> known = settings.changes();
     settings = settings.with(sightings);
     hasNews |= !settings.changes().equals(known);
+  }
+
+  /** Its process was dead by this boot. */
+  void date(RunFacts.Loss loss) {
+    undated.add(loss);
+    hasNews = true;
   }
 
   /** The ledger ends a breach whose reporter it no longer waits for. */
@@ -196,6 +205,12 @@ final class RunClock {
         new HostRequest.ReportClock(
             name, watch.host, List.copyOf(references), found, breachId, account),
         () -> uncommittedNews -= news);
+    for (RunFacts.Loss loss : undated) {
+      uncommittedNews++;
+      watch.requests.accept(
+          new HostRequest.ReportLoss(name, loss.deadBy(bootMicros)), () -> uncommittedNews--);
+    }
+    undated.clear();
   }
 
   boolean hasReported() {

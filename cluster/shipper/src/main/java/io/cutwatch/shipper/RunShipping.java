@@ -145,7 +145,8 @@ final class RunShipping {
       dispatcher.routeSoon();
     }
     if (shipment.isLost()) {
-      reportLoss(shipment, REBOOT);
+      dispatcher.clockWatch.killedByReboot(
+          dispatcher.views.run(name), reportLoss(shipment, REBOOT));
     }
     return shipment;
   }
@@ -173,10 +174,11 @@ final class RunShipping {
     }
   }
 
-  private void reportLoss(Shipment shipment, String cause) {
+  private RunFacts.Loss reportLoss(Shipment shipment, String cause) {
     var loss = new RunFacts.Loss(shipment.id, shipment.spool.process(), cause);
     dispatcher.requests.add(new HostRequest.ReportLoss(name, loss));
     reportedLost.add(shipment.id);
+    return loss;
   }
 
   /** This waits until the host must account for them, since a file may yet be put back. */

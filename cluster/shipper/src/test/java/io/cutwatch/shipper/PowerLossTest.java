@@ -129,9 +129,12 @@ class PowerLossTest {
     shipAndRetire();
 
     assertThat(losses())
-        .extracting(request -> ((HostRequest.ReportLoss) request).loss())
+        .extracting(HostRequest.ReportLoss::loss)
         .extracting(RunFacts.Loss::history, RunFacts.Loss::process)
         .containsExactly(tuple(history, "a"));
+    assertThat(reports())
+        .extracting(each -> each.loss().history(), each -> each.loss().deadByMicros() != null)
+        .containsExactly(tuple(history, false), tuple(history, true));
     assertThat(cluster.bytes(0, history)).startsWith(shipped);
   }
 
@@ -188,9 +191,15 @@ class PowerLossTest {
         .orElseThrow();
   }
 
-  private List<HostRequest> losses() {
+  /** Without the reports that only date them. */
+  private List<HostRequest.ReportLoss> losses() {
+    return reports().stream().filter(report -> report.loss().deadByMicros() == null).toList();
+  }
+
+  private List<HostRequest.ReportLoss> reports() {
     return cluster.requests.stream()
         .filter(HostRequest.ReportLoss.class::isInstance)
+        .map(HostRequest.ReportLoss.class::cast)
         .distinct()
         .toList();
   }

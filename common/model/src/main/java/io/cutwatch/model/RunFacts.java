@@ -75,6 +75,17 @@ public record RunFacts(
   /**
    * The rest of a history is lost. With no history id, it stands for a process that never appeared
    * or, with {@link Gap#WHOLE_RUN} as the process, for a host that will never list its histories.
+   *
+   * @param deadByMicros by a checked clock, if its process is known to have died by then
    */
-  public record Loss(@Nullable Long history, String process, String cause) {}
+  public record Loss(
+      @Nullable Long history, String process, String cause, @Nullable Long deadByMicros) {
+    public Loss(@Nullable Long history, String process, String cause) {
+      this(history, process, cause, null);
+    }
+
+    public Loss deadBy(long wallMicros) {
+      return new Loss(history, process, cause, wallMicros);
+    }
+  }
 }

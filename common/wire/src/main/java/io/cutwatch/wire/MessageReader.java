@@ -189,7 +189,8 @@ public final class MessageReader {
   }
 
   private RunFacts.Loss loss() {
-    return new RunFacts.Loss(in.flag() ? history() : null, in.text(), in.text());
+    return new RunFacts.Loss(
+        in.flag() ? history() : null, in.text(), in.text(), in.flag() ? in.signed() : null);
   }
 
   private long history() {

@@ -156,7 +156,11 @@ public final class MessageWriter {
       if (history != null) {
         out.number(history);
       }
-      out.text(r.loss().process()).text(r.loss().cause());
+      Long deadBy = r.loss().deadByMicros();
+      out.text(r.loss().process()).text(r.loss().cause()).flag(deadBy != null);
+      if (deadBy != null) {
+        out.signed(deadBy);
+      }
     }
   }
 

@@ -90,7 +90,7 @@ class MessageCodecTest {
               new HostRequest.AnswerRoll(
                   "a", HOST, 3, 77, true, List.of(new HistoryLength(2, 0, 7)), true)),
           new Message.Request(
-              4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why"))),
+              4, new HostRequest.ReportLoss("a", new RunFacts.Loss(4L, "p", "why", 9L))),
           new Message.Request(
               5, new HostRequest.ReportLoss("a", new RunFacts.Loss(null, "p", "why"))),
           new Message.Reply(5, "no majority"),

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** For an outage, a name has a flag while any living process of that name has it. */
 class NamesakeOutagesTest {
@@ -150,11 +149,56 @@ class NamesakeOutagesTest {
   }
 
   @Test
-  @ExpectedToFail("a loss does not say by when its process was dead")
   void aProcessThatARebootKilledHidesNoLaterOutage() {
+    ScriptedProbe successor = reboot(8 * SECOND);
+    lead(successor, 11 * SECOND, true);
+    lead(successor, 20 * SECOND, false);
+    run.sight(50 * SECOND, successor, other, driver);
+
+    assertThat(startsOfOutages()).containsExactly(20 * SECOND);
+  }
+
+  @Test
+  void norOneThatNoneOfItsSuccessorsEnds() {
+    ScriptedProbe successor = reboot(8 * SECOND);
+    ScriptedProbe child = namesake(11);
+    run.sight(50 * SECOND, successor, child, other, driver);
+
+    assertThat(startsOfOutages()).containsExactly(8 * SECOND + 10_000);
+  }
+
+  @Test
+  void theTimeBeforeTheRebootIsNoPartOfAnOutage() {
+    ScriptedProbe successor = reboot(8 * SECOND);
+    lead(successor, 12 * SECOND, true);
+    run.sight(50 * SECOND, successor, other, driver);
+
+    assertThat(run.detections).isEmpty();
+  }
+
+  @Test
+  void aLostProcessThatMayLiveOnLeavesNoOutage() {
+    ScriptedProbe successor = reboot(null);
+    lead(successor, 11 * SECOND, true);
+    lead(successor, 20 * SECOND, false);
+    run.sight(50 * SECOND, successor, other, driver);
+
+    assertThat(run.detections).isEmpty();
+  }
+
+  private List<Long> startsOfOutages() {
+    return run.detections.stream()
+        .flatMap(detection -> detection.cut().stream())
+        .filter(entry -> entry.process().equals("db-1"))
+        .map(entry -> entry.startMicros())
+        .toList();
+  }
+
+  /** Returns the successor of the first process. */
+  private ScriptedProbe reboot(Long bootMicros) {
     begin(CONDITIONS[0]);
     run.sight(5 * SECOND, first);
-    var loss = new RunFacts.Loss(first.id(), "db-1", "its host rebooted");
+    var loss = new RunFacts.Loss(first.id(), "db-1", "its host rebooted", bootMicros);
     run.checker.factsChanged(
         new RunFacts(
             2,
@@ -164,12 +208,7 @@ class NamesakeOutagesTest {
             List.of(),
             List.of(loss),
             run.clocks));
-    ScriptedProbe successor = namesake(10);
-    lead(successor, 11 * SECOND, true);
-    lead(successor, 20 * SECOND, false);
-    run.sight(50 * SECOND, successor, other, driver);
-
-    assertThat(run.detections).hasSize(1);
+    return namesake(10);
   }
 
   private void begin(String condition) {

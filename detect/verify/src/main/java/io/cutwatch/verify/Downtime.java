@@ -1,5 +1,6 @@
 package io.cutwatch.verify;
 
+import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.verify.Parts.FlagId;
 import io.cutwatch.verify.Parts.Need;
@@ -137,6 +138,10 @@ final class Downtime {
             up -> {
               if (claimed != null && up.to().micros() <= claimed) {
                 other.lastUp = up.to();
+              } else if (claimed != null
+                  && up.seen().micros() <= claimed
+                  && wasRebooted(up, interval)) {
+                other.lastUp = new WallTime(histories.apply(interval.history).clock(), claimed);
               } else if (other.nextUp == null) {
                 requireKept(history, up);
                 other.nextUp = up.from();
@@ -144,6 +149,27 @@ final class Downtime {
             });
     other.opened = lives.isEmpty() ? null : lives.get(0).born();
     return other;
+  }
+
+  /** A reboot is in no history. But the same spool root under another boot id shows one. */
+  private boolean wasRebooted(StoredLife.Up up, StoredInterval interval) {
+    Provenance its = up.to().clock().provenance();
+    if (up.to().micros() != Clocks.FOREVER
+        || !up.to().clock().checked()
+        || its.machine() == provenanceOf(interval.history).machine()) {
+      return false;
+    }
+    if (its.spool() == 0
+        || all.stream()
+            .map(this::provenanceOf)
+            .noneMatch(other -> other.spool() == its.spool() && other.machine() != its.machine())) {
+      throw Objection.unproven("no history shows the death of a process of the same name");
+    }
+    return true;
+  }
+
+  private Provenance provenanceOf(long history) {
+    return histories.apply(history).clock().provenance();
   }
 
   /** A prelude keeps only the last raise, so an earlier one may have ended the outage. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One life in a stored history, and when it last had any of some flags up. */
 final class StoredLife {
   /** A stretch in which one of the flags was up, or may have been. */
-  record Up(long fromPosition, WallTime from, WallTime to) {}
+  record Up(long fromPosition, WallTime from, WallTime seen, WallTime to) {}
 
   final long history;
   final HostClock clock;
@@ -95,7 +95,11 @@ final class StoredLife {
     if (upSinceMicros != null && (isAllRead || !mayBeUp())) {
       long to = isAllRead && !over ? Clocks.FOREVER : deadByMicros;
       stretches.accept(
-          new Up(upSincePosition, new WallTime(clock, upSinceMicros), new WallTime(clock, to)));
+          new Up(
+              upSincePosition,
+              new WallTime(clock, upSinceMicros),
+              new WallTime(clock, seenMicros),
+              new WallTime(clock, to)));
       upSinceMicros = null;
     }
   }

@@ -72,6 +72,38 @@ class VerifierTest {
         .containsOnly(REFUTED);
   }
 
+  @Test
+  void anOutageAfterANamesakeOfAnotherMachineBrokeOffIsUnproven() {
+    kind = StampKind.DIRECT;
+    ScriptedProbe lost = ScriptedProbe.openLive("run", "db", "rebooted", 1, kind, 1);
+    lost.probe().flag("up").set(true);
+    ScriptedProbe successor = ScriptedProbe.openLive("run", "db", "spare", 2, kind, 9_000_000);
+    successor.probe().flag("up");
+    successor.setWall(20_000_000);
+    successor.markAlive();
+    probes.putAll(Map.of("lost", lost, "db", successor));
+    var entry =
+        new CutEntry(
+            "db",
+            history("db"),
+            1,
+            0,
+            1,
+            Map.of(),
+            false,
+            true,
+            false,
+            8_000_000L,
+            20_000_000L,
+            null,
+            0);
+
+    Verification result =
+        new Verifier(stored()).verify(watch("NOT up@db FOR 3s"), detection(Map.of(), entry));
+
+    assertThat(result.outcome()).isEqualTo(UNPROVEN);
+  }
+
   /** A prelude keeps only a flag's last raise, so it looks the same if there were earlier ones. */
   @Test
   void anOutageThatANamesakeEndedInTrimmedHistoryIsUnproven() {

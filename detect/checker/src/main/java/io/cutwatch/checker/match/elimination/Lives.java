@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -160,12 +161,48 @@ final class Lives {
   }
 
   /**
-   * Whether lost history may hide a life of this name that began by this time. A lost host names
-   * none of its processes, so it counts for any name that had to come back somewhere.
+   * Whether lost history may hide a life of this name between two times. A lost host names none of
+   * its processes, so it counts for any name that had to come back somewhere.
    */
-  boolean mayBeLostBy(String name, long wallMicros, boolean wasDown) {
+  boolean mayBeLostBetween(String name, long fromMicros, long toMicros, boolean wasDown) {
     return (wasDown && run.hasLostAHost())
-        || run.facts().losses().stream().anyMatch(loss -> mayHideALife(loss, name, wallMicros));
+        || run.facts().losses().stream()
+            .anyMatch(loss -> deadBy(loss) > fromMicros && mayHideALife(loss, name, toMicros));
+  }
+
+  /** Whether the rest of its history is lost, but it was dead by this time on any clock. */
+  boolean wasKilledBy(Timeline process, long wallMicros) {
+    return process.lossCause() != null
+        && run.facts().losses().stream()
+            .filter(loss -> Objects.equals(loss.history(), process.history()))
+            .anyMatch(loss -> deadBy(loss) <= wallMicros);
+  }
+
+  /**
+   * By when the lost namesakes that came before a life were dead, if it is the first that its name
+   * has had since.
+   */
+  OptionalLong killingBefore(Lived first) {
+    String name = first.process.process();
+    return run.facts().losses().stream()
+        .filter(loss -> loss.process().equals(name))
+        .mapToLong(this::deadBy)
+        .filter(deadBy -> deadBy <= first.bornMicros)
+        .max()
+        .stream()
+        .filter(
+            deadBy ->
+                run.named(name).stream()
+                    .flatMap(namesake -> of(namesake).stream().limit(1))
+                    .noneMatch(
+                        other ->
+                            other.bornMicros >= deadBy && Lived.BY_BIRTH.compare(other, first) < 0))
+        .findAny();
+  }
+
+  private long deadBy(RunFacts.Loss loss) {
+    Long micros = loss.deadByMicros();
+    return micros == null ? Long.MAX_VALUE : run.clocks().latest(micros, 0, Distance.APART);
   }
 
   private boolean mayHideALife(RunFacts.Loss loss, String name, long wallMicros) {

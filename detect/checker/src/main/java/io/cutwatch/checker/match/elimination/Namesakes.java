@@ -147,10 +147,13 @@ final class Namesakes {
   }
 
   /** Whether every raise that a known namesake made before this moment has been taken. */
-  Lasted areKnownUntil(Intervals head, Moment needed, long ownEndMicros) {
+  Lasted areKnownUntil(Intervals head, long startMicros, Moment needed, long ownEndMicros) {
     Clocks clocks = run.clocks();
     Lasted known = Lasted.YES;
     for (Timeline namesake : of(head)) {
+      if (lives.wasKilledBy(namesake, startMicros)) {
+        continue;
+      }
       long until =
           Math.min(
               needed.latestOn(namesake),

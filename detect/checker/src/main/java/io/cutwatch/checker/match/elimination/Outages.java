@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -140,8 +141,12 @@ public final class Outages {
     long hole = breaks.lastHole(head.start());
     Lived lived = fall == 0 && hole == 0 ? null : lives.at(process, Math.max(fall - 1, hole));
     if (lived == null) {
-      Reading opened = lives.of(process).get(0).born();
-      return new Start(opened, opened, true, null);
+      Lived first = lives.of(process).get(0);
+      // A lost history has no last interval to stand for its name, so its successor's first does.
+      OptionalLong killing = lives.killingBefore(first);
+      return killing.isPresent()
+          ? Start.at(new Reading(process, killing.getAsLong()))
+          : new Start(first.born(), first.born(), true, null);
     }
     long end = lived.life().end();
     if (fall >= end
@@ -167,10 +172,12 @@ public final class Outages {
   /** Whether no process of its name, on any host, can yet show a raise before this moment. */
   Lasted isNameKnownUntil(Intervals head, Moment needed) {
     Timeline process = head.timeline();
-    Lasted known = namesakes.areKnownUntil(head, needed, ownEndOf(head));
+    Start start = ownStartOf(head);
+    long since = start.opening() ? Long.MIN_VALUE : start.earliest().micros();
+    Lasted known = namesakes.areKnownUntil(head, since, needed, ownEndOf(head));
     long until = Math.min(ownEndOf(head), needed.latestOn(process));
     if (!process.isScripted()
-        && lives.mayBeLostBy(process.process(), until, head.aliveWall() < until)) {
+        && lives.mayBeLostBetween(process.process(), since, until, head.aliveWall() < until)) {
       known = known.and(Lasted.unknown(WallGaps.ofLostLife(process)));
     }
     Timeline late = unheardBy(process, until);
