@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.launch.Launcher;
+import io.cutwatch.node.checking.HeapInquest;
 import io.cutwatch.os.Daemons;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ final class Lifetime {
 
   private static final CompletableFuture<Integer> STATUS = new CompletableFuture<>();
   private static volatile boolean ownsProcess;
+  private static volatile Runnable inquest = () -> {};
 
   private Lifetime() {}
 
@@ -66,6 +68,8 @@ final class Lifetime {
 
   static void endIfTheHeapRunsOut() {
     if (ownsProcess) {
+      HeapInquest.OF_THIS_JVM.prepare();
+      inquest = HeapInquest.OF_THIS_JVM::hold;
       HeapWatch.start();
     }
   }
@@ -84,6 +88,9 @@ final class Lifetime {
   /** A thread has died, and whatever waits for it would wait for ever. */
   private static void crash(Thread thread, Throwable e) {
     try {
+      if (e instanceof OutOfMemoryError) {
+        inquest.run();
+      }
       sayWhyItStops("the thread " + thread.getName() + " died");
       Main.failure(e);
     } catch (OutOfMemoryError full) {

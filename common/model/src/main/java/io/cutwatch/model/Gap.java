@@ -50,6 +50,9 @@ public record Gap(
   /** Begins the reason of a gap that one of Cutwatch's checks of itself gave. */
   public static final String OF_A_BUG = "Cutwatch caught a bug of its own: ";
 
+  /** Begins the reason of a gap of a watch that a node has given up. */
+  public static final String UNCHECKED = "could not be checked: ";
+
   private static final String CLOCKS = "a match depends on the hosts' clocks";
 
   public static Gap late(String process, String reason) {

@@ -16,6 +16,11 @@ final class GapAdvice {
 
   private static final List<Rule> RULES =
       List.of(
+          rule(
+              Gap.UNCHECKED + ".*",
+              "If the heap is too small, raise CUTWATCH_NODE_HEAP or remove a watch. Otherwise the"
+                  + " nodes' logs have the cause. The history is kept, and is checked again once"
+                  + " that is mended and the nodes restart."),
           rule("run not finished", "When the application has ended, run `cutwatch finish RUN`."),
           rule(
               "roster not known",

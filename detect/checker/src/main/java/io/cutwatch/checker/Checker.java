@@ -199,6 +199,11 @@ public final class Checker {
     return run.leasedBytes();
   }
 
+  /** The heap that it holds, beside {@link Resources#memoryBytes}, for flag names and peers. */
+  public long declaredBytes() {
+    return run.declaredBytes();
+  }
+
   /** How many histories it has heard of. */
   public int histories() {
     return run.all().size();
@@ -312,6 +317,11 @@ public final class Checker {
       concludeWhatIsSettled();
     }
     return busy || run.hasBacklog();
+  }
+
+  /** After a step has thrown: the names of the watches in whose work it did, if any. */
+  public List<String> failedWatches() {
+    return watches.namesOfFailed();
   }
 
   /** Whether the checker has been through all the history that it has been told of. */

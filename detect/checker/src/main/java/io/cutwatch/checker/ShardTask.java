@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the shares of one {@link Shard} their turns. One with nothing to do sleeps, and costs a
@@ -91,6 +92,7 @@ final class ShardTask implements Runnable {
   private long turnEffort = MIN_TURN_EFFORT;
   private boolean busy;
   private boolean holdsReading;
+  private @Nullable WatchChecker inTurn;
 
   ShardTask(RunIndex run, Pager pager) {
     this.run = run;
@@ -171,7 +173,9 @@ final class ShardTask implements Runnable {
     long before = effort.total();
     long matchesBefore = effort.matches();
     turnsTaken++;
+    inTurn = turn.share;
     boolean more = turn.share.step(nowNanos, turnEffort);
+    inTurn = null;
     turn.matchesSinceLevel += effort.matches() - matchesBefore;
     turn.effortSinceLevel += effort.total() - before;
     if (!more && turn.share.maySleep()) {
@@ -200,6 +204,11 @@ final class ShardTask implements Runnable {
         && records > MAX_RECORDS_BEHIND * stride
         && records < 4 * MAX_RECORDS_BEHIND * stride
         && turn.effortSinceLevel < MAX_EFFORT_PER_RECORD * records;
+  }
+
+  /** Whether the turn of one of these ended by throwing. */
+  boolean failedIn(List<WatchChecker> shares) {
+    return inTurn != null && shares.contains(inTurn);
   }
 
   long turnsTaken() {

@@ -31,6 +31,7 @@ final class SharedWatch {
   final List<ShardTask> tasks;
   final List<WatchChecker> shares = new ArrayList<>();
   private long concludedVersion = -1;
+  private boolean concluding;
   private @Nullable Conclusion conclusion;
 
   SharedWatch(
@@ -85,6 +86,13 @@ final class SharedWatch {
     return shares.stream().allMatch(WatchChecker::isLevel);
   }
 
+  /** Whether its own work, or its pool's, ended by throwing. */
+  boolean hasFailed() {
+    return concluding
+        || tasks.stream()
+            .anyMatch(task -> task.failedIn(shares) || (pool != null && task.failedIn(pool.parts)));
+  }
+
   String name() {
     return assignment.spec().name();
   }
@@ -119,6 +127,7 @@ final class SharedWatch {
   /** Call when the watch is due, and all that a finished run has was read. */
   void conclude(long version, RunGaps runGaps, Findings findings) {
     concludedVersion = version;
+    concluding = true;
     Conclusion all = Conclusion.merge(shares.stream().map(s -> s.conclusion(runGaps)).toList());
     var latest =
         new Conclusion(
@@ -129,6 +138,7 @@ final class SharedWatch {
             assignment.share(),
             assignment.shares(),
             shares.stream().flatMap(share -> share.takeovers().stream()).distinct().count());
+    concluding = false;
     if (!latest.equals(conclusion)) {
       conclusion = latest;
       findings.concluded(latest);

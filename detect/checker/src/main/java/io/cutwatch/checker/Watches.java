@@ -271,6 +271,10 @@ final class Watches {
     return Objects.requireNonNull(watches.get(key), key);
   }
 
+  List<String> namesOfFailed() {
+    return watches.values().stream().filter(SharedWatch::hasFailed).map(SharedWatch::name).toList();
+  }
+
   List<String> keys() {
     return Stream.concat(watches.keySet().stream(), arriving.keySet().stream()).toList();
   }

@@ -6,7 +6,6 @@ import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Heap that no run is charged for. Enough of it ends every node, so these inputs are small. */
 class UnchargedHeapTest {
@@ -23,9 +22,6 @@ class UnchargedHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each band of histories has counters for every flag name of the run",
-      withExceptions = AssertionError.class)
   void flagNamesOfEachProcessStayWithinTheCharge() {
     assertFlagsFit(process -> "job-" + process + "-");
   }
@@ -36,9 +32,6 @@ class UnchargedHeapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the tables of watches on separate flags grow with the square of their number",
-      withExceptions = AssertionError.class)
   void aThousandKeyedWatchesStayWithinTheCharge() {
     assertKeyedWatchesFit(1_000);
   }

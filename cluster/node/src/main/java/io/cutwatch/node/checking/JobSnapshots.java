@@ -84,6 +84,11 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
   }
 
   @Override
+  public Exhaustions exhaustionsOf(Job job) {
+    return new Exhaustions(job.exhaustionsFile(config.directory()));
+  }
+
+  @Override
   public void release(Job job) {
     SnapshotResumption released = open.remove(job);
     if (released != null) {

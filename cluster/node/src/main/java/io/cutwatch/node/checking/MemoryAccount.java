@@ -25,11 +25,19 @@ public final class MemoryAccount {
   /** However few a run's processes, they may be very busy. */
   private static final int LEAST_WEIGHT = 600;
 
+  /** {@link #OVERHEAD_BYTES} cover the matchers of so many watches. */
+  private static final int FREE_MATCHERS = 32;
+
   private static final long NOT_WAITING = Long.MAX_VALUE;
 
+  final long heapBytes;
+  final HeapInquest inquest;
   private final long totalBytes;
 
-  /** What one run's processes may be charged. Its store and ledger take half as much again. */
+  /**
+   * What one run's processes and declarations may be charged. Its store and ledger take half as
+   * much again.
+   */
   private final long largestRunBytes;
 
   /** Runs that grow once they are admitted may pass the total, but not this. */
@@ -42,10 +50,12 @@ public final class MemoryAccount {
 
   /** {@code totalBytes} are for caches. The watches themselves may take half as much again. */
   public MemoryAccount(long totalBytes) {
-    this(totalBytes, 2 * totalBytes);
+    this(totalBytes, 2 * totalBytes, HeapInquest.none());
   }
 
-  private MemoryAccount(long totalBytes, long heapBytes) {
+  MemoryAccount(long totalBytes, long heapBytes, HeapInquest inquest) {
+    this.heapBytes = heapBytes;
+    this.inquest = inquest;
     this.totalBytes = totalBytes;
     largestRunBytes = heapBytes / 2;
     ceilingBytes = heapBytes / 16 * 9;
@@ -55,13 +65,15 @@ public final class MemoryAccount {
   /** For a JVM that is a node, and nothing else. The collector needs the rest. */
   public static MemoryAccount ofNode() {
     return new MemoryAccount(
-        Runtime.getRuntime().maxMemory() / 2, Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory() / 2,
+        Runtime.getRuntime().maxMemory(),
+        HeapInquest.OF_THIS_JVM);
   }
 
   /** For a JVM that has other work too. */
   public static MemoryAccount ofGuest() {
     return new MemoryAccount(
-        Runtime.getRuntime().maxMemory() / 3, Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory() / 3, Runtime.getRuntime().maxMemory(), HeapInquest.none());
   }
 
   /** {@code changed} is called, on any thread, when the grant's size has. It must not block. */
@@ -71,6 +83,15 @@ public final class MemoryAccount {
 
   private long admittedFloorBytes() {
     return admitted.stream().mapToLong(Grant::floorBytes).sum();
+  }
+
+  /** Matchers take from the caches, but leave an eighth, so that further runs can be admitted. */
+  private long matcherRoom() {
+    return totalBytes / 8 * 7 - admittedFloorBytes();
+  }
+
+  private void wakeThoseWithRoom() {
+    admitted.stream().filter(Grant::couldHaveMoreTerms).forEach(other -> other.changed.run());
   }
 
   /** Admits those that fit, in the order in which they asked, and then shares out the rest. */
@@ -116,7 +137,12 @@ public final class MemoryAccount {
     private final Runnable changed;
     private int processes;
     private int busyProcesses;
+    private long declaredBytes;
+    private long matcherBytes;
     private long terms;
+
+    /** As {@link #awaitedTerms}, for a watch whose matcher had no room. */
+    private long awaitedMatcherBytes = NOT_WAITING;
 
     /** With so many terms free, a watch that had to wait would fit. */
     private long awaitedTerms = NOT_WAITING;
@@ -135,6 +161,13 @@ public final class MemoryAccount {
       return bytes;
     }
 
+    /** All the heap that its checker may hold. */
+    long chargedBytes() {
+      synchronized (MemoryAccount.this) {
+        return bytes + floorBytes() + (terms + lentTerms) * WatchSizes.HEAP_BYTES_PER_TERM / 4;
+      }
+    }
+
     /** Asks to be admitted, or says that the run has grown. */
     void ask(int processCount, int cacheWeight) {
       synchronized (MemoryAccount.this) {
@@ -149,10 +182,18 @@ public final class MemoryAccount {
       }
     }
 
-    /** Whether its run has too many processes for this heap, even if it had all of it. */
+    /** Says how much the flag names and peers of its run take. */
+    void declare(long heapBytes) {
+      synchronized (MemoryAccount.this) {
+        declaredBytes = heapBytes;
+        divide();
+      }
+    }
+
+    /** Whether its run is too large for this heap, even if it had all of it. */
     boolean isTooLarge() {
       synchronized (MemoryAccount.this) {
-        return OVERHEAD_PER_PROCESS_BYTES * processes > largestRunBytes;
+        return runBytes() > largestRunBytes;
       }
     }
 
@@ -169,24 +210,41 @@ public final class MemoryAccount {
      * other.
      */
     BitSet reserveTerms(long... sizes) {
+      return reserve(sizes, new long[sizes.length]);
+    }
+
+    /** The same for watches that also need so many bytes for their matchers. */
+    BitSet reserve(long[] sizes, long[] matchers) {
       synchronized (MemoryAccount.this) {
         long before = terms;
+        long bytesBefore = matcherBytes;
         termsLeft += terms;
         terms = 0;
+        matcherBytes = 0;
+        long room = matcherRoom();
+        awaitedMatcherBytes = NOT_WAITING;
         long leastLacking = NOT_WAITING;
         var fitting = new BitSet();
-        for (int i = 0; i < sizes.length; i++) {
-          if (sizes[i] <= termsLeft) {
+        for (int i = 0, count = 0; i < sizes.length; i++) {
+          long matcher = count < FREE_MATCHERS ? 0 : matchers[i];
+          if (sizes[i] > termsLeft) {
+            leastLacking = Math.min(leastLacking, sizes[i] - termsLeft);
+          } else if (matcherBytes + matcher > Math.max(room, bytesBefore)) {
+            awaitedMatcherBytes = Math.min(awaitedMatcherBytes, matcher);
+          } else {
             fitting.set(i);
+            count += matchers[i] > 0 ? 1 : 0;
             terms += sizes[i];
             termsLeft -= sizes[i];
-          } else {
-            leastLacking = Math.min(leastLacking, sizes[i] - termsLeft);
+            matcherBytes += matcher;
           }
         }
         awaitedTerms = leastLacking == NOT_WAITING ? NOT_WAITING : termsLeft + leastLacking;
-        if (terms < before) {
-          admitted.stream().filter(Grant::couldHaveMoreTerms).forEach(other -> other.changed.run());
+        if (matcherBytes != bytesBefore) {
+          divide();
+        }
+        if (terms < before || matcherBytes < bytesBefore) {
+          wakeThoseWithRoom();
         }
         if (terms != before) {
           lend();
@@ -226,17 +284,20 @@ public final class MemoryAccount {
     /** Whether other checkers have given back enough terms for a watch that waits. */
     boolean couldHaveMoreTerms() {
       synchronized (MemoryAccount.this) {
-        return termsLeft >= awaitedTerms;
+        return termsLeft >= awaitedTerms
+            || (awaitedMatcherBytes != NOT_WAITING && matcherRoom() >= awaitedMatcherBytes);
       }
     }
 
     void giveBack() {
       synchronized (MemoryAccount.this) {
+        boolean known = admitted.remove(this) || waiting.remove(this);
         bytes = 0;
         borrowTerms(0, false);
         reserveTerms();
-        if (admitted.remove(this) || waiting.remove(this)) {
+        if (known) {
           divide();
+          wakeThoseWithRoom();
         }
       }
     }
@@ -245,12 +306,20 @@ public final class MemoryAccount {
     boolean isCoveted() {
       synchronized (MemoryAccount.this) {
         return !waiting.isEmpty()
-            || admitted.stream().anyMatch(g -> g != this && g.awaitedTerms != NOT_WAITING);
+            || admitted.stream().anyMatch(g -> g != this && g.hasWaitingWatch());
       }
     }
 
     private long floorBytes() {
-      return LEAST_BYTES + OVERHEAD_BYTES + OVERHEAD_PER_PROCESS_BYTES * processes;
+      return LEAST_BYTES + OVERHEAD_BYTES + runBytes() + matcherBytes;
+    }
+
+    private long runBytes() {
+      return OVERHEAD_PER_PROCESS_BYTES * processes + declaredBytes;
+    }
+
+    private boolean hasWaitingWatch() {
+      return awaitedTerms != NOT_WAITING || awaitedMatcherBytes != NOT_WAITING;
     }
 
     private long weight() {

@@ -26,6 +26,10 @@ public interface Resumption {
 
     boolean hasSaved(Job job);
 
+    default Exhaustions exhaustionsOf(Job job) {
+      return new Exhaustions(null);
+    }
+
     /** The job's checker has ended. */
     void release(Job job);
 

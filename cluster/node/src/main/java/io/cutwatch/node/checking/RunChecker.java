@@ -6,6 +6,7 @@ import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.checker.base.UnknownBaseException;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Insight;
 import io.cutwatch.model.Pieces;
 import io.cutwatch.model.WatchProgress;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,12 +42,16 @@ final class RunChecker implements Agent {
   private static final long REST_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
   private static final int MAX_RETRY_DOUBLINGS = 7;
+  private static final String FAILED = "the checker failed: ";
 
   /** How long a checker that is leaving waits for the ledger to take its findings. */
   private static final long LAST_COMMIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The inbox's part of the job's memory. */
   private static final int INBOX_DIVISOR = 16;
+
+  /** Flag names and peers are charged in steps of this much. */
+  private static final long DECLARED_STEP_BYTES = 1 << 20;
 
   private enum State {
     RESTING,
@@ -66,7 +73,14 @@ final class RunChecker implements Agent {
   private final PaceMeter pace;
   private final CacheWeight weight = new CacheWeight();
   private final Questions questions = new Questions();
-  private final AtomicInteger failures = new AtomicInteger();
+  private final JobFailures failures = new JobFailures();
+  private final UncheckedWatches unchecked;
+  private final Exhaustions exhaustions;
+  private final HeapInquest inquest;
+
+  /** Made beforehand, since a full heap has no room for it. */
+  private final Runnable dropChecker = this::dropChecker;
+
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
       new AtomicReference<>();
@@ -74,6 +88,7 @@ final class RunChecker implements Agent {
   private volatile State state = State.OPENING;
   private volatile boolean stopping;
   private volatile boolean first = true;
+  private volatile boolean barred;
   private volatile int rosterSize;
   private volatile long levelNanos;
   private volatile @Nullable String problem;
@@ -82,6 +97,7 @@ final class RunChecker implements Agent {
   private @Nullable CheckSession session;
   private long memoryBytes;
   private int processes;
+  private long declaredBytes;
 
   /** 0 until a checker has been level. */
   private int mostAlive;
@@ -101,7 +117,10 @@ final class RunChecker implements Agent {
     feed = new Feed(inbox, wake);
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
-    admission = new WatchAdmission(job, memory);
+    unchecked = new UncheckedWatches(job, context.ledger());
+    exhaustions = context.saved().exhaustionsOf(job);
+    inquest = context.memory().inquest;
+    admission = new WatchAdmission(job, memory, unchecked::has);
     dueNanos = context.scheduler().nanoTime();
     levelNanos = dueNanos - BEHIND_NANOS;
   }
@@ -148,7 +167,7 @@ final class RunChecker implements Agent {
   NodeHealth.Checking health() {
     boolean behind =
         state != State.RESTING && context.scheduler().nanoTime() - levelNanos >= BEHIND_NANOS;
-    int failed = memory.isTooLarge() ? NodeHealth.Checking.FOR_GOOD : failures.get();
+    int failed = barred || memory.isTooLarge() ? NodeHealth.Checking.FOR_GOOD : failures.ofJob();
     return new NodeHealth.Checking(
         job, behind, resumption.isBorrowing(), problem, failed, pace.latest());
   }
@@ -159,6 +178,10 @@ final class RunChecker implements Agent {
 
   /** The checker's account of its watches, or its last one if it gives none in time. */
   CompletableFuture<List<WatchProgress>> progress(Duration patience) {
+    return checkersProgress(patience).thenApply(unchecked::addTo);
+  }
+
+  private CompletableFuture<List<WatchProgress>> checkersProgress(Duration patience) {
     if (state != State.CHECKING) {
       return CompletableFuture.completedFuture(lastProgress);
     }
@@ -180,6 +203,15 @@ final class RunChecker implements Agent {
 
   @Override
   public long step(long nowNanos) {
+    if (inquest.hasBegun()) {
+      beWeighed(false);
+      return UNTIL_WOKEN;
+    }
+    long waitNanos = advance(nowNanos);
+    return stopping ? waitNanos : Math.min(waitNanos, unchecked.step(nowNanos));
+  }
+
+  private long advance(long nowNanos) {
     try {
       return switch (state) {
         case RESTING -> rest(nowNanos);
@@ -214,6 +246,13 @@ final class RunChecker implements Agent {
     if (nowNanos - dueNanos < 0) {
       return dueNanos - nowNanos;
     }
+    barred =
+        run().filter(run -> exhaustions.areTooMany(run, context.memory().heapBytes)).isPresent();
+    if (barred) {
+      memory.giveBack();
+      return giveUp(
+          "it has twice exhausted the heap: remove a watch, or raise CUTWATCH_NODE_HEAP", nowNanos);
+    }
     if (askForMemory() > 0) {
       // A checker takes in all of the run's histories at once, before it could be stopped.
       processes = Math.max(processes, storedHistories());
@@ -223,11 +262,19 @@ final class RunChecker implements Agent {
       }
     }
     memoryBytes = askForMemory();
+    if (memoryBytes == 0 && memory.isTooLarge()) {
+      return giveUp(
+          "its "
+              + processes
+              + " processes, with their flag names and peers, do not fit the heap:"
+              + " raise CUTWATCH_NODE_HEAP",
+          nowNanos);
+    }
+    if (!failures.isHopeless()) {
+      unchecked.jobGoesOn();
+    }
     if (memoryBytes == 0) {
-      problem =
-          memory.isTooLarge()
-              ? "its " + processes + " processes do not fit the heap: raise CUTWATCH_NODE_HEAP"
-              : "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
+      problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
       return UNTIL_WOKEN;
     }
     var outbox = new Outbox(context.ledger(), job.run(), () -> first, stopwatch::found, wake);
@@ -240,8 +287,10 @@ final class RunChecker implements Agent {
             pace.watch(context.scheduler().newRunner(this::urgency, pace.stages)),
             outbox,
             this::fits);
+    inquest.opened(wake);
     Checker checker = resumption.open(supplies, nowNanos);
     if (checker == null) {
+      inquest.closed(wake);
       return UNTIL_WOKEN;
     }
     session = new CheckSession(job, context, resumption, checker, outbox, stopwatch, admission);
@@ -254,6 +303,12 @@ final class RunChecker implements Agent {
     transferBroke = false;
     state = State.CHECKING;
     return 0;
+  }
+
+  private long giveUp(String cause, long nowNanos) {
+    problem = cause;
+    unchecked.addAll(cause, nowNanos);
+    return UNTIL_WOKEN;
   }
 
   private long check(CheckSession open, long nowNanos) throws IOException {
@@ -280,8 +335,9 @@ final class RunChecker implements Agent {
     }
     if (open.isLevel()) {
       countTheLiving(open);
-      problem = admission.problem();
-      failures.set(0);
+      problem = Optional.ofNullable(admission.problem()).orElse(unchecked.problem());
+      failures.checkerIsLevel(nowNanos);
+      unchecked.jobGoesOn();
 
       if (mayRest(open, nowNanos)) {
         feed.rests(nowNanos);
@@ -291,8 +347,12 @@ final class RunChecker implements Agent {
     return feed.waitNanos(context.scheduler().nanoTime());
   }
 
+  private Optional<Run> run() {
+    return context.ledger().view().findRun(job.run());
+  }
+
   private boolean fits(Collection<Long> armingIds) {
-    Run run = context.ledger().view().findRun(job.run()).orElse(null);
+    Run run = run().orElse(null);
     if (run != null) {
       admission.review(run, processes);
     }
@@ -323,7 +383,12 @@ final class RunChecker implements Agent {
     long granted = memory.bytes();
     int before = processes;
     boolean readmit = memory.couldHaveMoreTerms();
-    if (open.checker().histories() > processes || granted == 0) {
+    boolean declaredMore = open.checker().declaredBytes() > declaredBytes + DECLARED_STEP_BYTES;
+    if (declaredMore) {
+      declaredBytes = open.checker().declaredBytes();
+      memory.declare(declaredBytes);
+    }
+    if (open.checker().histories() > processes || declaredMore || granted == 0) {
       processes = open.checker().histories();
       granted = askForMemory();
       outgrown = memory.isOverdrawn();
@@ -368,6 +433,7 @@ final class RunChecker implements Agent {
     if (resumption.leave(nowNanos) || (nowNanos - dueNanos >= 0 && !open.outbox().isEmpty())) {
       boolean unread = feed.holdsInput();
       close(unread || outgrown ? State.OPENING : State.RESTING, nowNanos);
+      inquest.closed(wake);
       return 0;
     }
     return RETRY_NANOS / 10;
@@ -399,9 +465,40 @@ final class RunChecker implements Agent {
     resumption.close();
   }
 
-  /** No failure ever becomes a verdict. */
+  /** The heap is exhausted. {@code greedy} says that this job is already known to be at fault. */
+  private void beWeighed(boolean greedy) {
+    boolean heavy = session != null && inquest.weigh(memory.chargedBytes(), dropChecker);
+    Run run = heavy || greedy ? run().orElse(null) : null;
+    if (run != null) {
+      try {
+        exhaustions.add(run, context.memory().heapBytes);
+        LOG.log(Level.ERROR, "The work on {0} has exhausted the heap", job.describe());
+      } catch (IOException e) {
+        LOG.log(Level.ERROR, "Cannot note that " + job.describe() + " exhausted the heap", e);
+      }
+    }
+    inquest.closed(wake);
+  }
+
+  private void dropChecker() {
+    try {
+      close(State.OPENING, dueNanos);
+    } catch (IOException | RuntimeException e) {
+      LOG.log(Level.WARNING, "Cannot close the checker of " + job.describe(), e);
+    }
+  }
+
+  private List<RunWatch> watchesAtWork() {
+    Set<String> names = session == null ? Set.of() : Set.copyOf(session.checker().failedWatches());
+    return inbox.watches().stream().filter(watch -> names.contains(watch.name())).toList();
+  }
+
+  /** What keeps failing gets a gap, but no failure ever becomes a final verdict. */
   @Override
   public void failed(Throwable cause, long nowNanos) {
+    if (cause instanceof OutOfMemoryError) {
+      beWeighed(cause instanceof HeapInquest.GreedyTaskError);
+    }
     transferBroke = cause instanceof StateTransfer.BrokenException;
     boolean unreadable =
         cause instanceof HistoryUnreadable
@@ -409,19 +506,22 @@ final class RunChecker implements Agent {
             || cause instanceof ClocksChangedException
             || cause instanceof UnknownBaseException
             || cause instanceof TrimmedUnreadException;
-    int count = unreadable ? failures.get() : failures.incrementAndGet();
-    try {
-      close(State.OPENING, nowNanos + (RETRY_NANOS << Math.min(count, MAX_RETRY_DOUBLINGS)));
-    } catch (IOException | RuntimeException e) {
-      cause.addSuppressed(e);
-    }
+    List<RunWatch> hopeless =
+        unreadable ? List.of() : failures.count(cause, watchesAtWork(), nowNanos);
+    hopeless.forEach(watch -> unchecked.add(watch, FAILED + cause));
+    dueNanos = nowNanos + (RETRY_NANOS << Math.min(failures.ofJob(), MAX_RETRY_DOUBLINGS));
+    dropChecker();
+    inquest.closed(wake);
     if (unreadable) {
       problem =
           (cause instanceof HistoryUnreadable ? "waiting for the store: " : "")
               + cause.getMessage();
       LOG.log(Level.DEBUG, () -> "The work on " + job.describe() + " must wait", cause);
     } else {
-      problem = "the checker failed: " + cause;
+      problem = FAILED + cause;
+      if (failures.isHopeless()) {
+        unchecked.addAll(FAILED + cause, nowNanos);
+      }
       LOG.log(Level.ERROR, "The work on " + job.describe() + " failed, and starts again", cause);
     }
     resumption.failed(cause);

@@ -115,7 +115,7 @@ public final class ThreadedRunner implements TaskRunner {
       }
       long startNanos = System.nanoTime();
       try {
-        tasks.get(next).run();
+        HeapInquest.OF_THIS_JVM.run(tasks.get(next));
       } catch (RuntimeException | Error e) {
         failure.compareAndSet(null, e);
       }

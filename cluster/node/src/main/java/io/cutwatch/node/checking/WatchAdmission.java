@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class WatchAdmission {
   private final Job job;
   private final MemoryAccount.Grant memory;
+  private final Predicate<RunWatch> givenUp;
 
   /** By the watch's id. */
   private final Map<Long, Size> sizes = new HashMap<>();
@@ -42,12 +44,16 @@ final class WatchAdmission {
   /** A base is made with all armings at once. */
   private long termsToTrim;
 
-  WatchAdmission(Job job, MemoryAccount.Grant memory) {
+  WatchAdmission(Job job, MemoryAccount.Grant memory, Predicate<RunWatch> givenUp) {
+    this.givenUp = givenUp;
     this.job = job;
     this.memory = memory;
   }
 
-  /** Admits the watches that need checking, oldest first, and then those that have concluded. */
+  /**
+   * Admits the watches with no verdict, oldest first, then those whose verdict may change, and then
+   * the rest.
+   */
   void review(Run run, int histories) {
     List<String> given = run.facts().roster();
     int count = given == null ? Integer.highestOneBit(histories) : given.size();
@@ -62,10 +68,15 @@ final class WatchAdmission {
     }
     List<RunWatch> watches =
         run.watches().stream()
-            .sorted(Comparator.comparing(watch -> !JobPlacement.needsChecking(watch)))
+            .filter(givenUp.negate())
+            .sorted(
+                Comparator.comparing((RunWatch watch) -> !JobPlacement.needsChecking(watch))
+                    .thenComparing(watch -> watch.conclusion() != null))
             .toList();
     BitSet fitting =
-        memory.reserveTerms(watches.stream().mapToLong(watch -> sizeOf(watch).armed()).toArray());
+        memory.reserve(
+            watches.stream().mapToLong(watch -> sizeOf(watch).armed()).toArray(),
+            watches.stream().mapToLong(watch -> sizeOf(watch).matcherBytes()).toArray());
     admitted.clear();
     waiting = 0;
     for (int i = 0; i < watches.size(); i++) {
@@ -103,7 +114,7 @@ final class WatchAdmission {
         watch.id(),
         id ->
             Split.sharesOf(share, watch).isEmpty()
-                ? new Size(0, 0)
+                ? new Size(0, 0, 0)
                 : sizer.of(watch.spec(), processes));
   }
 

@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.ConditionParser;
@@ -35,13 +36,19 @@ public final class WatchSizes {
   /** A term takes about 1,000 bytes while its watch is armed, and 400 afterwards. */
   private static final int PERCENT_KEPT = 40;
 
+  /** What a watch takes whatever its terms: one of named flags and processes, and any other. */
+  private static final long FIXED_MATCHER_BYTES = 12 << 10;
+
+  private static final long VARIABLE_MATCHER_BYTES = 40 << 10;
+
   /**
    * Of one watch.
    *
    * @param globs the terms that its globs stand for
    * @param rest its own terms, and the worth of its cursors
+   * @param matcherBytes what it takes beside its terms
    */
-  public record Size(long globs, long rest) {
+  public record Size(long globs, long rest, long matcherBytes) {
     public long armed() {
       return globs + rest;
     }
@@ -76,7 +83,14 @@ public final class WatchSizes {
     List<Term> terms = termsOf(watch);
     boolean chooses = terms.stream().anyMatch(t -> t.process() instanceof Variable || t.counts());
     long cursors = chooses ? cursorsOf(watch, processes) / CURSORS_PER_TERM : 0;
-    return new Size(ofGlobs(terms), cursors + Math.max(0, terms.size() - FREE_TERMS));
+    boolean fixed =
+        !chooses
+            && terms.stream()
+                .allMatch(t -> t.key() == null && !HistoryFormat.isGaugeFlag(t.flag()));
+    return new Size(
+        ofGlobs(terms),
+        cursors + Math.max(0, terms.size() - FREE_TERMS),
+        fixed ? FIXED_MATCHER_BYTES : VARIABLE_MATCHER_BYTES);
   }
 
   private long cursorsOf(WatchSpec watch, int processes) {

@@ -57,6 +57,11 @@ public record Job(String run, int shares, int share) {
         : spreadDirectory(root, run).resolve("share-" + share + "-of-" + shares);
   }
 
+  /** Where it is noted that the job has exhausted the heap. That outlasts the checker's files. */
+  public Path exhaustionsFile(Path root) {
+    return spreadDirectory(root, run).resolve("exhaustions-" + share + "-of-" + shares);
+  }
+
   /** Erases the directories of all jobs of a run. */
   public static void eraseDirectories(Path root, String run) throws IOException {
     Directories.deleteTree(whole(run).directory(root));

@@ -313,6 +313,42 @@ class RunCheckerTest {
     time.settleUntil(() -> !ledger.held.isEmpty());
   }
 
+  @Test
+  void aRunWhoseFlagNamesOutgrowTheHeapStopsAndSaysSo() {
+    memory = new MemoryAccount(4 << 20);
+    ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
+    IntStream.range(0, 20_000).forEach(i -> script.probe().flag("job-" + i).set(true));
+    histories.append("r", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
+    RunChecker checker = open("r", true);
+    time.pass(Duration.ofSeconds(2));
+    assertThat(checker.health().problem()).contains("flag names", "CUTWATCH_NODE_HEAP");
+
+    start("other");
+    write("other", open("other", true));
+    time.settleUntil(() -> !ledger.held.isEmpty());
+  }
+
+  @Test
+  void keyedWatchesOnFewProcessesWaitForMemoryAndLeaveRoomForAnotherRun() {
+    memory = new MemoryAccount(64 << 20);
+    List<WatchSpec> watches =
+        IntStream.range(0, 2_000)
+            .mapToObj(
+                i -> new WatchSpec("w" + i, "f%1$s[$k]@$a AND f%1$s[$k]@$b".formatted(i), null))
+            .toList();
+    ledger
+        .real
+        .submit(new Command.StartRun("keys", List.of("a", "b"), List.of(), watches, 0))
+        .join();
+    RunChecker keys = open("keys", true);
+    time.settle();
+    assertThat(keys.health().problem()).contains("of its watches wait for memory");
+
+    write("r", open("r", true));
+    time.settle();
+    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+  }
+
   private void addIdleHistories(RunChecker told, int count) {
     for (int id = 2; id < count + 2; id++) {
       byte[] bytes = ScriptedProbe.open("r", "p" + id, id, StampKind.DIRECT).bytes();

@@ -59,7 +59,7 @@ class WatchAdmissionTest {
   }
 
   private WatchAdmission admitted(String name, MemoryAccount memory) {
-    var admission = new WatchAdmission(Job.whole(name), memory.newGrant(() -> {}));
+    var admission = new WatchAdmission(Job.whole(name), memory.newGrant(() -> {}), watch -> false);
     admission.review(ledger.view().run(name), ROSTER.size());
     return admission;
   }

@@ -1,6 +1,8 @@
 package io.cutwatch.checker.index;
 
+import io.cutwatch.history.CorruptHistoryException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,17 +23,25 @@ final class Band {
 
   final int[] peerStarts = new int[TIMELINES + 1];
   final int[] peerCounts = new int[TIMELINES];
-  final int[] flagCounts = new int[TIMELINES];
 
   /** A bit for each slot whose peers are not in the array: see {@link EndedPeers}. */
   private long shelved;
 
-  // Neighbours mostly use the same flags, so these have the first of each, then the second of each.
-  int[] flags = {};
-  long[] changes = {};
+  final DeclaredFlags[] flags = new DeclaredFlags[TIMELINES];
+
+  /** What those take of the heap together. */
+  long flagBytes;
 
   /** What this pass has for the index's scratch. Tasks that took its lock would queue for it. */
   final List<Runnable> scratchWrites = new ArrayList<>(0);
+
+  Band() {
+    Arrays.setAll(flags, slot -> new DeclaredFlags());
+  }
+
+  long heapBytes() {
+    return (long) Long.BYTES * peers.length + flagBytes;
+  }
 
   /** A timeline's place in its band. */
   static int slotOf(int timeline) {
@@ -63,7 +73,7 @@ final class Band {
     peerCounts[slot] = peerCount;
     long kept = 0;
     for (int other = 0; other < TIMELINES; other++) {
-      kept += roomFor(other);
+      kept += isShelved(other) ? 0 : roomFor(other);
     }
     if (2 * kept < peers.length) {
       spreadPeers(NO_SLOT);
@@ -71,15 +81,15 @@ final class Band {
   }
 
   void unshelve(int slot, long[] words) {
-    shelved &= ~(1L << slot);
     if (!hasRoomForPeer(slot)) {
       spreadPeers(slot);
     }
+    shelved &= ~(1L << slot);
     System.arraycopy(words, 0, peers, peerStarts[slot], words.length);
   }
 
   private int roomFor(int slot) {
-    return isShelved(slot) ? 0 : peerCounts[slot] + peerCounts[slot] / 4 + 2;
+    return peerCounts[slot] + peerCounts[slot] / 4 + 2;
   }
 
   /** Gives all more room, and the full one enough to pay for the copying. */
@@ -87,10 +97,12 @@ final class Band {
     int[] before = peerStarts.clone();
     for (int slot = 0; slot < TIMELINES; slot++) {
       int more = slot == full ? peers.length / TIMELINES : 0;
-      peerStarts[slot + 1] = peerStarts[slot] + roomFor(slot) + more;
+      int room = isShelved(slot) && slot != full ? 0 : roomFor(slot);
+      peerStarts[slot + 1] = peerStarts[slot] + room + more;
     }
     if (peerStarts[TIMELINES] > 1 << PEER_BITS) {
-      throw new IllegalStateException(TIMELINES + " histories have declared too many peers");
+      System.arraycopy(before, 0, peerStarts, 0, before.length);
+      throw new CorruptHistoryException("it and its neighbours have declared too many peers");
     }
     long[] spread = new long[peerStarts[TIMELINES]];
     for (int slot = 0; slot < TIMELINES; slot++) {

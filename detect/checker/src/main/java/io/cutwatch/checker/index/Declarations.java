@@ -6,7 +6,6 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.history.CorruptHistoryException;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * What a history's numbers for peers and flags stand for, and how often each flag has changed. With
@@ -62,7 +61,7 @@ final class Declarations {
   }
 
   int flagCount() {
-    return band.flagCounts[slot];
+    return flags().count();
   }
 
   boolean hasRoomForPeer() {
@@ -73,75 +72,42 @@ final class Declarations {
     band.addPeer(slot, PackedPoint.of(sender, 0));
   }
 
+  private DeclaredFlags flags() {
+    return band.flags[slot];
+  }
+
   void addFlag(int flag) {
-    int index = Band.TIMELINES * band.flagCounts[slot]++ + slot;
-    if (index >= band.flags.length) {
-      band.flags = Arrays.copyOf(band.flags, index + index / 4 + Band.TIMELINES);
-    }
-    band.flags[index] = flag;
+    long before = flags().heapBytes();
+    flags().add(flag);
+    band.flagBytes += flags().heapBytes() - before;
   }
 
   /** The plain flag that has this number in the history. */
   int flag(int number) {
-    return band.flags[Band.TIMELINES * number + slot];
+    return flags().flag(number);
   }
 
   boolean hasFlag(int flag) {
-    for (int i = 0; i < flagCount(); i++) {
-      if (flag(i) == flag) {
-        return true;
-      }
-    }
-    return false;
+    return flags().has(flag);
   }
 
-  /** Where the band counts such changes of this history. */
-  int counterOf(int flag, boolean raised) {
-    int index = indexOfCount(flag, raised);
-    if (index >= band.changes.length) {
-      band.changes = Arrays.copyOf(band.changes, index + index / 4 + Band.TIMELINES);
-    }
-    return index;
+  /** Returns whether it is the history's first change of its kind. */
+  boolean countChange(int number, boolean keyed, boolean raised) {
+    return flags().countChange(number, keyed, raised);
   }
 
   long changeCount(int flag, boolean raised) {
-    int index = indexOfCount(Math.min(flag, band.changes.length / Band.TIMELINES + 1), raised);
-    return index < band.changes.length ? band.changes[index] : 0;
-  }
-
-  private int indexOfCount(int flag, boolean raised) {
-    return Band.TIMELINES * (2 * flag + (raised ? 0 : 1)) + slot;
-  }
-
-  static boolean countsRaises(int counter) {
-    return counter / Band.TIMELINES % 2 == 0;
-  }
-
-  static int flagOf(int counter) {
-    return counter / Band.TIMELINES / 2;
+    return flags().changeCount(flag, raised);
   }
 
   /** All but the peers, which the {@link Summaries} save. */
   void saveFlags(Saver out) {
-    out.put(IntStream.range(0, flagCount()).map(this::flag).toArray(), flagCount());
-    long[] counts = new long[band.changes.length / Band.TIMELINES + 1];
-    int used = 0;
-    for (int i = 0; Band.TIMELINES * i + slot < band.changes.length; i++) {
-      counts[i] = band.changes[Band.TIMELINES * i + slot];
-      used = counts[i] > 0 ? i + 1 : used;
-    }
-    out.put(counts, used);
+    flags().save(out);
   }
 
   void loadFlags(Loader in) {
-    Arrays.stream(in.nextInts()).forEach(this::addFlag);
-    long[] counts = in.nextLongs();
-    if (Band.TIMELINES * counts.length > band.changes.length) {
-      band.changes = Arrays.copyOf(band.changes, Band.TIMELINES * counts.length);
-    }
-    for (int i = 0; i < counts.length; i++) {
-      band.changes[Band.TIMELINES * i + slot] = counts[i];
-    }
+    flags().load(in);
+    band.flagBytes += flags().heapBytes();
   }
 
   /** The flag that a RAISE or LOWER record changes. */

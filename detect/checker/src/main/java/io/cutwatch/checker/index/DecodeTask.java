@@ -13,7 +13,6 @@ import io.cutwatch.history.HistoryDecoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,12 +61,6 @@ final class DecodeTask implements Runnable {
   private final EventRowDraft events = new EventRowDraft();
 
   private final ReceiveBatch receives = new ReceiveBatch();
-
-  /**
-   * For each change since the batch began: its {@link Declarations#counterOf counter}, then its
-   * time.
-   */
-  private final LongArrayList uncounted = new LongArrayList();
 
   private final List<Timeline> opened = new ArrayList<>();
 
@@ -320,9 +313,10 @@ final class DecodeTask implements Runnable {
   private void change(boolean raised, int flag) {
     Key key = Key.ofChange(flag, record);
     state.addChange(raised, flag, key, record, events);
-    if (run.flagNames().isChange(flag, record.hasValue())) {
-      uncounted.addLong(state.declared.counterOf(flag, raised));
-      uncounted.addLong(record.time());
+    if (run.flagNames().isChange(flag, record.hasValue())
+        && state.declared.countChange((int) record.argument(), FlagNames.isKeyed(flag), raised)
+        && raised) {
+      run.raisedFirst(new RunIndex.FirstRaise(timeline(), flag, record.time()));
     }
     log(raised ? RAISE : LOWER, flag, key);
   }
@@ -366,16 +360,6 @@ final class DecodeTask implements Runnable {
     Band band = run.tables().bandOf(state.number());
     int first = state.number() - Band.slotOf(state.number());
     touched += receives.touch(band);
-    for (int i = 0; i < uncounted.size(); i += 2) {
-      int counter = (int) uncounted.getLong(i);
-      if (band.changes[counter]++ == 0 && Declarations.countsRaises(counter)) {
-        Timeline timeline = run.numbered(first + Band.slotOf(counter));
-        run.raisedFirst(
-            new RunIndex.FirstRaise(
-                timeline, Declarations.flagOf(counter), uncounted.getLong(i + 1)));
-      }
-    }
-    uncounted.clear();
     receivesRead += receives.size;
     receives.nameSenders(band, first);
     writer.addReceives(receives);

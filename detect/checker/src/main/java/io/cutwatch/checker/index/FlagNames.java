@@ -22,6 +22,10 @@ public final class FlagNames {
   /** The flag of an event that changes none, and of a name that no process has declared. */
   public static final int NONE = 0;
 
+  // These include the copies that a snapshot makes.
+  private static final long BYTES_PER_NAME = 256;
+  private static final long BYTES_PER_CHARACTER = 8;
+
   private final Map<String, Integer> numbers = new HashMap<>();
   private final List<String> names = new ArrayList<>();
 
@@ -32,6 +36,7 @@ public final class FlagNames {
   private final BitSet declared = new BitSet();
 
   private volatile int declarations;
+  private long heapBytes;
 
   public static boolean isKeyed(int flag) {
     return (flag & 1) != 0;
@@ -94,6 +99,7 @@ public final class FlagNames {
         name,
         added -> {
           names.add(added);
+          heapBytes += BYTES_PER_NAME + BYTES_PER_CHARACTER * added.length();
           if (HistoryFormat.isGaugeFlag(added)) {
             var more = (BitSet) gauges.clone();
             more.set(names.size());
@@ -101,6 +107,10 @@ public final class FlagNames {
           }
           return 2 * names.size();
         });
+  }
+
+  synchronized long heapBytes() {
+    return heapBytes;
   }
 
   void save(Saver out) {

@@ -41,6 +41,14 @@ final class ReadTables {
     }
   }
 
+  long declaredBytes() {
+    long bytes = 0;
+    for (Band band : bands) {
+      bytes += band == null ? 0 : band.heapBytes();
+    }
+    return bytes;
+  }
+
   Band bandOf(int timeline) {
     return bands[timeline >> Band.SLOT_BITS];
   }

@@ -151,6 +151,11 @@ public final class RunIndex {
     return forLogs.used() + forPending.used() + forSearches.used();
   }
 
+  /** The heap that it holds for the flags and peers that histories have declared. */
+  public long declaredBytes() {
+    return flagNames.heapBytes() + tables.declaredBytes();
+  }
+
   /** So many bytes of a history are confirmed. They are read from the source. */
   public void grew(long history, long confirmedLength, long aliveMicros) {
     intake.grew(history, confirmedLength, aliveMicros);

@@ -27,7 +27,6 @@ import io.cutwatch.history.Provenance;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.HistoryIds;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * process name once its first record has been read. Times are Lamport times.
  */
 public final class Timeline extends IndexedRecords {
-  private static final long[] NO_COUNTS = {};
-
   private final Breaks breaks;
 
   private String process = "";
@@ -56,13 +53,13 @@ public final class Timeline extends IndexedRecords {
   private long deadBy;
 
   /** For each plain flag, what the records of that name add up to. */
-  private long[] raisedTwice = NO_COUNTS;
+  private final SparseCounts raisedTwice = new SparseCounts();
 
   /** The changes that the prelude which it read left out: see {@link Base#omittedChanges}. */
   private long[] omitted;
 
   /** The same by the run's numbers for flags: how often each was raised, then how often lowered. */
-  private long[] omittedByFlag = NO_COUNTS;
+  private final SparseCounts omittedByFlag = new SparseCounts();
 
   Timeline(RunIndex run, long history, int number) {
     super(run, history, number);
@@ -102,8 +99,7 @@ public final class Timeline extends IndexedRecords {
         }
       }
       case UNSTAMPED -> unstamped += record.argument();
-      case RAISED_TWICE ->
-          countRaisedTwice(declared.flag(RAISE, record.argument()), record.count());
+      case RAISED_TWICE -> raisedTwice.add(declared.flag(RAISE, record.argument()), record.count());
       default -> throw new IllegalArgumentException("no record has type " + type);
     }
   }
@@ -155,14 +151,9 @@ public final class Timeline extends IndexedRecords {
     }
   }
 
-  private void countRaisedTwice(int flag, long count) {
-    raisedTwice = flag < raisedTwice.length ? raisedTwice : Arrays.copyOf(raisedTwice, flag + 1);
-    raisedTwice[flag] += count;
-  }
-
   /** In how many intervals a second thread raised the name of this plain flag, with any key. */
   public long raisedTwice(int flag) {
-    return flag >= 0 && flag < raisedTwice.length ? raisedTwice[flag] : 0;
+    return raisedTwice.get(flag);
   }
 
   public long changeCount(int flag, boolean raised) {
@@ -171,8 +162,7 @@ public final class Timeline extends IndexedRecords {
 
   /** As {@link #changeCount}, with the changes in history that it never read, being trimmed. */
   public long totalChanges(int flag, boolean raised) {
-    int index = indexOf(flag, raised);
-    return changeCount(flag, raised) + (index < omittedByFlag.length ? omittedByFlag[index] : 0);
+    return changeCount(flag, raised) + omittedByFlag.get(indexOf(flag, raised));
   }
 
   private static int indexOf(int flag, boolean raised) {
@@ -187,11 +177,7 @@ public final class Timeline extends IndexedRecords {
       int from = Base.indexOfChanges(number, keyed, raised);
       if (from < omitted.length && omitted[from] > 0) {
         int flag = declared.flag(number) + (keyed ? 1 : 0);
-        int index = indexOf(flag, raised);
-        if (index >= omittedByFlag.length) {
-          omittedByFlag = Arrays.copyOf(omittedByFlag, index + index / 4 + 1);
-        }
-        omittedByFlag[index] += omitted[from];
+        omittedByFlag.add(indexOf(flag, raised), omitted[from]);
         if (raised) {
           run.raisedInTrimmed(flag);
         }
@@ -380,7 +366,7 @@ public final class Timeline extends IndexedRecords {
         .put(unstamped)
         .put(deadBy);
     out.put(omitted, omitted.length);
-    out.put(raisedTwice, raisedTwice.length);
+    raisedTwice.save(out);
     breaks.save(out);
   }
 
@@ -395,9 +381,9 @@ public final class Timeline extends IndexedRecords {
     unstamped = in.nextLong();
     deadBy = in.nextLong();
     omitted = in.nextLongs();
-    omittedByFlag = NO_COUNTS;
+    omittedByFlag.clear();
     IntStream.range(0, declared.flagCount()).forEach(this::fileOmitted);
-    raisedTwice = in.nextLongs();
+    raisedTwice.load(in);
     breaks.load(in);
     run.frontier().noteStamps(this);
   }

@@ -8,6 +8,7 @@ import io.cutwatch.checker.match.pattern.JoinPlan;
 import io.cutwatch.checker.scratch.Prefetch;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Decides which keys get a {@link HoldLog}: those whose holders overlap all the time with no match.
@@ -34,12 +35,13 @@ final class SharedHolds {
   private final Prefetch holds;
 
   /** By flag: how many holders of one key a match needs, if a cover counts them; or else 0. */
-  private final int[] holdersNeeded;
+  private final Int2IntHashMap holdersNeeded = new Int2IntHashMap(0);
 
-  private final BitSet mayBeRead = new BitSet();
-
-  /** By flag: rises for an overlap among its holders, and falls for a turn. */
-  private final int[] overlapScore;
+  /**
+   * For each flag that may be a reader's: rises for an overlap among its holders, and falls for a
+   * turn.
+   */
+  private final Int2IntHashMap overlapScore = new Int2IntHashMap(-1);
 
   private boolean used;
 
@@ -52,32 +54,30 @@ final class SharedHolds {
     chains = new ChainCover(shard, log, tracking.newcomer());
     headers = new Prefetch(shard.scratch());
     holds = new Prefetch(shard.scratch());
-    holdersNeeded = new int[flags.length()];
-    overlapScore = new int[flags.length()];
     for (int flag : flags.stream().toArray()) {
       int needed = plan.holdersOfOneKey(flag);
       if (!plan.otherTwinsOf(flag).isEmpty()) {
-        mayBeRead.set(flag);
+        overlapScore.put(flag, 0);
       } else if (needed > 2 && needed <= ChainCover.MAX_HOLDERS) {
-        holdersNeeded[flag] = needed;
+        holdersNeeded.put(flag, needed);
       }
     }
   }
 
   /** Whether a key of this flag should have a log. */
   boolean suits(int flag) {
-    return isCounted(flag) || (mayBeRead.get(flag) && overlapScore[flag] > LEAST_SCORE);
+    return isCounted(flag) || overlapScore.get(flag) > LEAST_SCORE;
   }
 
   private boolean isCounted(int flag) {
-    return flag < holdersNeeded.length && holdersNeeded[flag] > 0;
+    return holdersNeeded.containsKey(flag);
   }
 
   /** Call for each rise, with whether it overlapped another holder of the same flag and key. */
   void countRise(int flag, boolean overlapped) {
-    if (mayBeRead.get(flag)) {
-      int score = overlapScore[flag] + (overlapped ? RISES_PER_OVERLAP : -1);
-      overlapScore[flag] = Math.max(0, Math.min(MOST_SCORE, score));
+    if (overlapScore.containsKey(flag)) {
+      int score = overlapScore.get(flag) + (overlapped ? RISES_PER_OVERLAP : -1);
+      overlapScore.put(flag, Math.max(0, Math.min(MOST_SCORE, score)));
     }
   }
 
@@ -85,7 +85,7 @@ final class SharedHolds {
   boolean add(long group, int flag) {
     used = true;
     if (isCounted(flag)) {
-      return chains.add(group, holdersNeeded[flag]) && deadlines.arePassed(group);
+      return chains.add(group, holdersNeeded.get(flag)) && deadlines.arePassed(group);
     }
     countRise(flag, log.hasOpen());
     readers.add();
@@ -102,7 +102,7 @@ final class SharedHolds {
    * to date. Returns false, having visited none, if the group has no log that narrows them down.
    */
   boolean forEachRival(long group, BitSet done, LongConsumer action) {
-    boolean ofReaders = mayBeRead.get(groups.flag(group)) && log.select(group);
+    boolean ofReaders = overlapScore.containsKey(groups.flag(group)) && log.select(group);
     long first = ofReaders && deadlines.arePassed(group) ? readers.firstNotKnownToBeFollowed() : -1;
     if (first < 0) {
       return false;
