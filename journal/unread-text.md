@@ -68,13 +68,11 @@ of another event's, which [missed most cuts](bugs/log-cut-in-its-last-text.md). 
 
 ## Patterns that match nothing
 
-`raise: error` on a clean log matches nothing, and `never-held` is right, so that alone is no gap. A pattern is refused
+A pattern is refused
 when the same pattern without a known slip (`PatternSlips`) does match. The correction is never applied, since `/api/`
 may be meant as written.
 
-A misspelt word stays a limit. Take a log with `took door` and the flags file `raise: tok`. For a program that logs `tok` when it gets a token, and
-never got one, `never-held` is right. For a user who meant `took`, it is wrong. The log and the flags are the same bytes. A gap for every pattern that matches
-nothing would make `raise: FATAL` incomplete on each healthy log, which is the ordinary answer of a watch on errors.
+A misspelt word and an error that never occurred give the same bytes, so [the user must say which it is](bugs/log-misspelt-pattern-never-held.md).
 
 A pattern's escapes were once analysed for characters that NFC replaces, which missed those inside a range. Now the pattern is tried on the text as written too,
 wherever NFC changes it, and is refused if the answers differ because of such a character. Counting that as a match would find `cafe` in a decomposed `café`.

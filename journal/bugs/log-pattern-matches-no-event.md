@@ -9,8 +9,6 @@ The line may be mere output, so the events stay as they were read, and detection
 
 **Cost.** A log in which other output matches a pattern ends `incomplete`, with that line named.
 
-**Limit.** No fix is possible for a misspelling. One user means `raise: lost` and has a log in which nothing was lost; another meant `last`, and has the same log.
-Their files are equal, and `never-held` is right for the first. To make every such pattern a gap would deny that verdict to each clean log that is searched for an error.
-Standard error names the pattern.
+A misspelling was [mended later](log-misspelt-pattern-never-held.md).
 
-**Tests.** `UnreadTextTest.aLineOfNoEventThatWouldSetAFlagIsAGapUntilTheExpressionTakesIt` and `anEventThatWasNotReadIsAGap`, `aPatternThatMatchesNothingIsNamedAndNeverHolds` and `aReleaseOnALineOfNoEventRaisesNoFalseAlarm`.
+**Tests.** `UnreadTextTest.aLineOfNoEventThatWouldSetAFlagIsAGapUntilTheExpressionTakesIt` and `anEventThatWasNotReadIsAGap`, `aPatternThatMatchesNothingIsNamedAndIsAGap` and `aReleaseOnALineOfNoEventRaisesNoFalseAlarm`.

@@ -5,6 +5,12 @@
     <format>tar.gz</format>
   </formats>
   <baseDirectory>cutwatch-${project.version}</baseDirectory>
+  <files>
+    <file>
+      <source>${project.basedir}/src/dist/cutwatch</source>
+      <fileMode>0755</fileMode>
+    </file>
+  </files>
   <fileSets>
     <fileSet>
       <directory>${archive.directory}/dist/cutwatch-${project.version}/bin</directory>

@@ -64,6 +64,15 @@ class CurrentPageTest {
   }
 
   @Test
+  void anAtMostWatchWithNoRosterDoesNotPassForOneThatHasNotHeld() {
+    start("most", new WatchSpec("few", "AT MOST 1 lock[0]@*", null));
+    hold("most", "a", 1);
+    open("run=most&watch=few");
+    browser.await("#health", "few cannot be decided without the roster");
+    assertThat(browser.text("#watches .badge")).isEqualTo("incomplete");
+  }
+
+  @Test
   void anAllWatchWithNoRosterDoesNotPassForOneThatHasNotHeld() {
     start("all", new WatchSpec("stuck", "ALL lock[0]@*", null));
     hold("all", "a", 1);

@@ -28,6 +28,13 @@ class ArchiveIT {
   }
 
   @Test
+  void itsCommandIsWhereItsReadmeSays() throws Exception {
+    assertThat(home.resolve("README.md")).content().contains("./cutwatch ");
+    assertThat(outputOf("sh", "-c", "cd \"$0\" && ./cutwatch --version", home.toString()))
+        .startsWith("cutwatch " + VERSION);
+  }
+
+  @Test
   void itsCommandNamesTheVersionAndTheCommitOfItsSources() throws Exception {
     String commit = outputOf("sh", "../cli/src/assembly/print-commit").replace("-dirty", "");
     assertThat(outputOf(home.resolve("bin/cutwatch").toString(), "--version"))

@@ -2,7 +2,9 @@ package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.Explanation;
+import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.NameConverter;
@@ -49,7 +51,7 @@ final class ExplainCommand implements Callable<Integer> {
       names = "--watch",
       paramLabel = "NAME",
       converter = NameConverter.class,
-      description = "Its first detection or, if it has none, a recent near miss.")
+      description = "Its first detection, known ones last, or else a recent near miss.")
   @Nullable String watch;
 
   @Option(
@@ -92,7 +94,13 @@ final class ExplainCommand implements Callable<Integer> {
       } else if (watch != null) {
         show(ofWatch(debugger, watch));
       } else {
-        ReportWriter.printExplained(debugger, debugger.report(run, 1));
+        Report bare = debugger.report(run, 0);
+        ReportWriter.printExplained(
+            debugger,
+            bare.with(
+                bare.watches().stream()
+                    .map(each -> WatchReview.withMostPressing(debugger, run, each))
+                    .toList()));
       }
     }
     return ExitStatus.OK;
@@ -109,9 +117,10 @@ final class ExplainCommand implements Callable<Integer> {
     }
   }
 
-  /** Its first detection, or else why it has none. */
+  /** Its most pressing detection, or else why it has none. */
   private Explanation ofWatch(Debugger debugger, String name) {
-    List<Reported> first = debugger.detections(run, name, 0, 1);
+    WatchReport bare = ReportWriter.find(debugger.report(run, 0), name);
+    List<Reported> first = WatchReview.withMostPressing(debugger, run, bare).detections();
     return nearMiss || first.isEmpty()
         ? debugger.explainWatch(run, name)
         : debugger.explainDetection(run, first.get(0).sequence(), processes);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.DetectionPages;
+import io.cutwatch.api.Explanation;
 import io.cutwatch.api.FullReport;
 import io.cutwatch.api.Incident;
 import io.cutwatch.api.IncidentIndex;
@@ -28,9 +29,12 @@ import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -125,14 +129,7 @@ final class ReportWriter {
 
   private void writeFiles(Report bare) throws IOException {
     if (options.shiviz != null) {
-      List<Reported> first = debugger.detections(run, onlyWatch, options.after, 1);
-      if (first.isEmpty()) {
-        Terminal.tell(options.shiviz + " is not written, as there is no detection");
-      } else {
-        long number = first.get(0).sequence();
-        Files.writeString(
-            options.shiviz, ShivizExport.of(debugger.explainDetection(run, number, List.of())));
-      }
+      writeShiviz(bare, options.shiviz);
     }
     if (options.junit == null && options.html == null) {
       return;
@@ -148,6 +145,22 @@ final class ReportWriter {
     }
   }
 
+  /** Of the first detection that fails the job, or else of the first. */
+  private void writeShiviz(Report bare, Path file) throws IOException {
+    Optional<Explanation> explanation =
+        bare.watches().stream()
+            .filter(watch -> watch.failingCount() > 0)
+            .flatMap(watch -> choose(watch, 1).stream())
+            .min(Comparator.comparingLong(Reported::sequence))
+            .or(() -> debugger.detections(run, onlyWatch, options.after, 1).stream().findFirst())
+            .flatMap(found -> explain(debugger, run, found));
+    if (explanation.isPresent()) {
+      Files.writeString(file, ShivizExport.of(explanation.get()));
+    } else {
+      Terminal.tell(file + " is not written, as there is no detection to show");
+    }
+  }
+
   /** Of each watch's first detection, then of each one's second, and so on. */
   private Map<Long, Excerpt> excerpts(Report report) {
     Map<Long, Excerpt> excerpts = new HashMap<>();
@@ -159,15 +172,24 @@ final class ReportWriter {
                   report.watches().stream()
                       .flatMap(watch -> watch.detections().stream().skip(rank).limit(1)))
           .limit(MAX_DIAGRAMS)
-          .map(Reported::sequence)
           .forEach(
-              number ->
-                  excerpts.put(
-                      number, debugger.explainDetection(run, number, List.of()).excerpt()));
-    } catch (BadInputException | DebuggerException e) {
+              found ->
+                  explain(debugger, run, found)
+                      .ifPresent(its -> excerpts.put(found.sequence(), its.excerpt())));
+    } catch (DebuggerException e) {
       Terminal.tell("some diagrams are left out: " + e.getMessage());
     }
     return excerpts;
+  }
+
+  /** Empty, with the reason on standard error, for one that was trimmed with no evidence. */
+  private static Optional<Explanation> explain(Debugger debugger, String run, Reported found) {
+    try {
+      return Optional.of(debugger.explainDetection(run, found.sequence(), List.of()));
+    } catch (BadInputException e) {
+      Terminal.tell("detection " + found.sequence() + " cannot be explained: " + e.getMessage());
+      return Optional.empty();
+    }
   }
 
   private Report page(Report bare, int usualLimit) {
@@ -225,10 +247,17 @@ final class ReportWriter {
         ? null
         : new Comparison(
             options.baseline.run(),
-            report.watches().stream().map(watch -> findings(watch).comparison()).toList());
+            report.watches().stream().map(watch -> comparison(report, watch)).toList());
   }
 
-  private static WatchReport find(Report report, String name) {
+  private Comparison.OfWatch comparison(Report report, WatchReport watch) {
+    Comparison.OfWatch counts = findings(watch).comparison();
+    return watch.gaps().isEmpty() && !report.cutShort() && !report.programFailed()
+        ? counts
+        : counts.ofPartOfARun();
+  }
+
+  static WatchReport find(Report report, String name) {
     for (WatchReport watch : report.watches()) {
       if (watch.name().equals(name)) {
         return watch;
@@ -251,7 +280,9 @@ final class ReportWriter {
       }
       for (Reported found : watch.detections()) {
         System.out.println(
-            TextReport.of(debugger.explainDetection(report.run(), found.sequence(), List.of())));
+            explain(debugger, report.run(), found)
+                .map(TextReport::of)
+                .orElseGet(() -> TextReport.of(found)));
       }
     }
     System.out.print(TextReport.verdicts(report));

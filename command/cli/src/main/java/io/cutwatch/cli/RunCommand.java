@@ -110,7 +110,7 @@ final class RunCommand implements Callable<Integer> {
           run,
           new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList())
               .tolerating(clockTolerance.duration));
-      int programStatus = watchProgram(node, run, scratch.resolve("spool"));
+      OptionalInt programStatus = watchProgram(node, run, scratch.resolve("spool"));
       node.finishRun(run, RunFinish.of(roster));
       List<RunError> errors = new ArrayList<>();
       if (awaitVerdicts(node, run)) {
@@ -119,11 +119,11 @@ final class RunCommand implements Callable<Integer> {
                 ? giveRoster(node, run, watches)
                 : refuseMisfits(node, run, roster, watches));
       }
-      String failure = failure(programStatus);
+      String failure = failure(programStatus.orElse(0));
       if (failure != null) {
         errors.add(0, new RunError(RunError.PROGRAM, failure));
       }
-      node.recordEnding(run, new RunEnding(errors, signalledAt != null));
+      node.recordEnding(run, new RunEnding(errors, signalledAt != null || programStatus.isEmpty()));
       int status = new ReportWriter(report, node, run, null).print();
       if (exportFile != null) {
         awaitVerdictsForExport(node, run);
@@ -163,8 +163,8 @@ final class RunCommand implements Callable<Integer> {
     return "the program exited with status " + status;
   }
 
-  /** Returns the program's exit status, or 0 if it had to be stopped, which may cause an error. */
-  private int watchProgram(Debugger node, String run, Path spool)
+  /** Returns the program's exit status, or none if it had to be stopped. */
+  private OptionalInt watchProgram(Debugger node, String run, Path spool)
       throws IOException, InterruptedException {
     Map<String, String> environment = new HashMap<>();
     environment.put(ProbeBuilder.RUN_VARIABLE, run);
@@ -181,11 +181,11 @@ final class RunCommand implements Callable<Integer> {
           if (status.getAsInt() != 0) {
             Terminal.tell(exitedWith(status.getAsInt()));
           }
-          return status.getAsInt();
+          return status;
         }
       }
       Terminal.tell("stopping the program");
-      return 0;
+      return OptionalInt.empty();
     }
   }
 

@@ -2,6 +2,7 @@ package io.cutwatch.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.api.Debugger;
 import io.cutwatch.api.DetectionPages;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.WatchReport;
@@ -41,6 +42,16 @@ final class WatchReview {
     ids = new StableIds(condition);
     known = new KnownBindings(condition, watch.known());
     earlierIds = baseline == null ? null : baseline.sortedIds(watch.name());
+  }
+
+  /** The watch with its first detection that is not known, or else with its first, if any. */
+  static WatchReport withMostPressing(Debugger debugger, String run, WatchReport watch) {
+    return watch.showing(
+        watch.knownCount() == 0
+            ? debugger.detections(run, watch.name(), 0, 1)
+            : new WatchReview(watch, null)
+                .readAll(new DetectionPages(debugger, run, watch), any -> true, 1)
+                .mostPressing());
   }
 
   Reported mark(Reported found) {
@@ -84,6 +95,6 @@ final class WatchReview {
     long gone = earlierIds == null ? 0 : earlierIds.length - seenAgain.cardinality();
     return new Findings(
         List.copyOf(chosen),
-        new Comparison.OfWatch(watch.name(), watch.detectionCount() - repeated, repeated, gone));
+        new Comparison.OfWatch(watch.name(), watch.detectionCount() - repeated, repeated, gone, 0));
   }
 }

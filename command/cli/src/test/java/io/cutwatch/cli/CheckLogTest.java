@@ -19,6 +19,37 @@ class CheckLogTest {
 
   @TempDir Path directory;
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          raise: tok, lower: dropped => f@a AND f@b => 3
+          while: tok => f@a AND f@b => 3
+          raise: took, lower: droped => done@a AND NOT f@a => 3
+          raise: took, lower: dropped => done@a AND NOT f@a => 1
+          raise: FATAL|$. => f@$p => 0
+          raise: took|$. => f@a AND f@b => 1
+          raise: took, lower: lost|$. => done@a AND NOT f@a => 0
+          raise: dropped => f@b => 0
+          raise: handoff => done@a AND NOT f@a => 1
+          """)
+  void aPatternThatMatchesNothingPassesOnlyIfItSaysThatItMay(String rule, String when, int status)
+      throws IOException {
+    String log = "a {'a':1}|took|a {'a':2}|dropped|a {'a':3}|done|b {'b':1}|took|";
+    Outcome outcome =
+        Outcome.of(
+                "check",
+                file("run.log", log.replace('\'', '"').replace('|', '\n')),
+                "--flags=" + file("flags.yaml", "done: {raise: done}\nf: {" + rule + "}"),
+                "--watches=" + file("watches.yaml", "w: " + when))
+            .expect(status);
+
+    if (status == 3) {
+      assertThat(outcome.err()).contains("flags.yaml:2: the pattern", "|$.");
+    }
+  }
+
   @Test
   void checksALogThatHasAFileForEachProcess() throws IOException {
     Outcome outcome = check("b {\"b\":1, \"a\":1}\nacquired 7\n").expect(1);

@@ -57,6 +57,26 @@ class ExplainOptionTest {
             "1 ms apart");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"vector", "direct"})
+  void aDeadProcessSendsNothing(String stamps) throws IOException {
+    String trace =
+        """
+        {"p":"a","op":"set","flag":"up","value":true,"t":1}
+        {"p":"b","op":"set","flag":"up","value":true,"t":1}
+        {"p":"a","op":"send","msg":"m","t":2}
+        {"p":"a","op":"end","t":3}
+        {"p":"b","op":"recv","msg":"m","t":4}
+        {"p":"b","op":"set","flag":"up","value":false,"t":5}
+        {"p":"b","op":"end","t":9000}
+        """;
+    Path file = directory.resolve("cut.log");
+
+    check(trace, "NOT up@a AND NOT up@b FOR 5s", "--shiviz", file, "--stamps", stamps).expect(1);
+
+    assertThat(file).content().containsPattern("(?s)(sent to|heard of by) b.*went down");
+  }
+
   @Test
   void vectorStampsKnowOnlyThatTheNewsArrived() throws IOException {
     String out =

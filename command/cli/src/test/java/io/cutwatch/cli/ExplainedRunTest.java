@@ -16,14 +16,10 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code explain RUN} goes through each watch in turn. */
 class ExplainedRunTest {
   @Test
-  @ExpectedToFail(
-      value = "the refusal of one detection ends the whole command, as bad input",
-      withExceptions = AssertionError.class)
   void aDetectionWithNoEvidenceDoesNotHideTheOtherWatches(@TempDir Path root) {
     Path spool = root.resolve("spool");
     try (var node = EmbeddedNode.shipping(root.resolve("node"), spool, "r")) {

@@ -148,7 +148,8 @@ class LauncherIT {
   @Test
   void runStopsTheProgramAtTheFirstDetection() throws Exception {
     try (Running run = run(TwoLeaders.command("and-wait"), "--stop-at-first")) {
-      assertThat(run.outcome().expect(1).out()).contains("split: DETECTED", "term 2");
+      assertThat(run.outcome().expect(1).out())
+          .contains("split: DETECTED", "term 2", "The run was cut short");
     }
   }
 

@@ -47,6 +47,7 @@ public final class RestoredCluster {
                               null,
                               List.of(),
                               Clocks.EXACT,
+                              null,
                               null));
                   case "watches" -> List.of();
                   case "awaitVerdicts" -> true;

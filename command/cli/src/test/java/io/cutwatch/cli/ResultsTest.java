@@ -81,6 +81,40 @@ class ResultsTest {
   }
 
   @Test
+  void anIncompleteNightCallsNothingGone() throws IOException {
+    Path baseline = directory.resolve("last.json");
+    Files.writeString(baseline, check(WHOLE, PAIRS, "--json").out());
+    String next = UNFINISHED.replace("\"b\"", "\"d\"");
+
+    JsonNode counts =
+        check(next, PAIRS, "--json", "--baseline", baseline).json().at("/baseline/watches/0");
+
+    assertThat(counts.path("gone_count").asInt()).isZero();
+    assertThat(counts.path("unseen_count").asInt()).isEqualTo(1);
+    assertThat(check(next, PAIRS, "--baseline", baseline).out()).contains("not seen");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, passed\">detected", "18, failed\">never-held"})
+  void aBadgeHasTheColourOfItsResult(int key, String badge) throws IOException {
+    Path html = directory.resolve("report.html");
+
+    check(WHOLE, "w: {when: 'leader[" + key + "]@a', expect: detected}", "--html", html);
+
+    assertThat(Files.readString(html).split(badge, -1)).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, b", "b, a"})
+  void theShivizLogIsOfADetectionThatIsNotKnown(String known, String other) throws IOException {
+    Path log = directory.resolve("cut.log");
+
+    check(WHOLE, PAIRS + "  known: [{y: " + known + "}]", "--shiviz", log).expect(1);
+
+    assertThat(log).content().contains("[cut] leader[17]@" + other);
+  }
+
+  @Test
   void aBaselineTellsNewFromRepeatedAndGone() throws IOException {
     Path baseline = directory.resolve("last.json");
     Path html = directory.resolve("report.html");

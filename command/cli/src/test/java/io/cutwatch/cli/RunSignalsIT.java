@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@code run} that got a signal still reports, and never exits with 0, though no watch held. */
 @Timeout(120)
@@ -61,9 +60,6 @@ class RunSignalsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the JUnit file goes by the verdicts, and not by how the run ended",
-      withExceptions = AssertionError.class)
   void afterCtrlCTheJunitFileIsNotAllGreen() throws Exception {
     Path junit = directory.resolve("junit.xml");
     String script = "kill -INT $PPID; while :; do sleep 1; done";

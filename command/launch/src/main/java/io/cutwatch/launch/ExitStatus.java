@@ -2,7 +2,6 @@ package io.cutwatch.launch;
 
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Result;
-import io.cutwatch.model.RunError;
 
 /** What the {@code cutwatch} command exits with. */
 public final class ExitStatus {
@@ -31,7 +30,7 @@ public final class ExitStatus {
       return DETECTED;
     }
     // A watch may be refused only because the program failed before its process began.
-    if (report.errors().stream().anyMatch(error -> error.subject().equals(RunError.PROGRAM))) {
+    if (report.programFailed()) {
       return PROGRAM_FAILED;
     }
     if (!report.errors().isEmpty()) {

@@ -52,6 +52,23 @@ final class CompiledFlag {
     return triggers().flatMap(trigger -> trigger.checkMatched().stream()).toList();
   }
 
+  boolean mayMissRaisings() {
+    return raise.mayBeMisspelt();
+  }
+
+  boolean mayMissLowerings() {
+    return lower != null && lower.mayBeMisspelt();
+  }
+
+  /** An event of a host that is not watched still shows that a pattern is spelt right. */
+  void trySpelling(Regex.Match event, String host) {
+    try {
+      triggers().filter(Trigger::mayBeMisspelt).forEach(trigger -> trigger.match(event, host));
+    } catch (BadInputException e) {
+      // No watch depends on this event, so it is no reason to refuse the log.
+    }
+  }
+
   boolean isTriggeredBy(Regex.Match event, String host) {
     return triggers().anyMatch(trigger -> !trigger.match(event, host).isEmpty());
   }

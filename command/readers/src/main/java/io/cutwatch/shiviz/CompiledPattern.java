@@ -17,6 +17,9 @@ import org.mozilla.javascript.EcmaError;
 final class CompiledPattern {
   private static final String OWN_HOST = "${host}";
 
+  /** Nothing follows the end of a text, so this changes no match. It says that none is needed. */
+  private static final String OR_NEVER = "|$.";
+
   private final RegexEngine engine;
   private final FlagRule.Pattern pattern;
   private final Regex regex;
@@ -157,6 +160,17 @@ final class CompiledPattern {
     return matched;
   }
 
+  boolean mayMatchNothing() {
+    return pattern.source().endsWith(OR_NEVER);
+  }
+
+  String perhapsMisspelt() {
+    return matchesNothing()
+        + "; correct it or, if that is as it should be, end it with '"
+        + OR_NEVER
+        + "'";
+  }
+
   /** Refuses a pattern that only a slip has kept from matching. */
   void refuseSlip() {
     if (!matched && slip != null) {
@@ -164,11 +178,11 @@ final class CompiledPattern {
     }
   }
 
-  String matchesNothing() {
+  private String matchesNothing() {
     return pattern.origin()
         + ": the pattern "
         + Names.excerpt(pattern.source())
-        + " matches no event of a watched host";
+        + " matches no event";
   }
 
   private Regex withHost(String source, String host) {

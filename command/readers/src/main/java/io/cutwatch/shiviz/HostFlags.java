@@ -4,6 +4,7 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
 import io.cutwatch.watch.Term;
 import io.cutwatch.watch.Watch;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,6 +25,7 @@ final class HostFlags {
   private final List<Term> negated;
   private final List<Term> countingHolds;
   private final Map<CompiledFlag, Set<FlagName>> trueFlags = new LinkedHashMap<>();
+  private final List<CompiledFlag> unwatched = new ArrayList<>();
   private final Set<Term> negatedAndUnknown = new HashSet<>();
 
   HostFlags(String host, Collection<CompiledFlag> flags, List<Watch> watches) {
@@ -38,6 +40,8 @@ final class HostFlags {
     for (CompiledFlag flag : flags) {
       if (terms.stream().anyMatch(term -> term.flag().equals(flag.rule().name()))) {
         trueFlags.put(flag, new LinkedHashSet<>());
+      } else {
+        unwatched.add(flag);
       }
     }
   }
@@ -45,6 +49,14 @@ final class HostFlags {
   /** Whether every term that holds of the flags as they are played really holds. */
   boolean areTrustworthy() {
     return negatedAndUnknown.isEmpty();
+  }
+
+  /** Whether a misspelt {@code lower} may have kept a term with NOT from holding. */
+  boolean mayHaveMissedALowering() {
+    return trueFlags.entrySet().stream()
+        .filter(flag -> flag.getKey().mayMissLowerings())
+        .flatMap(flag -> flag.getValue().stream())
+        .anyMatch(name -> negated.stream().anyMatch(term -> term.isAbout(name)));
   }
 
   /** Takes every flag as unknown, and returns the changes that make them all false. */
@@ -103,6 +115,7 @@ final class HostFlags {
   }
 
   Effects effectsOf(Regex.Match event) {
+    unwatched.forEach(flag -> flag.trySpelling(event, host));
     return Effects.of(event, host, trueFlags.keySet());
   }
 

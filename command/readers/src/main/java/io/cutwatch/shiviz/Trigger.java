@@ -6,6 +6,7 @@ import io.cutwatch.watch.InputFiles;
 import io.cutwatch.watch.Names;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -77,15 +78,23 @@ final class Trigger {
 
   /**
    * After the last event, refuses a mistyped pattern, and returns a sentence for any other that
-   * kept the trigger from ever firing. That one may be right, as for an error that never occurred.
+   * kept the trigger from ever firing, unless it says that it may.
    */
   List<String> checkMatched() {
     patterns.forEach(CompiledPattern::refuseSlip);
+    return suspect().map(CompiledPattern::perhapsMisspelt).stream().toList();
+  }
+
+  boolean mayBeMisspelt() {
+    return suspect().isPresent();
+  }
+
+  /** The patterns after one that never matched have not been tried. */
+  private Optional<CompiledPattern> suspect() {
     return patterns.stream()
         .filter(pattern -> !pattern.hasMatched())
-        .limit(1)
-        .map(CompiledPattern::matchesNothing)
-        .toList();
+        .findFirst()
+        .filter(pattern -> !pattern.mayMatchNothing());
   }
 
   /** Keys that differ only in their stray bytes would pass for one. */

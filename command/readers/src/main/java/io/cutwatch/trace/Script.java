@@ -4,6 +4,7 @@ import io.cutwatch.watch.FlagName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a trace for a reader of another format, which gives the steps in a possible order. */
@@ -76,8 +77,16 @@ public final class Script {
     add(Op.END, 0, null);
   }
 
-  public Trace build() {
-    return new Trace(file, roster, List.copyOf(flags.keySet()), messageCount, steps, new Kinds());
+  /** A watch on one of these flags, which no step may have set, ends incomplete. */
+  public Trace build(Set<String> undeclaredFlags) {
+    return new Trace(
+        file,
+        roster,
+        List.copyOf(flags.keySet()),
+        messageCount,
+        steps,
+        new Kinds(),
+        undeclaredFlags);
   }
 
   private void add(Op op, int subject, @Nullable String note) {

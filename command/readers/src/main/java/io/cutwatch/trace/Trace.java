@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /** A trace that has been read to its end and could have happened. {@link TracePlayer} plays it. */
@@ -20,6 +21,7 @@ public final class Trace {
   private final int messageCount;
   private final Steps steps;
   private final Kinds kinds;
+  private final Set<String> undeclaredFlags;
 
   Trace(
       String file,
@@ -27,7 +29,9 @@ public final class Trace {
       List<FlagName> flags,
       int messageCount,
       Steps steps,
-      Kinds kinds) {
+      Kinds kinds,
+      Set<String> undeclaredFlags) {
+    this.undeclaredFlags = undeclaredFlags;
     this.kinds = kinds;
     this.file = file;
     this.roster = roster;
@@ -82,6 +86,10 @@ public final class Trace {
   /** Refuses to limit watches to a later time if a process that they depend on has no times. */
   public void checkTimesForSince(List<Watch> watches) {
     watches.forEach(watch -> new NeededTimes(this, watch).checkForSince());
+  }
+
+  boolean declares(String flag) {
+    return !undeclaredFlags.contains(flag);
   }
 
   String file() {

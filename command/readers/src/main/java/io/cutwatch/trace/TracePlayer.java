@@ -81,6 +81,9 @@ public final class TracePlayer {
     }
     for (Watch watch : watches) {
       for (Term term : watch.condition().terms()) {
+        if (!trace.declares(term.flag())) {
+          continue;
+        }
         if (term.comparison() != null) {
           term.sides().forEach(side -> players.get(0).gauge(side.flag()));
         } else if (term.key() == null) {

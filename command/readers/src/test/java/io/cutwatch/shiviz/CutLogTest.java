@@ -78,7 +78,12 @@ class CutLogTest {
           "(?<host>\\S*) (?<clock>{.*}) '(?<event>.*)'\n\na {\"a\":1} 'x'\nb {\"b\":1} 'y'",
           "(?<host>\\S*) (?<clock>{.*}) '(?<event>.*)'\n\na {\"a\":1} 'x'\nb {\"b\":1} ''"
         }) {
-      assertThat(verdictOf(lines)).as(lines).isEqualTo("never-held");
+      assertThat(
+              Checked.of(
+                      lines, LogFormat.DEFAULT, FLAGS.replace("the leader", "the leader|$."), BOTH)
+                  .verdict())
+          .as(lines)
+          .isEqualTo("never-held");
     }
   }
 

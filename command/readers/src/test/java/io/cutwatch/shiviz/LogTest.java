@@ -156,7 +156,7 @@ class LogTest {
   @ValueSource(strings = {"is (?!down)", "is [^d]", "down.+"})
   void aPatternThatNoColouredEventMeetsIsNotRefused(String pattern) {
     String text = log("a {'a':1}|is \033[1mdown\033[m|b {'b':1}|is \033[1mdown\033[m");
-    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: '" + pattern + "'}", BOTH);
+    Checked checked = Checked.of(text, LogFormat.DEFAULT, "f: {raise: '" + pattern + "|$.'}", BOTH);
     assertThat(checked.verdict()).isEqualTo("never-held");
   }
 

@@ -60,7 +60,7 @@ class PatternEscapesTest {
   @ParameterizedTest
   @ValueSource(strings = {"cafe", "\\u00e9lu|cafe"})
   void aLetterIsNotFoundInADecomposedOne(String pattern) {
-    assertThat(check(pattern, "cafe\u0301").verdict()).isEqualTo("never-held");
+    assertThat(check(pattern + "|$.", "cafe\u0301").verdict()).isEqualTo("never-held");
   }
 
   private static Checked check(String pattern, String text) {

@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
 final class RandomLog {
   static final String FLAGS =
       """
-      a: {raise: '\\+a', lower: -a}
-      b: {while: '\\+b'}
-      k: {raise: '\\+k\\[(?<key>\\d)', lower: '-k\\[(?<key>\\d)'}
+      a: {raise: '\\+a|$.', lower: -a|$.}
+      b: {while: '\\+b|$.'}
+      k: {raise: '\\+k\\[(?<key>\\d)|$.', lower: '-k\\[(?<key>\\d)|$.'}
       """;
   private static final List<String> NAMES = List.of("a", "b", "k[1]", "k[2]");
 

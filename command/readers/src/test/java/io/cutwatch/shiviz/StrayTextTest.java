@@ -3,6 +3,7 @@ package io.cutwatch.shiviz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.Detection;
+import io.cutwatch.model.Gap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -160,11 +161,14 @@ class StrayTextTest {
   @Test
   void aBannerShowsNoSlip() {
     Checked checked = check("admin console|a {'a':1}|GET /index|b {'b':1}|up|", "raise: /admin/");
-    assertThat(checked.verdict()).isEqualTo("never-held");
+    assertThat(checked.gaps)
+        .extracting(Gap::reason)
+        .containsExactly("no process has declared the flag f");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"while: {level: '^(?!INFO)'}", "while: '^(?!up)'", "raise: '^(?!up)'"})
+  @ValueSource(
+      strings = {"while: {level: '^(?!INFO)|$.'}", "while: '^(?!up)|$.'", "raise: '^(?!up)|$.'"})
   void aPatternThatNeedsNoTextMakesNoGap(String rule) {
     Checked checked = check(LEVELS + "a {'a':1} INFO|up|noise|b {'b':1} INFO|up|", rule);
     assertThat(checked.verdict()).isEqualTo("never-held");
@@ -177,12 +181,19 @@ class StrayTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"raise: {level: INFO, event: took}", "raise: {event: took, level: INFO}"})
+  @ValueSource(
+      strings = {
+        "raise: {level: INFO|$., event: took|$.}",
+        "raise: {event: took|$., level: INFO|$.}"
+      })
   void aLineIsTriedWithItsNeighboursGroups(String rule) {
     String text = LEVELS + "a {'a':1} INFO|up|b {'b':1} INFO|slow disk|took|";
     Checked checked = check(text, rule);
     assertThat(checked.verdict()).isEqualTo("incomplete");
-    assertThat(checked.log.unmatched()).singleElement().asString().contains("took");
+    assertThat(check(text, rule.replace("|$.", "")).log.unmatched())
+        .singleElement()
+        .asString()
+        .contains("took");
     assertThat(check(text.replace("INFO", "DEBUG"), rule).verdict()).isEqualTo("never-held");
   }
 

@@ -282,13 +282,12 @@ class UnreadTextTest {
     assertThat(checked.log.gaps()).singleElement().asString().startsWith("log:1: this text is");
   }
 
-  /** A misspelt pattern is also a right one for something that never occurred. */
   @ParameterizedTest
   @ValueSource(strings = {"/api/", "tok"})
-  void aPatternThatMatchesNothingIsNamedAndNeverHolds(String pattern) {
+  void aPatternThatMatchesNothingIsNamedAndIsAGap(String pattern) {
     String flags = "f: {raise: " + pattern + "}";
     Checked checked = Checked.of(log(A_HOLDS), LogFormat.DEFAULT, flags, "f@$p");
-    assertThat(checked.verdict()).isEqualTo("never-held");
+    assertThat(checked.verdict()).isEqualTo("incomplete");
     assertThat(checked.log.unmatched()).singleElement().asString().startsWith("flags:1: ");
   }
 

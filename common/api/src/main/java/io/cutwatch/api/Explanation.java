@@ -31,6 +31,10 @@ public record Explanation(
     this(detection, watch, parts, excerpt, null, null, false);
   }
 
+  public Explanation of(Reported marked) {
+    return new Explanation(marked, watch, parts, excerpt, trimmedMicros, keptMicros, removed);
+  }
+
   public Explanation ofRemovedWatch() {
     return new Explanation(detection, watch, parts, excerpt, trimmedMicros, keptMicros, true);
   }

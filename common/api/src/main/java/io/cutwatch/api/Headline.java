@@ -1,5 +1,6 @@
 package io.cutwatch.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param processes the first few of the cut's {@code width}
  * @param micros when the last of its intervals started
+ * @param known its watch lists it as known
  */
 public record Headline(
     long sequence,
@@ -19,7 +21,8 @@ public record Headline(
     Map<String, String> bindings,
     List<String> processes,
     int width,
-    @Nullable Long micros) {
+    @Nullable Long micros,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean known) {
   private static final int MAX_PROCESSES = 3;
 
   public static Headline of(Reported reported) {
@@ -31,7 +34,8 @@ public record Headline(
         detection.bindings(),
         cut.stream().limit(MAX_PROCESSES).map(CutEntry::process).toList(),
         cut.size(),
-        latestStart(detection));
+        latestStart(detection),
+        reported.known() != null);
   }
 
   public static @Nullable Long latestStart(Detection detection) {

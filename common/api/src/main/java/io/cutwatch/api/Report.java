@@ -56,6 +56,10 @@ public record Report(
         run, finished, settled, lastSequence, shown, offRoster, hosts, errors, cutShort);
   }
 
+  public boolean programFailed() {
+    return errors.stream().anyMatch(error -> error.subject().equals(RunError.PROGRAM));
+  }
+
   /** The most pressing verdict of any watch. */
   public Verdict verdict() {
     return watches.stream()

@@ -50,6 +50,10 @@ public record Reported(
         sequence, detection, breaches, incident, stableId, isKnown ? true : null, baselineLacksIt);
   }
 
+  public Reported knownIf(boolean isKnown) {
+    return new Reported(sequence, detection, breaches, incident, id, isKnown ? true : null, isNew);
+  }
+
   /** With those of these breaches that lie between its latest start and its earliest end. */
   Reported beside(List<Breach> all) {
     List<CutEntry> cut = detection.cut();

@@ -1,7 +1,6 @@
 package io.cutwatch.api;
 
-import io.cutwatch.model.Gap;
-import java.util.List;
+import io.cutwatch.model.RunEnding;
 
 /** What a watch means for the job that ran it, from the least to the most pressing. */
 public enum Result {
@@ -9,16 +8,27 @@ public enum Result {
   INCOMPLETE,
   FAILED;
 
-  /** A gap beside known detections may hide one that is not. */
+  /**
+   * A gap beside known detections may hide one that is not, and the rest of a program that was cut
+   * short may have had any.
+   */
   public static Result of(
-      Verdict verdict, boolean isExpected, boolean allAreKnown, List<Gap> gaps) {
-    if (verdict == Verdict.INCOMPLETE) {
+      Verdict verdict, boolean isExpected, boolean allAreKnown, boolean hasGaps, boolean cutShort) {
+    if (verdict == Verdict.INCOMPLETE || (verdict == Verdict.NEVER_HELD && cutShort)) {
       return INCOMPLETE;
     } else if (isExpected == (verdict == Verdict.DETECTED)) {
       return PASSED;
     } else if (isExpected || !allAreKnown) {
       return FAILED;
     }
-    return gaps.isEmpty() ? PASSED : INCOMPLETE;
+    return hasGaps || cutShort ? INCOMPLETE : PASSED;
+  }
+
+  /** That of a whole job, if this is the most pressing of its watches'. */
+  public Result after(RunEnding ending) {
+    if (!ending.errors().isEmpty()) {
+      return FAILED;
+    }
+    return this == PASSED && ending.cutShort() ? INCOMPLETE : this;
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param awaitedHosts those whose lists of histories it needs and lacks so far
  * @param clocks its tolerance for the difference between clocks, and the breaches found so far
  * @param verdict the most pressing of its watches'. Null while it is live, or has no watch
+ * @param result that of the whole job, as in the exit status of a report. Null while it is live
  */
 public record RunInfo(
     String name,
@@ -29,7 +30,8 @@ public record RunInfo(
     @Nullable Long historyBytes,
     List<String> awaitedHosts,
     Clocks clocks,
-    @Nullable Verdict verdict) {
+    @Nullable Verdict verdict,
+    @Nullable Result result) {
   public RunInfo withHistoryBytes(long bytes) {
     return with(roster, bytes);
   }
@@ -52,6 +54,7 @@ public record RunInfo(
         bytes,
         awaitedHosts,
         clocks,
-        verdict);
+        verdict,
+        result);
   }
 }

@@ -61,7 +61,7 @@ public record WatchReport(
         null,
         null,
         verdict,
-        Result.of(verdict, false, false, gaps),
+        Result.of(verdict, false, false, !gaps.isEmpty(), false),
         gaps,
         terms,
         takeovers,

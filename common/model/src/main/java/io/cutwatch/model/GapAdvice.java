@@ -63,7 +63,7 @@ final class GapAdvice {
           rule(
               "no process has declared the flag .*",
               "Check the flag's spelling in the watch, or declare it as the process starts, with"
-                  + " `probe.flag(NAME)`."),
+                  + " `probe.flag(NAME)`. For a log, check the pattern that standard error names."),
           rule(
               "the roster has no process for .*",
               "Correct the process's name in the watch, and add the watch again."),
@@ -84,7 +84,8 @@ final class GapAdvice {
               "Leave `probe.maxStampBytes()` free in the buffer." + FOR_GOOD),
           rule(
               "the log lacks events",
-              "Check the whole log of every host, with a pattern that matches each event. End each whole file with a line break."),
+              "Check the whole log of every host, with a pattern that matches each event. End each whole file with a line break."
+                  + " Standard error names the line, or a flag's pattern that matched no event."),
           rule(
               Gap.OF_A_DOUBT + ".*|" + Gap.FURTHER_DOUBTS.reason(),
               "Send the message with its stamp, whole. If an adapter called `acceptLost()`, see"

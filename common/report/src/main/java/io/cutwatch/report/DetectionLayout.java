@@ -112,8 +112,8 @@ final class DetectionLayout {
     Long end = entry.endMicros();
     if (entry.open()) {
       String state = entry.exited() ? "open at exit" : "open when detected";
-      // An outage holds on after the exit.
-      String until = entry.exited() ? ", held until " : ", last seen ";
+      // An outage holds on after the exit, and may have gone on since it was detected.
+      String until = entry.exited() ? ", held at least until " : ", last seen ";
       return end == null ? state : state + until + Units.timeAfter(start, end);
     }
     if (end == null) {

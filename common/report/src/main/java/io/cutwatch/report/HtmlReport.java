@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cutwatch.api.Json;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
-import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.Excerpt;
 import io.cutwatch.model.RunError;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +35,9 @@ public final class HtmlReport {
       th, td { text-align: left; padding: .2rem 1.4rem .2rem 0; border-bottom: 1px solid #8883; }
       th { font-weight: 500; opacity: .7; }
       .verdict { color: #fff; font-size: .8rem; font-weight: 600; padding: .15rem .6rem; border-radius: 1rem; }
-      .detected, .error { background: #b42318; }
+      .failed, .error { background: #b42318; }
       .incomplete { background: #945f00; }
-      .never-held { background: #1a7340; }
+      .passed { background: #1a7340; }
       </style>
       """;
 
@@ -101,7 +101,7 @@ public final class HtmlReport {
       int section = 0;
       for (WatchReport watch : watches) {
         html.append("<tr><td><a href=\"#watch-" + ++section + "\">" + escape(watch.name()) + "</a>")
-            .append("<td>" + badge(watch.verdict()))
+            .append("<td>" + badge(watch))
             .append("<td>" + Units.number(watch.detectionCount()))
             .append("<td>" + Units.number(watch.gaps().size()) + "\n");
       }
@@ -109,9 +109,9 @@ public final class HtmlReport {
     }
 
     @Override
-    public void watch(String name, Verdict verdict, String condition) {
+    public void watch(WatchReport watch, String condition) {
       html.append("<h2 id=\"watch-" + ++sections + "\">")
-          .append(escape(name) + " " + badge(verdict) + "</h2>\n");
+          .append(escape(watch.name()) + " " + badge(watch) + "</h2>\n");
       element("code", condition);
     }
 
@@ -144,8 +144,10 @@ public final class HtmlReport {
       html.append("<" + tag + ">" + escape(text) + "</" + tag + ">\n");
     }
 
-    private static String badge(Verdict verdict) {
-      return "<span class=\"verdict " + verdict + "\">" + verdict + "</span>";
+    /** A verdict has the colour of what it means for the job. */
+    private static String badge(WatchReport watch) {
+      String result = watch.result().name().toLowerCase(Locale.ROOT);
+      return "<span class=\"verdict " + result + "\">" + watch.verdict() + "</span>";
     }
 
     /** Users' text only ever goes between tags, never into an attribute. */

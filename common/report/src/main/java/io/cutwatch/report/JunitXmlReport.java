@@ -15,10 +15,12 @@ import javax.xml.stream.XMLStreamWriter;
  * {@link RunError} is one more test that errs.
  */
 public final class JunitXmlReport {
+  private static final String CUT_SHORT = "the run was cut short";
+
   private JunitXmlReport() {}
 
   public static String of(Report report) {
-    List<RunError> errors = report.errors();
+    List<RunError> errors = errorsOf(report);
     StringWriter text = new StringWriter();
     try {
       XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);
@@ -47,6 +49,13 @@ public final class JunitXmlReport {
     return text + "\n";
   }
 
+  /** Every watch can pass in a run that was cut short, if each is expected to be detected. */
+  private static List<RunError> errorsOf(Report report) {
+    return report.cutShort() && report.errors().isEmpty() && report.result() == Result.PASSED
+        ? List.of(new RunError(RunError.PROGRAM, CUT_SHORT))
+        : report.errors();
+  }
+
   private static void startTestCase(String name, XMLStreamWriter xml) throws XMLStreamException {
     xml.writeStartElement("testcase");
     // CI servers follow a test from build to build by this name, so the run's name stays out.
@@ -65,7 +74,11 @@ public final class JunitXmlReport {
                   : "expected to be detected, but never held",
               xml);
       case INCOMPLETE ->
-          problem("error", "incomplete: " + Units.count(watch.gaps().size(), "gap"), xml);
+          problem(
+              "error",
+              "incomplete: "
+                  + (watch.gaps().isEmpty() ? CUT_SHORT : Units.count(watch.gaps().size(), "gap")),
+              xml);
       case PASSED -> xml.writeStartElement("system-out");
     }
     endTestCase(TextReport.of(watch), xml);

@@ -89,17 +89,21 @@ final class Layout {
   void comparison(Comparison comparison) {
     long added = comparison.watches().stream().mapToLong(Comparison.OfWatch::newCount).sum();
     page.heading("Since " + comparison.run() + ": " + Units.count(added, "new detection"));
-    Table table = new Table("watch", "new", "repeated", "gone");
+    Table table = new Table("watch", "new", "repeated", "gone", "not seen");
     for (Comparison.OfWatch watch : comparison.watches()) {
-      if (watch.newCount() + watch.repeatedCount() + watch.goneCount() > 0) {
+      if (watch.newCount() + watch.repeatedCount() + watch.goneCount() + watch.unseenCount() > 0) {
         table.add(
             watch.name(),
             Units.number(watch.newCount()),
             Units.number(watch.repeatedCount()),
-            Units.number(watch.goneCount()));
+            Units.number(watch.goneCount()),
+            watch.unseenCount() == 0 ? "" : Units.number(watch.unseenCount()));
       }
     }
     page.table(table);
+    if (comparison.watches().stream().anyMatch(watch -> watch.unseenCount() > 0)) {
+      page.sentence("Not all of this run was checked, so what was not seen may still be there.");
+    }
   }
 
   /** A process on a machine with no shipper leaves no trace, so only the user can miss its host. */
@@ -145,8 +149,7 @@ final class Layout {
   void title(WatchReport watch) {
     Long since = watch.sinceMicros();
     page.watch(
-        watch.name(),
-        watch.verdict(),
+        watch,
         watch.condition().replaceAll("\\s*\\R\\s*", " ")
             + (since == null ? "" : "  (since " + Units.time(since) + ")"));
   }

@@ -1,14 +1,14 @@
 package io.cutwatch.report;
 
 import io.cutwatch.api.Explanation;
-import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
 import io.cutwatch.model.Excerpt;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An explanation's words for another program to lay out, such as the live page. */
-public record Outline(List<Block> words, @Nullable Excerpt excerpt) {
+public record Outline(List<Block> words, @Nullable Excerpt excerpt, boolean removed) {
   private static final int MAX_ROWS = 8;
 
   /** Has one of its fields. A table's first row is its headings. */
@@ -20,8 +20,8 @@ public record Outline(List<Block> words, @Nullable Excerpt excerpt) {
     Page page =
         new Page() {
           @Override
-          public void watch(String name, Verdict verdict, String condition) {
-            heading(name + ": " + verdict);
+          public void watch(WatchReport watch, String condition) {
+            heading(watch.name() + ": " + watch.verdict());
             sentence(condition);
           }
 
@@ -46,6 +46,6 @@ public record Outline(List<Block> words, @Nullable Excerpt excerpt) {
           }
         };
     new ExplanationLayout(page, MAX_ROWS).explanation(explanation);
-    return new Outline(words, explanation.excerpt());
+    return new Outline(words, explanation.excerpt(), explanation.removed());
   }
 }

@@ -1,11 +1,11 @@
 package io.cutwatch.report;
 
-import io.cutwatch.api.Verdict;
+import io.cutwatch.api.WatchReport;
 
 /** What a report is laid out on, so that text and HTML say the same things. */
 interface Page {
   /** Starts the section of a watch. */
-  void watch(String name, Verdict verdict, String condition);
+  void watch(WatchReport watch, String condition);
 
   /** Starts a part of the current section. */
   void heading(String text);

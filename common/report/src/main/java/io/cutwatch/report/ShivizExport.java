@@ -124,8 +124,15 @@ public final class ShivizExport {
     var log = new StringBuilder(HEADER);
     Map<Integer, Map<Integer, Integer>> clocks = new HashMap<>();
     Map<Message, Map<Integer, Integer>> stamps = new HashMap<>();
+    Map<String, Map<Integer, Integer>> latestByHistory = new HashMap<>();
     for (Step step : steps) {
       Map<Integer, Integer> clock = clocks.computeIfAbsent(step.lane(), lane -> new TreeMap<>());
+      // Each hold has a lane, but those of one process are still in that process's order.
+      Map<Integer, Integer> earlier =
+          latestByHistory.put(excerpt.lanes().get(step.lane()).history(), clock);
+      if (earlier != null) {
+        Map.copyOf(earlier).forEach((lane, count) -> clock.merge(lane, count, Math::max));
+      }
       clock.merge(step.lane(), 1, Integer::sum);
       if (step.kind() == Kind.SEND) {
         stamps.put(step.message(), Map.copyOf(clock));

@@ -78,9 +78,14 @@ public final class TextReport {
     }
 
     @Override
-    public void watch(String name, Verdict verdict, String condition) {
+    public void watch(WatchReport watch, String condition) {
+      Verdict verdict = watch.verdict();
       String word = verdict.toString();
-      line("", name + ": " + (verdict == Verdict.DETECTED ? word.toUpperCase(Locale.ROOT) : word));
+      line(
+          "",
+          watch.name()
+              + ": "
+              + (verdict == Verdict.DETECTED ? word.toUpperCase(Locale.ROOT) : word));
       line(indent, condition);
     }
 

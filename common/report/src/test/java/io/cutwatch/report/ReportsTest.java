@@ -38,9 +38,9 @@ class ReportsTest {
               leader[$s]@$a AND leader[$s]@$b
 
               Detection 4: $s = 17
-                process  interval  from       to                                proof              note
-                east     3         t=12.5 ms  t=14 ms (1.5 ms)                  heard 4 < until 9  term 5
-                west     1         t=20 ms    open at exit, held until t=21 ms  heard 0 < until 5
+                process  interval  from       to                                         proof              note
+                east     3         t=12.5 ms  t=14 ms (1.5 ms)                           heard 4 < until 9  term 5
+                west     1         t=20 ms    open at exit, held at least until t=21 ms  heard 0 < until 5
                 These could have held at once: none ended before another began.
                 On the wall clock they did not overlap, but were 6 ms apart.
                 Exited with the interval open: west.

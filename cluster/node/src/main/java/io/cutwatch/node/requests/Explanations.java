@@ -4,6 +4,7 @@ import io.cutwatch.api.Explanation;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.ledger.LedgerView;
+import io.cutwatch.ledger.RecordedDetection;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Insight;
@@ -55,13 +56,19 @@ final class Explanations {
     return new Explanation(latest, null, insight.parts(), insight.excerpt());
   }
 
-  Explanation markedIfRemoved(Run run, Explanation explanation) {
+  /** Says whether its detection is known, or of a watch that has been removed. */
+  Explanation marked(Run run, Explanation explanation) {
     Reported shown = explanation.detection();
-    boolean removed =
-        shown != null
-            && ledger.detections(run.name(), shown.sequence() - 1, 1).stream()
-                .anyMatch(recorded -> run.watchOfArming(recorded.watchId()).isEmpty());
-    return removed ? explanation.ofRemovedWatch() : explanation;
+    if (shown != null) {
+      for (RecordedDetection recorded : ledger.detections(run.name(), shown.sequence() - 1, 1)) {
+        if (run.watchOfArming(recorded.watchId()).isEmpty()) {
+          return explanation.ofRemovedWatch();
+        } else if (new KnownMarks(run).covers(recorded)) {
+          return explanation.of(shown.knownIf(true));
+        }
+      }
+    }
+    return explanation;
   }
 
   /** Each share of a keyed watch knows only the near misses of its own keys. */

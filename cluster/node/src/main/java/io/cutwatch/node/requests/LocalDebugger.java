@@ -349,7 +349,7 @@ public class LocalDebugger implements Debugger {
   public Explanation explain(Question question) {
     Run run = caughtUp().run(question.run());
     var explanations = new Explanations(ledger.view(), peers, reports);
-    return explanations.markedIfRemoved(
+    return explanations.marked(
         run, trimmings(run.name()).explain(question, () -> explanations.of(run, question)));
   }
 

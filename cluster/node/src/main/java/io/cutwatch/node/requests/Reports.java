@@ -44,15 +44,25 @@ final class Reports {
     return run.concluded() && run.facts().unconfirmedHosts().isEmpty();
   }
 
+  static Result resultOf(RunWatch watch, RunEnding ending) {
+    Conclusion conclusion = watch.conclusion();
+    return Result.of(
+        Verdict.valueOf(watch.verdict().name()),
+        watch.spec().expect() != null,
+        watch.knownDetections() == watch.detections(),
+        conclusion == null || !conclusion.gaps().isEmpty(),
+        ending.cutShort());
+  }
+
   /** Without detections. */
   Report report(String name) {
     Map<String, WatchProgress> progress = ledger.run(name).concluded() ? Map.of() : progress(name);
     Run run = ledger.run(name);
+    RunEnding ending = ledger.ending(name);
     List<WatchReport> watches =
-        run.watches().stream().map(w -> report(run, w, progress.get(w.name()))).toList();
+        run.watches().stream().map(w -> report(run, ending, w, progress.get(w.name()))).toList();
     RunFacts facts = run.facts();
     List<String> offRoster = facts.offRoster(facts.listed().stream().map(RunFacts.Listed::process));
-    RunEnding ending = ledger.ending(name);
     return new Report(
         name,
         facts.finished(),
@@ -74,7 +84,8 @@ final class Reports {
     return peers.progress(state, allHere ? List.of(peers.self()) : peers.addresses());
   }
 
-  private WatchReport report(Run run, RunWatch watch, @Nullable WatchProgress progress) {
+  private WatchReport report(
+      Run run, RunEnding ending, RunWatch watch, @Nullable WatchProgress progress) {
     List<Gap> gaps = List.of();
     List<TermCount> terms = List.of();
     Conclusion conclusion = watch.conclusion();
@@ -100,11 +111,7 @@ final class Reports {
         watch.spec().expect(),
         watch.spec().known(),
         verdict,
-        Result.of(
-            verdict,
-            watch.spec().expect() != null,
-            watch.knownDetections() == watch.detections(),
-            gaps),
+        resultOf(watch, ending),
         gaps,
         terms,
         conclusion == null ? 0 : conclusion.takeovers(),
@@ -161,7 +168,7 @@ final class Reports {
         watch == null
             ? ledger.detections(run, skip, limit)
             : ledger.detections(run, watch, skip, limit);
-    return page.stream().map(Reports::reported).map(Headline::of).toList();
+    return page.stream().map(new KnownMarks(ledger.run(run))::headline).toList();
   }
 
   static List<Reported> reported(List<RecordedDetection> page) {

@@ -1,11 +1,13 @@
 package io.cutwatch.node.requests;
 
+import io.cutwatch.api.Result;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.Projects;
+import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HostId;
 import java.util.Comparator;
@@ -20,11 +22,13 @@ final class RunList {
   static List<RunInfo> of(LedgerView ledger, Predicate<String> showsProject) {
     return ledger.runs().stream()
         .filter(run -> showsProject.test(run.project()))
-        .map(run -> info(run, HostId.names(ledger.awaitedHosts(run.name()))))
+        .map(
+            run ->
+                info(run, ledger.ending(run.name()), HostId.names(ledger.awaitedHosts(run.name()))))
         .toList();
   }
 
-  private static RunInfo info(Run run, List<String> awaitedHosts) {
+  private static RunInfo info(Run run, RunEnding ending, List<String> awaitedHosts) {
     return new RunInfo(
         run.name(),
         Projects.nullIfNone(run.project()),
@@ -38,7 +42,16 @@ final class RunList {
         listedBytes(run),
         awaitedHosts,
         run.facts().clocks(),
-        run.facts().finished() ? verdictOf(run) : null);
+        run.facts().finished() ? verdictOf(run) : null,
+        run.facts().finished() ? resultOf(run, ending) : null);
+  }
+
+  private static Result resultOf(Run run, RunEnding ending) {
+    return run.watches().stream()
+        .map(watch -> Reports.resultOf(watch, ending))
+        .max(Comparator.naturalOrder())
+        .orElse(Result.PASSED)
+        .after(ending);
   }
 
   private static @Nullable Verdict verdictOf(Run run) {

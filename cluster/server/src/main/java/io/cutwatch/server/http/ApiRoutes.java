@@ -260,10 +260,11 @@ public final class ApiRoutes implements Routes {
 
   private DetectionSearch.Step search(Context request) {
     Long incident = Routes.optionalNumber(request, "incident");
+    String key = Routes.optionalText(request, "key");
     var filter =
         new DetectionSearch.Filter(
             name(request, "watch"),
-            name(request, "key"),
+            key == null ? null : Names.normalizeKey(key, "the key"),
             name(request, "process"),
             incident == null ? null : Incidents.having(debugger, run(request), incident));
     long after = number(request, "after", 0);

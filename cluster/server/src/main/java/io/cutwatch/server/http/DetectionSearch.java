@@ -9,6 +9,7 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.node.requests.KnownMarks;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.watch.ConditionParser;
 import io.cutwatch.watch.Glob;
@@ -54,12 +55,14 @@ final class DetectionSearch {
    * What a step found, the newest first.
    *
    * @param rest the place from which to go on; {@code after} if nothing is left
+   * @param incident that of the filter
    */
-  record Step(List<Match> matches, long rest) {}
+  record Step(List<Match> matches, long rest, @Nullable Incident incident) {}
 
   private final LedgerView ledger;
   private final Run run;
   private final Filter filter;
+  private final KnownMarks marks;
   private final @Nullable Glob process;
   private final Map<Long, Optional<List<Operand>>> keysByArming = new HashMap<>();
 
@@ -67,6 +70,7 @@ final class DetectionSearch {
     this.ledger = ledger;
     this.run = ledger.run(run);
     this.filter = filter;
+    marks = new KnownMarks(this.run);
     String pattern = filter.process();
     process = pattern == null ? null : new Glob(List.of(pattern.split("\\*", -1)));
   }
@@ -87,7 +91,7 @@ final class DetectionSearch {
       for (int i = batch.size() - 1; i >= 0 && matches.size() < limit; i--, place--) {
         RecordedDetection found = batch.get(i);
         if (incident != null && found.sequence() < incident.first()) {
-          return new Step(matches, after);
+          return new Step(matches, after, incident);
         }
         Detection detection = found.detection();
         read += detection.cut().size();
@@ -95,14 +99,15 @@ final class DetectionSearch {
         if ((incident == null || incident.contains(reported))
             && hasKey(found.watchId(), detection)
             && hasProcess(detection)) {
-          matches.add(match(place, found.watchId(), reported));
+          matches.add(match(place, found));
         }
       }
     }
-    return new Step(matches, Math.max(after, place));
+    return new Step(matches, Math.max(after, place), incident);
   }
 
-  private Match match(long place, long arming, Reported found) {
+  private Match match(long place, RecordedDetection found) {
+    long arming = found.watchId();
     Optional<List<Operand>> keys = keysByArming.computeIfAbsent(arming, this::keysOf);
     List<String> variables =
         keys.orElse(List.of()).stream()
@@ -111,7 +116,7 @@ final class DetectionSearch {
                     key instanceof Variable variable ? Stream.of(variable.name()) : Stream.empty())
             .distinct()
             .toList();
-    return new Match(place, isArmed(arming), keys.isEmpty(), variables, Headline.of(found));
+    return new Match(place, isArmed(arming), keys.isEmpty(), variables, marks.headline(found));
   }
 
   /** Up to so many, of which the last has this place. A page of wide cuts holds fewer. */

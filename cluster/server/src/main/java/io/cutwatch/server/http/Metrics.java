@@ -186,7 +186,11 @@ public final class Metrics implements Routes {
       gauges.add("process_confirmed_bytes", "Confirmed history", labels, process.confirmedBytes());
       Long lagMillis = process.lagMillis();
       if (lagMillis != null) {
-        gauges.add("process_lag_seconds", "Age of the latest news of it", labels, lagMillis / 1e3);
+        gauges.add(
+            "process_lag_seconds",
+            "Time since all its history was known to be confirmed",
+            labels,
+            lagMillis / 1e3);
       }
     }
   }

@@ -205,8 +205,8 @@ public final class CutInquiry extends Inquiry {
       Event start = events.atPosition(timeline, entry.from());
       long time = timeOf(timeline, entry.from());
       if (beganAtDeath()) {
-        // With vector stamps, what it heard last has the time of the next event.
-        time = timeline.timeAfter(entry.from()) - (timeline.isDirect() ? 1 : 0);
+        // As a next event would, it follows all that the process sent and received.
+        time = timeline.timeAfter(entry.from());
         start = new Event(time, entry.from(), "went down", entry.startMicros(), null);
       }
       CutEntry.Hold hold = entry.hold();

@@ -38,9 +38,9 @@ function tables({ nodes, hosts, runs }, here) {
       processes,
       ["process", "processes"],
       (process) => process.lag_millis ?? 0,
-      ["last news", "confirmed"],
+      ["shipping lag", "confirmed"],
       (process) => [
-        process.lag_millis === undefined ? "" : `${duration(process.lag_millis * 1000)} ago`,
+        process.lag_millis === undefined ? "" : duration(process.lag_millis * 1000),
         bytes(process.confirmed_bytes),
       ],
     ),

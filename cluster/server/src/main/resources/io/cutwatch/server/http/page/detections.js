@@ -71,7 +71,7 @@ function showWatchChoice(report, here) {
   }
 }
 
-function show({ matches, top, rest }, total, here) {
+function show({ matches, top, rest, incident }, total, here) {
   const isFiltered = [here.key, here.with, here.incident].some((each) => each !== undefined);
   const isSearching = matches.length < PAGE && rest > 0;
   const range = `${number(rest + 1)}–${number(top)} of ${number(total)}`;
@@ -96,6 +96,7 @@ function show({ matches, top, rest }, total, here) {
   const nothing = total === 0 ? none : "No detection fits the filter.";
   update(
     "found",
+    incident && html("p", { class: "muted" }, `Incident ${number(incident.first)}: ${incident.summary}`),
     matches.length > 0
       ? table([["#", "watch", "where", "at"], ...matches.map((match) => row(match, here))])
       : html("p", { class: "empty" }, isSearching ? "Searching…" : nothing),
@@ -106,7 +107,8 @@ function row({ headline, removed, key_variables }, here) {
   const { sequence, processes, width } = headline;
   const keys = Object.entries(headline.bindings)
     .filter(([name]) => removed || key_variables.includes(name))
-    .map(([name, value]) => `$${name} = ${value}`);
+    .map(([name, value]) => `$${name} = ${value === value.trim() ? value : JSON.stringify(value)}`);
+  const mark = removed ? "removed" : headline.known && "known";
   const others = width > processes.length ? ` and ${number(width - processes.length)} more` : "";
   return [
     html(
@@ -118,7 +120,7 @@ function row({ headline, removed, key_variables }, here) {
       },
       number(sequence),
     ),
-    removed ? html("span", {}, headline.watch, " ", badge("quiet", "removed")) : headline.watch,
+    mark ? html("span", {}, headline.watch, " ", badge("quiet", mark)) : headline.watch,
     html(
       "div",
       { class: "where" },

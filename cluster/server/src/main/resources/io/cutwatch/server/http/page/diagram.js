@@ -90,7 +90,10 @@ function arrangeRows({ lanes, heard, messages }) {
   for (const index of shown.sort((a, b) => entrance(a) - entrance(b))) {
     const height = isMain(index) ? LANE_HEIGHT : GO_BETWEEN_HEIGHT;
     const lane = lanes[index];
-    const row = { lane, isMain: isMain(index), y: top + height / 2 + 6, points: new Map() };
+    // Each hold has a lane, but all the points of one history are in one order.
+    const history = [...rows.values()].find((other) => other.lane.history === lane.history)?.history ?? { cut: 0 };
+    history.cut = Math.max(history.cut, lane.cut ?? Infinity);
+    const row = { lane, history, isMain: isMain(index), y: top + height / 2 + 6, points: new Map() };
     for (const event of lane.events) {
       pointAt(row, "event", event.time).event = event;
     }
@@ -110,7 +113,7 @@ function pointAt(row, kind, at) {
 
 // Gives each point its x, and returns the width. All that is before the cut goes to its left.
 function spread(rows, messages, room) {
-  const isAfterCut = (point) => point.at > (point.row.lane.cut ?? Infinity);
+  const isAfterCut = (point) => point.at > point.row.history.cut;
   const points = rows
     .flatMap((row) => [...row.points.values()])
     .sort((a, b) => isAfterCut(a) - isAfterCut(b) || a.at - b.at || RANK[a.kind] - RANK[b.kind]);
@@ -121,8 +124,12 @@ function spread(rows, messages, room) {
       cut ??= ++last;
     }
     const causes = messages.filter((message) => message.receive === point);
-    point.column = Math.max(point.row.column ?? 0, cut ?? 0, ...causes.map((m) => m.send.column)) + 1;
-    point.row.column = point.column;
+    const before = point.row.history.latest;
+    const isSameEvent = point.kind === "event" && before?.kind === "event" && before.at === point.at;
+    point.column = isSameEvent
+      ? before.column
+      : Math.max(before?.column ?? 0, cut ?? 0, ...causes.map((m) => m.send.column)) + 1;
+    point.row.history.latest = point;
     last = Math.max(last, point.column);
   }
   cut ??= ++last;
@@ -144,9 +151,9 @@ function delaySends(points, messages, limitOf) {
     if (point.kind === "send") {
       const effects = messages.filter((message) => message.send === point);
       const limits = effects.map((message) => message.receive.column);
-      point.column = Math.min(limitOf(point), next.get(point.row) ?? Infinity, ...limits) - 1;
+      point.column = Math.min(limitOf(point), next.get(point.row.history) ?? Infinity, ...limits) - 1;
     }
-    next.set(point.row, point.column);
+    next.set(point.row.history, point.column);
   }
 }
 

@@ -4,10 +4,10 @@ import { address, get } from "./api.js";
 import { diagram } from "./diagram.js";
 import { advice, html, table, update } from "./dom.js";
 import { overview } from "./overview.js";
-import { linkWith } from "./place.js";
-import { removedDetections } from "./watches.js";
+import { linkTo, linkWith } from "./place.js";
 
 const RETRY_MS = 5000;
+const HEADLINES_AT_ONCE = 1000;
 
 let shownKey;
 let failedAt;
@@ -25,6 +25,8 @@ export function withdrawExplanation(why) {
   document.getElementById("explanation").setAttribute("aria-busy", false);
 }
 
+const hasFailing = (watch) => watch.expect === undefined && watch.detection_count > watch.known_count;
+
 // It is fetched once, and then holds still while the user reads.
 export async function showExplanation(report, edition, here) {
   const watch = report.watches.find((each) => each.name === here.watch);
@@ -38,6 +40,7 @@ export async function showExplanation(report, edition, here) {
       watch?.since_micros,
       here.view,
       detected,
+      (watch ? [watch] : report.watches).some(hasFailing),
       report.finished,
       report.settled,
       // Late gaps come and go while a run is live. A loss, as from `abandon`, outdates their advice.
@@ -93,7 +96,7 @@ async function explain(report, watch, detected, here, room) {
     return html("p", { class: "empty" }, "Choose a watch to see how close it has come to holding.");
   }
   const subject = detection === undefined ? { run, watch: watch.name } : { run, detection, process: here.process };
-  const { words, excerpt } = await get("explain", { ...subject, format: "outline" });
+  const { words, excerpt, removed } = await get("explain", { ...subject, format: "outline" });
   const [title, ...rest] = words;
   return [
     html(
@@ -113,6 +116,9 @@ async function explain(report, watch, detected, here, room) {
             },
             detection === undefined ? "First detection" : "Near miss",
           ),
+        detection !== undefined &&
+          !removed &&
+          html("a", { class: "button", href: linkTo({ run, detection, incident: detection }) }, "Its incident"),
         !report.settled && html("span", { class: "muted" }, `as of ${new Date().toISOString().slice(11, 19)}Z`),
         html("button", { "data-action": "refresh" }, "Refresh"),
         excerpt &&
@@ -132,21 +138,32 @@ async function explain(report, watch, detected, here, room) {
   ];
 }
 
-// The first one. A re-armed watch shows its newest since then, and until there is one a near miss.
+// The most pressing one. A re-armed watch shows its newest since then, and until there is one a near miss.
 async function usualDetection(report, watch, { view }) {
   const { run } = report;
   if (watch && view === "miss") {
     return undefined;
   }
   if (watch?.since_micros === undefined || view === "first") {
-    // The run's first may be of a watch that is gone.
-    const of =
-      watch ?? (removedDetections(report) > 0 ? report.watches.find((each) => each.detection_count > 0) : undefined);
-    return (await get("headlines", { run, watch: of?.name, limit: 1 }))[0].sequence;
+    const { watches } = report;
+    return mostPressing(run, watch ?? watches.find(hasFailing) ?? watches.find((each) => each.detection_count > 0));
   }
   const [newest] = (await get("search", { run, watch: watch.name, limit: 1 })).matches;
   shownMissAt = newest.armed ? undefined : watch.detection_count;
   return newest.armed ? newest.headline.sequence : undefined;
+}
+
+// Its first detection that is not known, or else its first.
+async function mostPressing(run, watch) {
+  const skipsKnown = watch.known_count > 0 && hasFailing(watch);
+  for (let skip = 0; ;) {
+    const page = await get("headlines", { run, watch: watch.name, skip, limit: skipsKnown ? HEADLINES_AT_ONCE : 1 });
+    const found = page.find((each) => !(skipsKnown && each.known));
+    if (found || page.length === 0) {
+      return found?.sequence;
+    }
+    skip += page.length;
+  }
 }
 
 function block(words) {

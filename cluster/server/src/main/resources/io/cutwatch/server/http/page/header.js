@@ -37,7 +37,7 @@ function otherNodes(nodes, access) {
     .slice(0, 3)
     .map((node) => {
       const there = node.address.replace(/\d+$/, portOf(node.address) + offset);
-      return [" ", html("a", { href: `${location.protocol}//${there}/${location.hash}` }, there)];
+      return [" ", html("a", { href: `${location.protocol}//${there}/${location.search}${location.hash}` }, there)];
     });
   return links.length > 0 ? [" Try", links] : " Restart it.";
 }

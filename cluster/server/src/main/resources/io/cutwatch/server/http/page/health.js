@@ -15,9 +15,9 @@ const names = (all) => all.slice(0, NAMED).join(", ") + (all.length > NAMED ? ` 
 
 export const NO_ROSTER = "roster not known";
 
-// ALL is decided only once the roster is known, even while it holds for every process so far.
+// ALL and AT MOST are decided only once the roster is known, even while they hold of the processes so far.
 export const awaitsRoster = ({ condition, gaps }) =>
-  /(^|\s)all(\s+[^\s@[]|")/i.test(condition.replace(/"(\\.|[^"\\])*"/g, '""')) &&
+  /(^|[\s"])(all(\s+[^\s@[]|")|at\s+most\s+\d)/i.test(condition.replace(/"(\\.|[^"\\])*"/g, '""')) &&
   gaps.some((gap) => gap.reason === NO_ROSTER);
 
 export const isBlind = ([worst]) => !["good", "warn"].includes(worst.level);

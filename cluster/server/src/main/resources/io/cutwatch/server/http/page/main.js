@@ -166,7 +166,7 @@ const filter = document.getElementById("filter");
 
 function applyFilter(event) {
   event.preventDefault();
-  const value = (name) => filter.elements[name].value.trim() || undefined;
+  const value = (name) => filter.elements[name].value || undefined;
   const chosen = { key: value("key"), with: value("with"), through: undefined };
   location.hash =
     event.target.name === "watch" ? linkTo({ ...chosen, run: place().run, watch: value("watch") }) : linkWith(chosen);

@@ -24,7 +24,7 @@ export async function search(filter, edition, top, isCurrent, show) {
     const joins = newer.rest === before.top;
     const matches = [...newer.matches, ...(joins ? before.matches : [])];
     const rest = matches.length > PAGE ? matches[PAGE - 1].place - 1 : (joins ? before : newer).rest;
-    known = { key, top, rest, matches: matches.slice(0, PAGE) };
+    known = { key, top, rest, incident: newer.incident, matches: matches.slice(0, PAGE) };
   }
   while (known.matches.length < PAGE && known.rest > 0) {
     const before = known;
@@ -32,7 +32,7 @@ export async function search(filter, edition, top, isCurrent, show) {
     if (!isCurrent()) {
       return;
     }
-    known = { ...before, rest: older.rest, matches: [...before.matches, ...older.matches] };
+    known = { ...before, rest: older.rest, incident: older.incident, matches: [...before.matches, ...older.matches] };
     show(known);
   }
   show(known);

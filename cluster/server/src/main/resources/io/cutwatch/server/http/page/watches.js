@@ -16,11 +16,12 @@ const COLOURS = { passed: "never-held", incomplete: "incomplete", failed: "detec
 export const removedDetections = (report) =>
   report.watches.reduce((rest, watch) => rest - watch.detection_count, report.last_sequence);
 
-const stateOf = (run) => run.verdict ?? (run.finished ? "finished" : "live");
+const stateOf = (run) => run.result ?? "live";
 
 export function showRuns(runs, here) {
   const sought = document.getElementById("run-search").value.trim().normalize().toLowerCase();
-  const fits = (run) => [run.name, run.project ?? "", stateOf(run)].some((text) => text.toLowerCase().includes(sought));
+  const fits = (run) =>
+    [run.name, run.project ?? "", run.verdict ?? "", stateOf(run)].some((text) => text.toLowerCase().includes(sought));
   const row = (run) =>
     html(
       "a",
@@ -29,7 +30,7 @@ export function showRuns(runs, here) {
         "div",
         { class: "line" },
         html("bdi", { class: "name" }, run.name),
-        badge(run.verdict ?? stateOf(run), stateOf(run)),
+        badge(COLOURS[run.result] ?? "live", stateOf(run)),
       ),
       html(
         "div",

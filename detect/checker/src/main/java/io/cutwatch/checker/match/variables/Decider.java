@@ -223,7 +223,8 @@ final class Decider implements Decisions {
     Proof begun = null;
     parts.forEach(part -> part.paceBy(effort));
     Outcome outcome = watch.hasRoom() ? elimination.decide(parts) : Outcome.INTERRUPTED;
-    if (outcome == Outcome.STARVED && parts.size() > 1) {
+    boolean takenOver = outcome == Outcome.UNDECIDED && elimination.diedTooSoon() != null;
+    if ((outcome == Outcome.STARVED || takenOver) && parts.size() > 1) {
       index.lastMiss().starved(instance, index.newcomer().start());
     }
     boolean leftToWatch =
