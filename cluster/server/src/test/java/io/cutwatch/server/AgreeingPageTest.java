@@ -105,7 +105,7 @@ class AgreeingPageTest {
 
   @Test
   void aKeyWithOuterSpacesIsFound() {
-    check("spaces", CLASH, clashOn("k", " k "));
+    check("spaces", CLASH, clashOn("j", " k "));
     open("run=spaces");
     browser.await("#found [href*='run=spaces']", "2");
 

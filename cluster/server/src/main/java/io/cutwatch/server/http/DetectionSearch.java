@@ -149,8 +149,13 @@ final class DetectionSearch {
     return key == null
         || keysByArming
             .computeIfAbsent(arming, this::keysOf)
-            .map(keys -> keys.stream().anyMatch(each -> key.equals(value(each, bindings))))
-            .orElseGet(() -> bindings.containsValue(key));
+            .map(keys -> keys.stream().anyMatch(each -> isMeantBy(key, value(each, bindings))))
+            .orElseGet(() -> bindings.values().stream().anyMatch(each -> isMeantBy(key, each)));
+  }
+
+  /** Outer spaces may be part of a key, or may have come with pasting it. */
+  private static boolean isMeantBy(String sought, String key) {
+    return key.equals(sought) || key.equals(sought.strip());
   }
 
   private Optional<List<Operand>> keysOf(long arming) {

@@ -166,8 +166,8 @@ const filter = document.getElementById("filter");
 
 function applyFilter(event) {
   event.preventDefault();
-  const value = (name) => filter.elements[name].value || undefined;
-  const chosen = { key: value("key"), with: value("with"), through: undefined };
+  const value = (name) => filter.elements[name].value.trim() || undefined;
+  const chosen = { key: filter.elements.key.value || undefined, with: value("with"), through: undefined };
   location.hash =
     event.target.name === "watch" ? linkTo({ ...chosen, run: place().run, watch: value("watch") }) : linkWith(chosen);
 }
