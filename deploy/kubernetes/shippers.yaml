@@ -13,6 +13,14 @@ spec:
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 40 # A shipper drains for 25 s, and then retires.
       securityContext: {runAsUser: 1000, runAsGroup: 1000} # The user of the application.
+      tolerations: [{operator: Exists}] # The application may run on any machine.
+      # A drain leaves this pod running. This label stops it, so that the machine retires.
+      affinity:
+        nodeAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            nodeSelectorTerms:
+              - matchExpressions:
+                  - {key: cutwatch-retired, operator: DoesNotExist}
       initContainers:
         # The kubelet makes the directory for root.
         - name: own-the-spool
