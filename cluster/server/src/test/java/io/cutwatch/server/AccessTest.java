@@ -32,10 +32,13 @@ import io.cutwatch.wire.Role;
 import io.cutwatch.wire.StreamId;
 import io.cutwatch.wire.Stretch;
 import io.cutwatch.wire.Transport;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -173,6 +176,25 @@ class AccessTest {
 
     assertThat(wait.get()).isEqualTo(401);
     cluster.client.deleteRun("awaited");
+  }
+
+  @Test
+  void aChangeWhoseBodyComesAfterTheRevocationIsRefused() throws IOException {
+    Credential job = issue(Role.RUN, "pay", Instant.MAX);
+    try (Socket socket =
+        job.sslContext().getSocketFactory().createSocket(node.host(), node.port())) {
+      var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      String head =
+          "POST /api/runs?run=late HTTP/1.1\r\nHost: %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+      socket.getOutputStream().write(head.formatted(node).getBytes(UTF_8));
+      assertThat(answer.readLine()).contains("100 Continue");
+
+      cluster.client.revoke(job.bearer().id());
+      socket.getOutputStream().write("{}".getBytes(UTF_8));
+
+      assertThat(answer.lines().filter(line -> line.startsWith("HTTP")).findFirst())
+          .hasValue("HTTP/1.1 401 Unauthorized");
+    }
   }
 
   @Test

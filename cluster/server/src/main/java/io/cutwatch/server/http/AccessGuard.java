@@ -111,6 +111,14 @@ public final class AccessGuard implements Routes {
     };
   }
 
+  /** Waits for a change's body, which its sender may have held back until after a revocation. */
+  static void admitBody(Context request, LocalDebugger debugger) {
+    if (bearer(request).isIssued() && request.bodyAsBytes().length > 0) {
+      debugger.caughtUp();
+    }
+    requireStillValid(request);
+  }
+
   private static void requireStillValid(Context request) {
     if (request.status().isSuccess() && !isStillValid(request)) {
       throw new UnauthorizedResponse("the credential was revoked, or has expired, meanwhile");

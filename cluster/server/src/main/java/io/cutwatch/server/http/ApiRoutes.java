@@ -325,6 +325,7 @@ public final class ApiRoutes implements Routes {
     return granted(
         request -> HEAP_PER_BODY_BYTE * bodyBytes(request),
         request -> {
+          AccessGuard.admitBody(request, debugger);
           String key = request.header(HttpNode.IDEMPOTENCY_KEY);
           change.make(
               key == null
