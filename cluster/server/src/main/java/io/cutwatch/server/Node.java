@@ -237,7 +237,7 @@ public final class Node implements AutoCloseable {
     return retainer.holds(run);
   }
 
-  /** Whether it has caught up, and knows the ledger's leader. */
+  /** Whether it has caught up, knows the ledger's leader, and applies its commits. */
   public boolean isInTouch() {
     return quorum(ledger.status()).inTouch();
   }
@@ -246,7 +246,7 @@ public final class Node implements AutoCloseable {
     String waitingFor =
         status.waitingFor().isEmpty() && awaitsVote(status) ? "a vote" : status.waitingFor();
     return new NodeHealth.Quorum(
-        serving.get() && status.leader() != null,
+        serving.get() && status.leader() != null && !status.stalled(),
         status.role() == LedgerStatus.Role.LEADER,
         status.role() != LedgerStatus.Role.OBSERVER,
         status.voters().size(),

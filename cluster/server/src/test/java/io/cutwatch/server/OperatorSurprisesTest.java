@@ -91,6 +91,20 @@ class OperatorSurprisesTest extends LeaveFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a restarted node applies nothing of its log until it reaches a majority",
+      withExceptions = AssertionError.class)
+  void aNodeThatRestartsAloneStillListsItsRuns() {
+    TestCluster cluster = cleanCluster(3);
+    cluster.client.startRun(RUN, RunStart.watching(WATCHES));
+    cluster.ledger(0).barrier().join();
+    IntStream.range(0, 3).forEach(cluster::stop);
+    cluster.start(0, Start.RESTART);
+
+    assertThat(cluster.client.status().runs()).hasSize(1);
+  }
+
+  @Test
   void aRepeatedAcceptanceOfALossHasItsFirstOutcome() throws Exception {
     TestCluster cluster = cleanCluster(4);
     cluster.startShipper();

@@ -75,10 +75,11 @@ final class ForceCommand implements Callable<Integer> {
       throw new BadInputException(
           "nothing was changed. To give that up and go on, add --accept-loss");
     }
+    long era = LedgerOutlook.eraOf(outlooks.values());
     // The best is told last, so that the others wait for it by the time that it goes on.
     outlooks.entrySet().stream()
         .sorted(Comparator.comparing(node -> node.getValue().equals(best)))
-        .forEach(node -> connect(node.getKey()).force(best.address(), log));
+        .forEach(node -> connect(node.getKey()).force(best.address(), log, era));
     awaitMajority(outlooks.keySet());
     Terminal.tell("the ledger has a majority again");
     return ExitStatus.OK;

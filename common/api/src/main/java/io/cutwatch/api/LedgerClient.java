@@ -34,17 +34,25 @@ public final class LedgerClient {
 
   /** Has the node go on from its own log. */
   public void force(LedgerOutlook.Log shown) {
-    force(null, shown);
+    force(null, shown, LedgerOutlook.ANY_ERA);
   }
 
   /**
    * Consents, for once, to giving up any commits beyond the log that the node {@code from} has
    * shown.
    */
-  public void force(@Nullable String from, LedgerOutlook.Log shown) {
+  public void force(@Nullable String from, LedgerOutlook.Log shown, long era) {
     String target =
         HttpNode.target(
-            "/api/ledger/force", "term", shown.term(), "index", shown.index(), "from", from);
+            "/api/ledger/force",
+            "term",
+            shown.term(),
+            "index",
+            shown.index(),
+            "from",
+            from,
+            "era",
+            era);
     retry(
         () -> {
           node.change("POST", target, UUID.randomUUID(), null, SILENCE);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor in plain words; empty if all is well
  * @param log null if the node has no voter's disk
  * @param knownCommitted the last entry that any node that answers has seen committed, or -1
+ * @param nextEra later than any era that it or a node that answers knows of
  * @param otherVoters as this node last knew them
  */
 public record LedgerOutlook(
@@ -23,7 +24,16 @@ public record LedgerOutlook(
     String waitingFor,
     @Nullable Log log,
     long knownCommitted,
+    long nextEra,
     List<Voter> otherVoters) {
+  /** In place of an era: the forced node chooses one. */
+  public static final long ANY_ERA = 0;
+
+  /** The era in which these nodes go on if they are forced together. */
+  public static long eraOf(Collection<LedgerOutlook> nodes) {
+    return nodes.stream().mapToLong(LedgerOutlook::nextEra).max().orElse(ANY_ERA);
+  }
+
   /** The node from whose log these nodes go on if they are forced together, if any has a log. */
   public static Optional<LedgerOutlook> best(Collection<LedgerOutlook> nodes) {
     return nodes.stream()

@@ -1,6 +1,7 @@
 package io.cutwatch.node.snapshots;
 
 import io.cutwatch.node.snapshots.ChangedPages.Extent;
+import io.cutwatch.os.Daemons;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -63,7 +64,12 @@ public final class Lender {
     return fresh
         .copy()
         .completeOnTimeout(false, PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
-        .thenApply(isFresh -> latest(0));
+        .thenCompose(isFresh -> isFresh ? CompletableFuture.completedFuture(latest(0)) : stale());
+  }
+
+  /** The disk may have stalled, and all of the JVM's timeouts share the thread that calls this. */
+  private CompletableFuture<Offer> stale() {
+    return CompletableFuture.supplyAsync(() -> latest(0), task -> Daemons.start("offer", task));
   }
 
   /** For a keeper that has the snapshot with this number: the stored one, if that is another. */

@@ -19,10 +19,11 @@ public record LedgerRoutes(Forcing forcing) implements Routes {
               new LedgerOutlook.Log(
                   Routes.number(request, "term"), Routes.number(request, "index"));
           String from = Routes.optionalText(request, "from");
+          long era = Routes.number(request, "era", LedgerOutlook.ANY_ERA);
           if (from == null) {
-            forcing.force(shown);
+            forcing.force(shown, era);
           } else {
-            forcing.force(Address.parse(from), shown);
+            forcing.force(Address.parse(from), shown, era);
           }
           // With no majority, the ledger cannot log it.
           System.getLogger(LedgerRoutes.class.getName())

@@ -2,6 +2,7 @@ package io.cutwatch.server.raft;
 
 import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.node.requests.Inputs;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.server.raft.admission.KnownPeers;
@@ -64,33 +65,41 @@ public final class Forcing {
             .filter(seen -> seen.era() >= Eras.of(self.last().term()))
             .map(Sighting::index)
             .orElse(-1L);
+    long latestEra =
+        Stream.concat(Stream.of(self), answers.stream())
+            .mapToLong(PeerState::latestEra)
+            .max()
+            .orElseThrow();
     return new LedgerOutlook(
         self.address().toString(),
         hasMajority,
         ledger.status().waitingFor(),
         supervisor.disk().exists() ? logOf(self) : null,
         Math.max(committed, supervisor.disk().mark().committed()),
+        Eras.of(Eras.termBeyond(latestEra)),
         voters.stream().map(voter -> describe(voter, answers)).toList());
   }
 
   /** Goes on from this node's own log. */
-  public void force(LedgerOutlook.Log shown) {
-    force(supervisor.self(), shown);
+  public void force(LedgerOutlook.Log shown, long era) {
+    force(supervisor.self(), shown, era);
   }
 
   /**
    * Does nothing if there is a majority after all.
    *
    * @param shown the end of the log of {@code from}, in the outlook that the user saw
+   * @param era the same for all nodes that are forced together
    */
-  public void force(Address from, LedgerOutlook.Log shown) {
+  public void force(Address from, LedgerOutlook.Log shown, long era) {
+    Inputs.checkRange("the era", era, 0, Eras.lastToChoose());
     if (hasMajority()) {
       return;
     }
     knownPeers.hearOf(List.of(from));
     if (supervisor.disk().exists()) {
       var last = new Position(shown.term(), shown.index());
-      supervisor.disk().consent().give(new Consent.Plan(from, last));
+      supervisor.disk().consent().give(new Consent.Plan(from, last, era));
     } else if (from.equals(supervisor.self())) {
       throw new BadInputException(from + " has no voter's ledger to go on from");
     }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param memberId the identity under which it votes, which is new after the loss of a disk
  * @param leader null while this node knows of none
  * @param applied the index of the last entry of the log that its view shows
+ * @param stalled it has a leader, but has long applied none of its commits
  * @param waitingFor in plain words; empty if all is well
  */
 public record LedgerStatus(
@@ -18,6 +19,7 @@ public record LedgerStatus(
     @Nullable Address leader,
     List<Address> voters,
     long applied,
+    boolean stalled,
     String waitingFor) {
 
   /** The part that a node plays. */

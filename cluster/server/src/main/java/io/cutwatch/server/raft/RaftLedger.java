@@ -17,6 +17,7 @@ import io.cutwatch.server.raft.admission.Observer;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.server.raft.log.Barriers;
 import io.cutwatch.server.raft.log.Forwarder;
+import io.cutwatch.server.raft.log.Lag;
 import io.cutwatch.server.raft.log.LogEntry;
 import io.cutwatch.server.raft.log.Replica;
 import io.cutwatch.server.raft.log.Request;
@@ -53,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 public final class RaftLedger implements Ledger {
 
   private static final Duration WITNESS_PAUSE = Duration.ofSeconds(1);
+  private static final String STALLED =
+      "its disk or a transfer: for %d s it has applied none of the others' commits"
+          .formatted(Lag.PATIENCE.toSeconds());
 
   private final Address self;
   private final DirectoryLock lock;
@@ -243,15 +247,24 @@ public final class RaftLedger implements Ledger {
   public LedgerStatus status() {
     Optional<Voter> voter = supervisor.voter().filter(Voter::hasFullVote);
     Optional<Address> leader = supervisor.leader();
-    String split = outreach.waitingFor();
-    String waitingFor = split.isEmpty() ? supervisor.candidacy().waitingFor() : split;
+    boolean stalled = leader.isPresent() && replica.lag().isStalled();
+    Stream<String> obstacles =
+        Stream.of(
+            outreach.waitingFor(),
+            replica.codeFault(),
+            supervisor.observer().faults().waitingFor(),
+            submitter.faults().waitingFor(),
+            supervisor.candidacy().waitingFor(),
+            stalled ? STALLED : "",
+            leader.isEmpty() ? "a leader" : "");
     return new LedgerStatus(
         voter.map(v -> v.leads() ? Role.LEADER : Role.VOTER).orElse(Role.OBSERVER),
         voter.map(v -> v.identity().seat().id()).orElse(null),
         leader.orElse(null),
         supervisor.voters().addresses(),
         replica.applied(),
-        waitingFor.isEmpty() && leader.isEmpty() ? "a leader" : waitingFor);
+        stalled,
+        obstacles.filter(each -> !each.isEmpty()).findFirst().orElse(""));
   }
 
   /** The leader itself if Raft connects this node to it, or else the voter that it observes. */

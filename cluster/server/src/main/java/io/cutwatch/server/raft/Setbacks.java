@@ -17,8 +17,8 @@ final class Setbacks {
   private long latestNanos;
 
   /**
-   * {@code excused} if the voter had committed something new, or no other file could be written
-   * just after this failure either.
+   * {@code excused} if the voter had committed something new, the fault is the code's, or no other
+   * file could be written just after this failure either.
    */
   void note(long startedNanos, long failedNanos, boolean excused) {
     if (excused || failedNanos - startedNanos > PATIENCE.toNanos()) {

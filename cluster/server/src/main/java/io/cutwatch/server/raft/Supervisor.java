@@ -175,7 +175,10 @@ final class Supervisor implements Runnable {
           candidacy.stepBack(cause);
           long failedNanos = System.nanoTime();
           boolean hadWorked = disk.mark().committed() > loggedBefore;
-          setbacks.note(startedNanos, failedNanos, hadWorked || !disk.works());
+          setbacks.note(
+              startedNanos,
+              failedNanos,
+              hadWorked || !replica.codeFault().isEmpty() || !disk.works());
           if (!cause.equals(lastCause)
               || failedNanos - startedNanos > Setbacks.PATIENCE.toNanos()) {
             LOG.warn("The ledger stops voting for now: {}", cause);

@@ -247,6 +247,8 @@ final class PromptAppender extends LogAppenderBase {
     if (damage.isBeyondMending()) {
       return false; // An applicant that kept answering would keep this leader from handing over.
     }
+    call(heartbeat()); // Or a follower that is down would have the snapshot read again and again.
+    damage.requireSound(snapshot.getTerm(), snapshot.getIndex());
     for (InstallSnapshotRequestProto chunk :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
       getFollower().updateLastRpcSendTime(false);
@@ -303,12 +305,14 @@ final class PromptAppender extends LogAppenderBase {
   }
 
   /** The heartbeat may overtake entries, so it names no place in the log. */
+  private AppendEntriesRequestProto heartbeat() {
+    return getLeaderState()
+        .newAppendEntriesRequestProto(getFollower(), List.of(), null, CallId.getAndIncrement());
+  }
+
   private void beat() {
     try {
-      call(
-          getLeaderState()
-              .newAppendEntriesRequestProto(
-                  getFollower(), List.of(), null, CallId.getAndIncrement()));
+      call(heartbeat());
     } catch (IOException | RuntimeException e) {
       LOG.debug("{} has no answer to a heartbeat", this, e);
     }

@@ -3,7 +3,9 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.LedgerOutlook;
+import io.cutwatch.server.raft.log.Eras;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -125,11 +127,12 @@ class LostMajorityTest extends ClusterFixture {
       assertThat(outlook.otherVoters()).hasSize(2).allMatch(voter -> voter.log() == null);
       cluster.assertStalled(0, 1, 2);
 
-      cluster.force(0);
+      long era = cluster.force(0);
 
       for (int node = 0; node < 3; node++) {
         cluster.assertHasFirst(node, 10);
       }
+      assertThat(Eras.of(Objects.requireNonNull(cluster.outlook(0).log()).term())).isEqualTo(era);
     }
 
     @Test

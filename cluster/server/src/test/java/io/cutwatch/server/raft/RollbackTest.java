@@ -228,7 +228,10 @@ class RollbackTest extends ClusterFixture {
     cluster.force(0);
     LedgerOutlook.Log log = Objects.requireNonNull(cluster.outlook(1).log());
 
-    cluster.node(1).forcing().force(new LedgerOutlook.Log(log.term(), log.index() + 1));
+    cluster
+        .node(1)
+        .forcing()
+        .force(new LedgerOutlook.Log(log.term(), log.index() + 1), LedgerOutlook.ANY_ERA);
 
     cluster.assertStalled(0, 1);
   }

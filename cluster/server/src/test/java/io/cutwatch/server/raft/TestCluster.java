@@ -380,15 +380,20 @@ final class TestCluster implements AutoCloseable {
         && Codec.decode(frame.body(), Request.class) instanceof Request.MayHold;
   }
 
-  /** As {@code cluster force} does with running nodes, once they have read their disks. */
-  void force(int... nodes) {
+  /**
+   * As {@code cluster force} does with running nodes, once they have read their disks. Returns the
+   * era.
+   */
+  long force(int... nodes) {
     Map<Integer, LedgerOutlook> shown = new TreeMap<>();
     IntStream.of(nodes).forEach(node -> shown.put(node, outlook(node)));
     LedgerOutlook best = LedgerOutlook.best(shown.values()).orElseThrow();
     LedgerOutlook.Log log = Objects.requireNonNull(best.log());
+    long era = LedgerOutlook.eraOf(shown.values());
     shown.keySet().stream()
         .sorted(Comparator.comparing(node -> best.equals(shown.get(node))))
-        .forEach(node -> node(node).forcing().force(Address.parse(best.address()), log));
+        .forEach(node -> node(node).forcing().force(Address.parse(best.address()), log, era));
+    return era;
   }
 
   LedgerOutlook outlook(int node) {

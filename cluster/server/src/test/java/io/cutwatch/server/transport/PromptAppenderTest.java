@@ -55,6 +55,7 @@ class PromptAppenderTest {
   private final RaftPeer follower = peer("follower", addresses.get(1));
   private RaftGroup group = RaftGroup.valueOf(RaftGroupId.randomId(), leader, follower);
   private final RaftProperties properties = new RaftProperties();
+  private final SoundDisk disk = new SoundDisk();
   private final Dialer dialer = new Dialer(null);
   private final CountDownLatch snapshotSent = new CountDownLatch(1);
   private volatile @Nullable SnapshotInfo snapshot;
@@ -138,6 +139,7 @@ class PromptAppenderTest {
       assertThat(log.getStartIndex()).isEqualTo(held + 1);
       purged.countDown();
       assertThat(snapshotSent.await(30, TimeUnit.SECONDS)).as("the snapshot is sent").isTrue();
+      assertThat(disk.checkedSnapshot).isEqualTo(last.getIndex());
     }
   }
 
@@ -261,7 +263,7 @@ class PromptAppenderTest {
 
   private RaftServer startLeader() throws IOException {
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
-    var calls = new RaftCalls(addresses.get(0), dialer, new SoundDisk(), new SoundDisk());
+    var calls = new RaftCalls(addresses.get(0), dialer, disk, disk);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(leader.getId())

@@ -2,6 +2,8 @@ package io.cutwatch.server.transport;
 
 /** For tests in which no disk fails. */
 final class SoundDisk implements Durability, DamageWatch {
+  volatile long checkedSnapshot = -1;
+
   @Override
   public void requireTerm(long term, boolean voted) {}
 
@@ -20,5 +22,10 @@ final class SoundDisk implements Durability, DamageWatch {
   @Override
   public boolean isBeyondMending() {
     return false;
+  }
+
+  @Override
+  public void requireSound(long term, long index) {
+    checkedSnapshot = index;
   }
 }

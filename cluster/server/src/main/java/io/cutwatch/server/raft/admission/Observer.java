@@ -1,6 +1,7 @@
 package io.cutwatch.server.raft.admission;
 
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.log.CodeFaults;
 import io.cutwatch.server.raft.log.EntryPrint;
 import io.cutwatch.server.raft.log.Position;
 import io.cutwatch.server.raft.log.RaftSnapshots;
@@ -47,6 +48,7 @@ public final class Observer implements Runnable {
   private final BooleanSupplier mustRest;
   private final Runnable sourceChanged;
   private final StopSignal stop;
+  private final CodeFaults faults = new CodeFaults("copying entries", System::nanoTime);
 
   /** When each voter last let a request time out. */
   private final Map<Address, Long> silentNanos = new HashMap<>();
@@ -84,6 +86,10 @@ public final class Observer implements Runnable {
 
   public Optional<Source> source() {
     return Optional.ofNullable(source);
+  }
+
+  public CodeFaults faults() {
+    return faults;
   }
 
   @Override
@@ -132,7 +138,10 @@ public final class Observer implements Runnable {
         if (first) {
           sourceChanged.run();
         }
-        if (fetched.snapshot() != null) {
+        if (fetched.snapshot() == null) {
+          replica.lag().hearOfCommit(index + fetched.entries().size());
+        } else {
+          replica.lag().hearOfCommit(fetched.snapshot().position().index());
           copy(voter, fetched.snapshot());
         }
         for (Request.Committed entry : fetched.entries()) {
@@ -146,6 +155,7 @@ public final class Observer implements Runnable {
         // A large entry on a slow link needs longer than it should take to notice a paused voter.
         patience = Collections.min(List.of(patience.plusMillis(100), LONGEST_PATIENCE));
       }
+      faults.note(e);
       LOG.debug("Cannot follow {}", voter, e);
     }
     source = null;

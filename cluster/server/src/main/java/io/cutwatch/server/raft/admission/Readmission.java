@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft.admission;
 
+import io.cutwatch.api.LedgerOutlook;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.server.raft.disk.Ballot;
@@ -245,8 +246,10 @@ final class Readmission {
     long lowestTerm = content.termLost() ? admission.highestTerm() : 0;
     // A disk that may be old may have forgotten terms. Were one used again, Raft would take
     // different entries for the same, and nobody could tell that commits were lost.
-    long era = Math.max(committed.era(), Eras.of(admission.highestTerm()));
-    long spentTerm = plan.isPresent() || proof != Proof.CURRENT ? Eras.termBeyond(era) : lowestTerm;
+    long spentTerm =
+        plan.isPresent() || proof != Proof.CURRENT
+            ? admission.termOfNewEra(plan.map(Consent.Plan::era).orElse(LedgerOutlook.ANY_ERA))
+            : lowestTerm;
     Position planned = plan.map(Consent.Plan::last).orElse(Position.NONE);
     Position needed =
         proof == Proof.CURRENT

@@ -18,8 +18,9 @@ public final class Consent {
    *
    * @param from the node that has the best of their logs
    * @param last the end of that log, as the user was shown it
+   * @param era in which they go on
    */
-  public record Plan(Address from, Position last) {}
+  public record Plan(Address from, Position last, long era) {}
 
   public void give(Plan plan) {
     given.set(plan);

@@ -21,9 +21,14 @@ public final class Scrubber implements DamageWatch, AutoCloseable {
   private static final Duration ROUTINE = Duration.ofMinutes(10);
   private static final Duration LEAST_PAUSE = Duration.ofSeconds(1);
 
+  /** Many nodes may ask for one snapshot, and each may ask again while it is being checked. */
+  private static final Duration STAYS_SOUND = Duration.ofSeconds(30);
+
   private final Path log;
   private final RaftSnapshots snapshots;
   private @Nullable Thread running;
+  private @Nullable Position sound;
+  private long soundNanos;
   private volatile long endedNanos = System.nanoTime();
   private volatile boolean suspected;
   private volatile boolean beyondMending;
@@ -40,6 +45,22 @@ public final class Scrubber implements DamageWatch, AutoCloseable {
   @Override
   public void suspect() {
     suspected = true;
+  }
+
+  @Override
+  public synchronized void requireSound(long term, long index) throws IOException {
+    var snapshot = new Position(term, index);
+    if (snapshot.equals(sound) && System.nanoTime() - soundNanos < STAYS_SOUND.toNanos()) {
+      return;
+    }
+    try {
+      snapshots.verify(snapshot);
+    } catch (DamagedFileException e) {
+      suspect();
+      throw e;
+    }
+    sound = snapshot;
+    soundNanos = System.nanoTime();
   }
 
   /** Call now and then, from one thread. Starts a check when one is due. */

@@ -1,5 +1,6 @@
 package io.cutwatch.server.raft.disk;
 
+import io.cutwatch.server.raft.log.Eras;
 import io.cutwatch.server.raft.log.PeerState;
 import io.cutwatch.server.raft.log.PeerState.Standing;
 import io.cutwatch.server.raft.log.Position;
@@ -121,6 +122,18 @@ public final class VoteAdmission {
 
   public long highestTerm() {
     return all().mapToLong(PeerState::term).max().orElseThrow();
+  }
+
+  /**
+   * The first term of a new era. That is the planned one, unless this disk has been in it, it has
+   * entries, or a later one has begun.
+   */
+  public long termOfNewEra(long planned) {
+    long used = Math.max(furthestCommit().era(), Eras.of(Math.max(self.term(), best().term())));
+    long begun = Eras.of(highestTerm());
+    return planned > used && planned >= begun
+        ? Eras.firstTermOf(planned)
+        : Eras.termBeyond(Math.max(used, begun));
   }
 
   public boolean quorumAnswers() {

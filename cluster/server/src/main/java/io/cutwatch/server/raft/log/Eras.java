@@ -34,12 +34,21 @@ public record Eras(NavigableMap<Long, Long> byFirstIndex, Terms terms) {
     return term / TERMS;
   }
 
+  /** The last era that a user may ask for. It moves on, so that another can always follow. */
+  public static long lastToChoose() {
+    return Long.MAX_VALUE / TERMS / 4 + System.currentTimeMillis();
+  }
+
+  public static long firstTermOf(long era) {
+    return era * TERMS;
+  }
+
   /**
    * A term far beyond this era. Only the clock keeps two restores of one backup from choosing the
    * same.
    */
   public static long termBeyond(long era) {
-    return Math.max(era + ERAS_TO_SKIP, System.currentTimeMillis()) * TERMS;
+    return firstTermOf(Math.max(era + ERAS_TO_SKIP, System.currentTimeMillis()));
   }
 
   /** Whether two logs that have these eras at one index have parted before it. */

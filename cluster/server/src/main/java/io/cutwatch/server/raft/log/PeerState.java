@@ -42,6 +42,11 @@ public record PeerState(
     return acknowledged != null;
   }
 
+  /** Of its term, and of all that it has seen. */
+  public long latestEra() {
+    return seen.values().stream().mapToLong(Sighting::era).reduce(Eras.of(term), Math::max);
+  }
+
   public boolean hasUsableDisk() {
     return standing == Standing.RETURNING || standing == Standing.VOTING;
   }

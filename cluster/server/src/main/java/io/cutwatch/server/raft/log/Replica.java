@@ -3,6 +3,7 @@ package io.cutwatch.server.raft.log;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerState;
 import io.cutwatch.ledger.RowCounts;
+import io.cutwatch.ledger.TableFailure;
 import io.cutwatch.os.CheckedFile;
 import io.cutwatch.server.rocksdb.DiskTable;
 import java.io.IOException;
@@ -32,7 +33,9 @@ public final class Replica implements AutoCloseable {
   private final DiskTable table;
   private final LedgerState state;
   private final Submitter submitter;
+  private final Lag lag = new Lag(this::applied, System::nanoTime);
   private volatile long applied = -1;
+  private volatile String codeFault = "";
   private volatile @Nullable EntryPrint lastEntry;
   private volatile Eras eras = Eras.NONE;
   private long eraBeforeRefill = Long.MAX_VALUE;
@@ -80,6 +83,15 @@ public final class Replica implements AutoCloseable {
     return applied;
   }
 
+  public Lag lag() {
+    return lag;
+  }
+
+  /** Empty unless the next entry has failed with no fault of the disk. */
+  public String codeFault() {
+    return codeFault;
+  }
+
   /** The last applied entry that was not Raft's own. Null if there was none since a snapshot. */
   public @Nullable EntryPrint lastEntry() {
     return lastEntry;
@@ -118,6 +130,17 @@ public final class Replica implements AutoCloseable {
       applied = index;
       return;
     }
+    try {
+      applyRequest(index, bytes);
+      codeFault = "";
+    } catch (RuntimeException | Error e) {
+      codeFault =
+          isDamaged() || e instanceof TableFailure ? "" : CodeFaults.describe("entry " + index, e);
+      throw e;
+    }
+  }
+
+  private void applyRequest(long index, byte[] bytes) {
     LogEntry entry = decode(index, bytes);
     Command command = entry.command();
     Optional<String> refusal =
@@ -187,6 +210,7 @@ public final class Replica implements AutoCloseable {
     noteEraAt(index);
     applied = index;
     lastEntry = null;
+    codeFault = "";
     submitter.resendAll(); // Their entries may be among those that were skipped.
   }
 
@@ -223,6 +247,7 @@ public final class Replica implements AutoCloseable {
     applied = -1;
     eras = Eras.NONE;
     lastEntry = null;
+    codeFault = "";
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class Submitter implements AutoCloseable {
 
   private final Route route;
   private final Runnable late;
+  private final CodeFaults faults = new CodeFaults("sending an entry", System::nanoTime);
   private final Map<UUID, List<Open>> open = new HashMap<>();
   private final ScheduledExecutorService thread =
       new ScheduledThreadPoolExecutor(
@@ -73,6 +74,10 @@ public final class Submitter implements AutoCloseable {
   public Submitter(Route route, Runnable late) {
     this.route = route;
     this.late = late;
+  }
+
+  public CodeFaults faults() {
+    return faults;
   }
 
   /** The timer's tasks share the submitter's thread, so that what they submit wakes no other. */
@@ -172,6 +177,7 @@ public final class Submitter implements AutoCloseable {
     try {
       sent = route.send(item.request, item.entry);
     } catch (IOException | RuntimeException e) {
+      faults.note(e);
       sent = CompletableFuture.failedFuture(e);
     }
     sent.whenComplete(

@@ -47,12 +47,20 @@ public record ObserverFeed(Voter voter, RaftLog log, RatisStateMachine machine, 
     for (long index = after + 1; index <= applied && bytes < FETCH_BYTES; index++) {
       LogEntryProto entry = read(index);
       if (entry == null) {
-        return answer(leader, List.of(), voter.snapshots().listLatest(), /* diverged= */ false);
+        return answer(leader, List.of(), soundSnapshot(), /* diverged= */ false);
       }
       entries.add(new Request.Committed(entry.getTerm(), RatisStateMachine.content(entry)));
       bytes += entry.getSerializedSize();
     }
     return answer(leader, entries, null, /* diverged= */ false);
+  }
+
+  private RaftSnapshots.@Nullable Listing soundSnapshot() throws IOException {
+    RaftSnapshots.Listing latest = voter.snapshots().listLatest();
+    if (latest != null) {
+      scrubber.requireSound(latest.position().term(), latest.position().index());
+    }
+    return latest;
   }
 
   private Request.Fetched answer(

@@ -184,6 +184,7 @@ public final class Voter implements AutoCloseable {
     if (header.getReplyId().equals(server.getId().toByteString())) {
       checkAgreement(request);
       throwIfFailed();
+      replica.lag().hearOfCommit(request.getLeaderCommit());
     }
     return answers.append(request).toByteArray();
   }

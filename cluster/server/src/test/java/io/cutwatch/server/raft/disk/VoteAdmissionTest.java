@@ -3,6 +3,7 @@ package io.cutwatch.server.raft.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.server.raft.disk.VoteAdmission.Proof;
+import io.cutwatch.server.raft.log.Eras;
 import io.cutwatch.server.raft.log.PeerState;
 import io.cutwatch.server.raft.log.PeerState.Standing;
 import io.cutwatch.server.raft.log.Position;
@@ -116,6 +117,19 @@ class VoteAdmissionTest {
                 peer(1, 3, Standing.OBSERVING, Position.NONE),
                 peer(2, 3, Standing.FOUNDING, Position.NONE)));
     assertThat(admission.obstacle(Proof.CURRENT, Duration.ofDays(1))).isPresent();
+  }
+
+  @Test
+  void forcedDisksShareThePlannedEraUnlessItHasEntries() {
+    long era = 7;
+    long first = Eras.firstTermOf(era);
+    PeerState self = peer(0, 3, Standing.RETURNING, new Position(1, 5));
+    PeerState before = peer(1, 3, Standing.VOTING, new Position(1, 9));
+    PeerState within = peer(1, 3, Standing.VOTING, new Position(first + 1, 9));
+
+    assertThat(new VoteAdmission(self, List.of(before)).termOfNewEra(era)).isEqualTo(first);
+    assertThat(Eras.of(new VoteAdmission(self, List.of(within)).termOfNewEra(era)))
+        .isGreaterThan(era);
   }
 
   private static PeerState peer(int index, int size, Standing standing, Position last) {

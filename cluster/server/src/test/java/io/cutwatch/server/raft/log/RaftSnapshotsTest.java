@@ -9,6 +9,7 @@ import io.cutwatch.ledger.Findings;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.os.DamagedFileException;
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.disk.Scrubber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,16 @@ class RaftSnapshotsTest {
 
     Files.delete(file);
     assertThatThrownBy(snapshots::check).isInstanceOf(DamagedFileException.class);
+  }
+
+  @Test
+  void aDamagedOneIsNotClearedForSending() throws IOException {
+    cutTo(file(take(), "eras"), 1);
+
+    try (var scrubber = new Scrubber(root, snapshots)) {
+      assertThatThrownBy(() -> scrubber.requireSound(1, replica.applied()))
+          .isInstanceOf(DamagedFileException.class);
+    }
   }
 
   @Test
