@@ -12,7 +12,6 @@ so could join just after the leave had ended.
 part of the cluster. That covers a node that was down during its leave, and does not affect one that a restore has
 forgotten. Calling off a leave is a command of its own, which adds no member.
 
-**Cost.** A node that has left can return only with an empty directory. A leave from before the upgrade is known only
-while it is in the log.
+**Cost.** A node that has left can return only with an empty directory. A leave from before the upgrade is not known.
 
 **Tests.** `OperatorSurprisesTest.aNodeThatHasLeftStaysOutWhenItsPodRestarts`.

@@ -29,8 +29,6 @@ final class Catalog {
   final Map<String, Member> members = new TreeMap<>();
   final TreeSet<String> leaving = new TreeSet<>();
   final TreeSet<String> slow = new TreeSet<>();
-
-  /** No command's outcome may rest on it, since a catalog before version 8 has none. */
   final TreeSet<String> departed = new TreeSet<>();
 
   private final Map<String, Presence> notPresent = new TreeMap<>();
@@ -219,11 +217,16 @@ final class Catalog {
     handover.listed(run, list);
   }
 
-  void finishLeave(String name) {
-    if (leaving.contains(name) && !handover.toHandover(this).permitsRemoval(name)) {
+  void finishLeave(Command.FinishLeave leave) {
+    String name = leave.name();
+    if (leaving.contains(name)
+        && !handover.toHandover(this, leave.ofVersion8()).permitsRemoval(name)) {
       throw new BadInputException(Refusals.UNVERIFIED);
     }
     endLeave(name);
+    if (leave.ofVersion8()) {
+      departed.add(name);
+    }
   }
 
   void endLeave(String name) {
@@ -231,7 +234,6 @@ final class Catalog {
       throw new BadInputException(name + " has joined again, so it stays");
     }
     members.remove(name);
-    departed.add(name);
     notPresent.remove(name);
     leaving.remove(name);
     slow.remove(name);

@@ -565,8 +565,17 @@ public sealed interface Command {
   /** Keeps a member that is leaving. It changes nothing if the leave has ended meanwhile. */
   record CallOffLeave(String name) implements Command {}
 
-  /** Removes a member. Refused unless it is still leaving, and {@link Handover#permitsRemoval}. */
-  record FinishLeave(String name) implements Command {}
+  /**
+   * Removes a member. Refused unless it is still leaving, and {@link Handover#permitsRemoval}.
+   *
+   * @param ofVersion8 false in earlier logs, where even a named host with no shipper had to report,
+   *     and no name was kept of a node that had left
+   */
+  record FinishLeave(String name, boolean ofVersion8) implements Command {
+    public FinishLeave(String name) {
+      this(name, true);
+    }
+  }
 
   /** Removes a member that is still leaving. Logs before version 7 hold it. */
   record EndLeave(String name) implements Command {}

@@ -70,7 +70,7 @@ final class HandoverRecord {
     }
   }
 
-  Handover toHandover(Catalog catalog) {
+  Handover toHandover(Catalog catalog, boolean skipsVacantHosts) {
     List<Handover.Unreported> unreported = new ArrayList<>();
     long groups = 0;
     for (RunRecord run : catalog.runs.values()) {
@@ -80,6 +80,8 @@ final class HandoverRecord {
         run.lengths
             .mayGrowOn(run)
             .filter(each -> !reported.contains(each.host()))
+            .filter(
+                each -> !skipsVacantHosts || each.history() != null || !run.isVacant(each.host()))
             .forEach(unreported::add);
       }
     }

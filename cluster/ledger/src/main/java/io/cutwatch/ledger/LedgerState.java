@@ -188,7 +188,7 @@ public final class LedgerState implements LedgerView {
       catalog.endLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.FinishLeave leave) {
-      catalog.finishLeave(leave.name());
+      catalog.finishLeave(leave);
       news.add(LedgerListener::clusterChanged);
     } else if (command instanceof Command.MarkSlow mark) {
       catalog.markSlow(mark);
@@ -517,7 +517,7 @@ public final class LedgerState implements LedgerView {
 
   @Override
   public synchronized Handover handover() {
-    return shown().handover.toHandover(shown());
+    return shown().handover.toHandover(shown(), /* skipsVacantHosts= */ true);
   }
 
   @Override

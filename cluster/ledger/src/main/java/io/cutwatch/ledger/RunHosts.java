@@ -145,6 +145,10 @@ final class RunHosts {
         .toList();
   }
 
+  boolean isKeptForAny(HostId place) {
+    return place.spool() == UNKNOWN_SPOOL && isKeptForAny(known(place.name()));
+  }
+
   private static boolean isKeptForAny(Map<Long, State> spools) {
     return spools.get(UNKNOWN_SPOOL) == State.NAMED;
   }

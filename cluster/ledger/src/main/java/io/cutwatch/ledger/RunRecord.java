@@ -526,6 +526,16 @@ final class RunRecord {
             .toList();
   }
 
+  /**
+   * The user has named this host, but no shipper is there, and one would have to register before it
+   * ships. That of a played trace does not register, but its run has no other hosts.
+   */
+  boolean isVacant(HostId host) {
+    return spools.isKeptForAny(host)
+        && retiredHosts != null
+        && (!onlyNamedHosts || retiredHosts.contains(host.name()));
+  }
+
   List<HostId> awaitedHosts() {
     return spools.awaited();
   }

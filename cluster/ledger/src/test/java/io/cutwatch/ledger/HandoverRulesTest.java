@@ -254,6 +254,37 @@ class HandoverRulesTest {
     assertThat(state.run(RUN).facts().losses()).containsExactly(new Loss(HISTORY, "p", "given up"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamedHostMustReportOnlyWhileItMayHaveAShipper(boolean only) {
+    commit(new Command.DeleteRun(RUN));
+    commit(new Command.RetireHost("host", SPOOL, List.of(), false));
+    commit(
+        new Command.StartRun("second", null, List.of("named"), List.of(), 1, only, null, 1L, ""));
+    beginLeave("c");
+    assertThat(state.handover().knowsLengthsOn("c")).isEqualTo(!only);
+
+    commit(new Command.RegisterHost("named", SPOOL, List.of()));
+    assertStays("c");
+
+    commit(new Command.RetireHost("named", SPOOL, List.of("second"), false));
+    assertThat(apply(new Command.FinishLeave("c", false))).contains(Refusals.UNVERIFIED);
+    assertGoes("c");
+  }
+
+  @Test
+  void callingOffALeaveThatHasEndedAddsNobody() {
+    beginLeave("c");
+    hasToldAll("c");
+    verify("a", "b");
+    assertGoes("c");
+
+    commit(new Command.CallOffLeave("c"));
+
+    assertThat(state.members()).hasSize(2);
+    assertThat(state.hasLeft("c")).isTrue();
+  }
+
   private void beginLeave(String node) {
     commit(new Command.BeginLeave(node));
   }

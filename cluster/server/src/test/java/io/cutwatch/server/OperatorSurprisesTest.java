@@ -62,9 +62,6 @@ class OperatorSurprisesTest extends LeaveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a named host counts as a silent shipper even after it has delivered everything",
-      withExceptions = AssertionError.class)
   void aNamedHostThatHasRetiredHoldsUpNoLeave() throws Exception {
     TestCluster cluster = cleanCluster(4);
     List<Address> stores = cluster.addresses.stream().map(Address::store).toList();

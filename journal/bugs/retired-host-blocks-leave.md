@@ -1,0 +1,17 @@
+# A named host with no shipper kept a dead node from leaving
+
+It was a known issue.
+
+**How it showed.** A run named a host, whose shipper delivered everything and retired. The leave of a dead node was then
+refused, as if that host's last seconds might be on it.
+
+**Cause.** A run keeps a place for a named host until its finish. The leave took that place for a silent shipper.
+
+**Fix.** An empty place need not report: a retired shipper has listed all that it sent, and the next must register before
+it ships. The command that ends a leave says so, and one in an older log keeps its outcome.
+
+**Still open.** The shipper of `check --cluster` does not register. So in a run with `--only-these-hosts`, a host that
+has never had a shipper still holds up such a leave.
+
+**Tests.** `OperatorSurprisesTest.aNamedHostThatHasRetiredHoldsUpNoLeave` and
+`HandoverRulesTest.aNamedHostMustReportOnlyWhileItMayHaveAShipper`.
