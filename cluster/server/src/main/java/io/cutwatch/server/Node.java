@@ -281,6 +281,7 @@ public final class Node implements AutoCloseable {
           return;
         }
 
+        store.trustRevokedWhile(ledger::hearsOfCommits);
         store.followLedger();
         host.start();
         retainer.start();

@@ -13,6 +13,7 @@ import io.cutwatch.api.HttpNode;
 import io.cutwatch.api.Json;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.api.Status;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.model.Act;
 import io.cutwatch.model.BadInputException;
@@ -51,6 +52,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -194,6 +196,31 @@ class AccessTest {
 
       assertThat(answer.lines().filter(line -> line.startsWith("HTTP")).findFirst())
           .hasValue("HTTP/1.1 401 Unauthorized");
+    }
+  }
+
+  @Test
+  void aStoreThatCannotHearOfRevocationsHangsUpOnIssuedCredentials(@TempDir Path own)
+      throws Exception {
+    Credential hosts = issue(Role.SHIP, "", Instant.MAX);
+    try (var three = new TestCluster(own, 3, OWN)) {
+      List<Address> stores = List.of(three.addresses.get(0).store());
+      BooleanSupplier connected =
+          () -> three.client.status().hosts().stream().anyMatch(Status.Host::connected);
+      try (Shipper shipper =
+          Shipper.start(new ShipperConfig("h", own.resolve("spool"), stores, hosts, null))) {
+        assertThat(shipper.awaitReady(PATIENCE)).isTrue();
+        eventually(
+            "all are in touch",
+            () ->
+                three.client.status().nodes().stream().allMatch(each -> each.problems().isEmpty()));
+
+        List.of(1, 2).forEach(three::stop);
+        eventually("the last store hangs up", () -> !connected.getAsBoolean());
+
+        List.of(1, 2).forEach(each -> three.start(each, NodeConfig.Start.RESTART));
+        assertThat(shipper.retire(PATIENCE)).as("it is taken again").isTrue();
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +25,16 @@ import org.jspecify.annotations.Nullable;
  * are valid. All calls come from the store's thread.
  */
 final class Gate {
+  static final int REVIEW_MILLIS = 250;
+
+  /** Longer than an election, so that a change of leader does not pause shipping. */
+  private static final int REVIEWS_OUT_OF_TOUCH = 6;
+
   private final List<Guarded> issued = new ArrayList<>();
   private final Map<String, ClusterView.Run> runs = new HashMap<>();
   private Set<String> revoked = Set.of();
+  private BooleanSupplier hearsOfRevocations = () -> true;
+  private int deafReviews;
 
   void viewChanged(ClusterView view) {
     runs.clear();
@@ -42,8 +50,13 @@ final class Gate {
     revoked = ids;
   }
 
-  /** Closes the links whose credentials have lapsed. */
+  void trustRevokedWhile(BooleanSupplier inTouch) {
+    hearsOfRevocations = inTouch;
+  }
+
+  /** Closes the links whose credentials have lapsed, or may have. */
   void review() {
+    deafReviews = hearsOfRevocations.getAsBoolean() ? 0 : deafReviews + 1;
     issued.removeIf(link -> !link.isValid());
   }
 
@@ -98,7 +111,13 @@ final class Gate {
     }
 
     boolean isValid() {
-      return unless(requireNonNull(bearer).lapse(revoked::contains));
+      if (!unless(requireNonNull(bearer).lapse(revoked::contains))) {
+        return false;
+      } else if (deafReviews >= REVIEWS_OUT_OF_TOUCH) {
+        link.close(); // With no refusal, so the shipper turns to other stores and dials again.
+        return false;
+      }
+      return true;
     }
 
     private boolean admits(Bearer who, Message message) {

@@ -25,12 +25,12 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A store on a real disk and network. Thread-safe. */
 public final class StoreServer implements AutoCloseable {
   private static final int MAX_LINK_THREADS = 4;
-  private static final long REVIEW_MILLIS = 1_000;
   private static final long STATUS_TIMEOUT_SECONDS = 10;
   private static final long FETCH_TIMEOUT_SECONDS = 5;
 
@@ -88,7 +88,7 @@ public final class StoreServer implements AutoCloseable {
 
   private void reviewCredentials() {
     gate.review();
-    thread.after(REVIEW_MILLIS, this::reviewCredentials);
+    thread.after(Gate.REVIEW_MILLIS, this::reviewCredentials);
   }
 
   private void tick() {
@@ -132,6 +132,11 @@ public final class StoreServer implements AutoCloseable {
   /** Call before the first view, and whenever these ids change. Does not block. */
   public void revokedAre(Set<String> credentials) {
     thread.execute(() -> gate.revokedAre(credentials));
+  }
+
+  /** Issued credentials count only while the node hears of revocations. Asking must not block. */
+  public void trustRevokedWhile(BooleanSupplier inTouch) {
+    thread.execute(() -> gate.trustRevokedWhile(inTouch));
   }
 
   /** As {@link Store#mirror}. Does not block. */

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,11 @@ public final class StoredHistories implements Histories, LedgerListener {
 
   public StoreAccount account() {
     return store.account();
+  }
+
+  /** As {@link StoreServer#trustRevokedWhile}. */
+  public void trustRevokedWhile(BooleanSupplier inTouch) {
+    store.trustRevokedWhile(inTouch);
   }
 
   /** Throws if the store has stopped, after which it confirms nothing. */

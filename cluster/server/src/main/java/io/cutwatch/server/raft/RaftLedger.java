@@ -244,6 +244,11 @@ public final class RaftLedger implements Ledger {
     return new Forcing(this, supervisor, knownPeers);
   }
 
+  /** Does not block. */
+  public boolean hearsOfCommits() {
+    return supervisor.leader().isPresent() && !replica.lag().isStalled();
+  }
+
   public LedgerStatus status() {
     Optional<Voter> voter = supervisor.voter().filter(Voter::hasFullVote);
     Optional<Address> leader = supervisor.leader();
