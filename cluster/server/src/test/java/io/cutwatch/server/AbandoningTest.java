@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.Abandon;
+import io.cutwatch.api.Result;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.api.StoredHistory;
+import io.cutwatch.api.Verdict;
 import io.cutwatch.ledger.Command;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
@@ -80,6 +83,14 @@ class AbandoningTest extends HostFixture {
     cluster.stop(0);
     cluster.emptyStore(0);
     cluster.start(0, NodeConfig.Start.RESTART);
+
+    var reported = cluster.client.report(RUN, 0).watches().get(0);
+    assertThat(reported.verdict()).isEqualTo(Verdict.INCOMPLETE);
+    assertThat(reported.result()).isEqualTo(Result.INCOMPLETE);
+    assertThat(reported.gaps())
+        .extracting(Gap::history)
+        .containsExactlyInAnyOrderElementsOf(
+            histories.stream().map(StoredHistory::history).toList());
 
     histories.forEach(
         lost -> cluster.client.abandon(RUN, new Abandon(Abandon.Kind.HISTORY, lost.history())));

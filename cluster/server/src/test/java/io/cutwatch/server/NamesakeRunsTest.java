@@ -436,9 +436,6 @@ class NamesakeRunsTest extends HostFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no base passes a hole in a history",
-      withExceptions = AssertionError.class)
   void whatFollowsAnAbandonedHoleIsTrimmed() throws Exception {
     ship("h", "spool");
     cluster.client.startRun(
@@ -466,6 +463,19 @@ class NamesakeRunsTest extends HostFixture {
                 .map(Status.Run::retention)
                 .anyMatch(kept -> kept != null && kept.trimmedBytes() > endOfHole);
           });
+
+      // Its store files its log once a minute, and soon after a start.
+      while (spool.length() < endOfHole + (2 << 20)) {
+        probe.flag("busy").set(true);
+        probe.flag("busy").set(false);
+      }
+      long end = spool.length();
+      eventually("all is shipped", () -> released() >= end);
+      cluster.stop(0);
+      cluster.start(0, NodeConfig.Start.RESTART);
+      eventually(
+          "the disk is freed",
+          () -> cluster.client.status().nodes().get(0).diskUsedBytes() < 1 << 20);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.cutwatch.store;
 
-import io.cutwatch.store.disk.DamageException;
 import io.cutwatch.store.disk.Disk;
 import io.cutwatch.store.disk.Records;
 import io.cutwatch.wire.Decoder;
@@ -80,12 +79,8 @@ record LogFile(long number, long bytes) {
             stretches.accept(Stretch.read(record));
           }
         };
-    long end = Records.readAll(disk, name(), Records.VERSION, (int) number, bodies);
-    byte[] rest = new byte[Math.toIntExact(bytes - end)];
-    if (rest.length > 0) {
-      DamageException.readOrThrow(disk, name(), end, rest, rest.length);
-    }
-    return Records.salvage(rest, (int) number, LogFile::isWellFormed, bodies);
+    return Records.readSound(
+        disk, name(), Records.VERSION, (int) number, LogFile::isWellFormed, bodies);
   }
 
   private static boolean isWellFormed(Decoder record) {

@@ -3,6 +3,7 @@ package io.cutwatch.store;
 import io.cutwatch.store.bytes.HistorySlots;
 import io.cutwatch.store.mirror.Mirror;
 import io.cutwatch.store.partitions.Partition;
+import io.cutwatch.wire.Extent;
 import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
@@ -150,7 +151,8 @@ final class Offers {
   }
 
   private static boolean isLacking(Partition partition, Message.Holding holding) {
-    return partition.belongsHere && partition.coverage.firstLacking(holding) != null;
+    Extent lacking = partition.belongsHere ? partition.coverage.firstLacking(holding) : null;
+    return lacking != null && !partition.isCutOff(holding.history(), lacking.from());
   }
 
   Map<Partition, OfPartition> byPartition() {

@@ -309,6 +309,15 @@ public final class Store {
     }
   }
 
+  /** Keeps nothing of these histories behind a hole, given its first byte, while that lasts. */
+  public void trimBehind(String name, Map<Long, Long> holes) {
+    RunStorage run = catalog.run(name);
+    if (run != null && !holes.equals(run.lastingHoles)) {
+      run.lastingHoles = holes;
+      run.partitions.values().forEach(partition -> partition.trimmed = true);
+    }
+  }
+
   public void tick() {
     shippers.tick();
     repairer.connect();

@@ -154,6 +154,11 @@ public final class StoreServer implements AutoCloseable {
     thread.execute(() -> store.trim(run, offsets));
   }
 
+  /** As {@link Store#trimBehind}. Does not block. */
+  public void trimBehind(String run, Map<Long, Long> holes) {
+    thread.execute(() -> store.trimBehind(run, holes));
+  }
+
   /** Tells a listener, on this thread, how much of each of a run's histories can be read now. */
   public void histories(String run, GrowthListener into) {
     store.histories(run, into);

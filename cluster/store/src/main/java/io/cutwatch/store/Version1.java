@@ -10,6 +10,7 @@ import io.cutwatch.store.partitions.RunStorage;
 import io.cutwatch.store.partitions.Segment;
 import io.cutwatch.wire.Decoder;
 import io.cutwatch.wire.Encoder;
+import io.cutwatch.wire.MalformedException;
 import io.cutwatch.wire.Page;
 import io.cutwatch.wire.PageBuilder;
 import io.cutwatch.wire.Placement;
@@ -22,9 +23,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +48,9 @@ final class Version1 {
    */
   private record HistoryFile(
       String file, long history, long confirmed, long length, int lastChecksum) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record LoggedPiece(String run, long history, long offset, byte[] bytes) {}
 
   private record Group(String run, int group) {}
 
@@ -71,14 +78,18 @@ final class Version1 {
   void migrate() throws IOException {
     List<String> logs =
         disk.list("").stream().filter(name -> name.matches("log-[0-9]{12}|spare-log")).toList();
-    List<String> old = new ArrayList<>(logs);
+    Set<String> old = new TreeSet<>(logs);
+    Set<String> damaged = new HashSet<>();
     for (String directory : disk.list("")) {
       if (directory.startsWith(RunStorage.DIRECTORY_PREFIX)) {
         disk.list(directory).stream()
             .filter(name -> name.matches("[0-9a-f]{12}|manifest|trimmed"))
             .forEach(name -> old.add(directory + "/" + name));
         readStarts(directory);
-        Records.readAll(disk, directory + "/manifest", VERSION, 0, this::readManifest);
+        String manifest = directory + "/manifest";
+        if (Records.readAll(disk, manifest, VERSION, 0, this::readManifest) < disk.size(manifest)) {
+          old.stream().filter(file -> file.startsWith(directory)).forEach(damaged::add);
+        }
       }
     }
     if (old.isEmpty()) {
@@ -96,8 +107,9 @@ final class Version1 {
       }
     }
     for (String log : logs) {
-      if (!log.equals("spare-log")) {
-        Records.readAll(disk, log, VERSION, 0, this::readLogRecord);
+      if (!log.equals("spare-log")
+          && Records.readSound(disk, log, VERSION, 0, Version1::isLogRecord, this::readLogRecord)) {
+        damaged.add(log);
       }
     }
     logPages();
@@ -106,8 +118,19 @@ final class Version1 {
           catalog.partition(group.getKey().run(), group.getKey().group()), group.getValue());
     }
     for (String file : old) {
-      disk.delete(file);
+      if (damaged.contains(file) && disk.size(file) > 0) {
+        setAside(file);
+      } else {
+        disk.delete(file);
+      }
     }
+  }
+
+  private void setAside(String file) throws IOException {
+    String aside = "set-aside-format-1-" + file.replace('/', '-');
+    LOG.warn("Damage kept some of {} from being converted. It is kept as {}", file, aside);
+    disk.rename(file, aside);
+    disk.syncDirectory("");
   }
 
   private void readStarts(String directory) throws IOException {
@@ -141,15 +164,32 @@ final class Version1 {
     }
   }
 
+  private static boolean isLogRecord(Decoder record) {
+    try {
+      return !piecesOf(record).isEmpty();
+    } catch (MalformedException e) {
+      return false;
+    }
+  }
+
   private void readLogRecord(Decoder record) {
+    piecesOf(record)
+        .forEach(
+            each ->
+                addPiece(each.run, each.history, each.offset, each.bytes, 0, each.bytes.length));
+  }
+
+  private static List<LoggedPiece> piecesOf(Decoder record) {
+    List<LoggedPiece> pieces = new ArrayList<>();
     String run = "";
     while (record.hasMore()) {
       run = record.flag() ? record.text() : run;
-      long history = record.number();
-      long offset = record.length();
-      byte[] bytes = record.bytes();
-      addPiece(run, history, offset, bytes, 0, bytes.length);
+      if (run.isEmpty()) {
+        throw new MalformedException("a record of the log names no run");
+      }
+      pieces.add(new LoggedPiece(run, record.number(), record.length(), record.bytes()));
     }
+    return pieces;
   }
 
   private void addPiece(

@@ -9,6 +9,7 @@ import io.cutwatch.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
@@ -68,14 +69,42 @@ class Version1Test {
   void aDamagedBlockIsLeftOut() throws IOException {
     Path store = unpack("store");
     Path file = store.resolve(RunStorage.directoryOf("soak")).resolve(HistoryIds.format(1));
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[5_000]++;
-    Files.write(file, bytes);
+    spoil(file, 5_000);
 
     try (var node = new SteppedStore(new CountingDisk(store), StoreLimits.DEFAULT)) {
       assertThat(node.lengths("soak")).containsEntry(1L, 4_092L);
       node.assertServes("soak", 1, 8_184, 15_000 - 8_184);
     }
+  }
+
+  @Test
+  void theSoundRecordsAfterABadOneAreConvertedAndTheirLogIsKept() throws IOException {
+    Path store = unpack("store");
+    Path log = store.resolve("log-000000000001");
+    byte[] sound = Files.readAllBytes(log);
+    spoil(log, 2);
+    Files.write(log, sound, StandardOpenOption.APPEND);
+
+    assertWhole(store);
+
+    assertThat(store.resolve("set-aside-format-1-" + log.getFileName())).hasSize(2L * sound.length);
+  }
+
+  @Test
+  void theFilesOfADamagedManifestAreKept() throws IOException {
+    Path store = unpack("store");
+    String run = RunStorage.directoryOf("other");
+    spoil(store.resolve(run).resolve("manifest"), 12);
+
+    new SteppedStore(new CountingDisk(store), StoreLimits.DEFAULT).close();
+
+    assertThat(store.resolve("set-aside-format-1-" + run + "-" + HistoryIds.format(1))).hasSize(50);
+  }
+
+  private static void spoil(Path file, int at) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[at]++;
+    Files.write(file, bytes);
   }
 
   private static void assertWhole(Path store) throws IOException {

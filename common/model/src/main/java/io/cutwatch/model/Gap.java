@@ -53,6 +53,9 @@ public record Gap(
   /** Begins the reason of a gap of a watch that a node has given up. */
   public static final String UNCHECKED = "could not be checked: ";
 
+  /** The reason for bytes that were confirmed, and that every store has lost since. */
+  public static final String OF_VANISHED_HISTORY = "no node has a part of this history";
+
   private static final String CLOCKS = "a match depends on the hosts' clocks";
 
   public static Gap late(String process, String reason) {

@@ -40,6 +40,9 @@ final class GapAdvice {
                   + " `cutwatch abandon RUN --host NAME` ends the wait, and leaves it out of"
                   + " later runs."),
           rule(
+              Gap.OF_VANISHED_HISTORY,
+              "Restore a node from a backup that has it. If there is none, run `cutwatch abandon RUN --history ID`."),
+          rule(
               "process has not appeared",
               "Check the process's name, its CUTWATCH_RUN, and that a shipper reads its spool."
                   + " If it never ran, `cutwatch abandon RUN --process NAME` says so."),

@@ -36,12 +36,17 @@ public record Remains(String run, Map<Long, Long> confirmed, Map<Long, List<Copy
     SortedMap<Long, Long> kept = new TreeMap<>();
     confirmed.forEach(
         (history, length) -> {
-          long joint = Copy.jointLength(copies.getOrDefault(history, List.of()));
+          long joint = jointLength(history);
           if (joint < length) {
             kept.put(history, joint);
           }
         });
     return kept;
+  }
+
+  /** The first byte of the history that no node has. */
+  public long jointLength(long history) {
+    return Copy.jointLength(copies.getOrDefault(history, List.of()));
   }
 
   /** Brings the ledger up to date, as a loss should count from the end of what the stores have. */

@@ -170,6 +170,11 @@ public final class StoredHistories implements Histories, LedgerListener {
     store.trim(run, offsets);
   }
 
+  /** Gives up the bytes behind each of these histories' holes. */
+  public void trimBehind(String run, Map<Long, Long> holes) {
+    store.trimBehind(run, holes);
+  }
+
   @Override
   public void mirror(String run, boolean wanted) {
     store.mirror(run, wanted);

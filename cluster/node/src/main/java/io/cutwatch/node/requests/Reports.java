@@ -27,7 +27,9 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Makes reports. A verdict comes from the ledger alone; checkers only add what is missing now. */
+/**
+ * Makes reports. A verdict comes from the ledger; checkers and stores only add what is missing now.
+ */
 final class Reports {
   /** Over all watches of one report. */
   private static final int MAX_DETECTIONS = 5 * Debugger.MAX_PAGE;
@@ -44,14 +46,24 @@ final class Reports {
     return run.concluded() && run.facts().unconfirmedHosts().isEmpty();
   }
 
+  /** By the ledger alone. */
   static Result resultOf(RunWatch watch, RunEnding ending) {
+    return resultOf(watch, ending, List.of());
+  }
+
+  private static Result resultOf(RunWatch watch, RunEnding ending, List<Gap> vanished) {
     Conclusion conclusion = watch.conclusion();
     return Result.of(
-        Verdict.valueOf(watch.verdict().name()),
+        verdictOf(watch, vanished),
         watch.spec().expect() != null,
         watch.knownDetections() == watch.detections(),
-        conclusion == null || !conclusion.gaps().isEmpty(),
+        conclusion == null || !conclusion.gaps().isEmpty() || !vanished.isEmpty(),
         ending.cutShort());
+  }
+
+  private static Verdict verdictOf(RunWatch watch, List<Gap> vanished) {
+    Verdict stored = Verdict.valueOf(watch.verdict().name());
+    return stored == Verdict.NEVER_HELD && !vanished.isEmpty() ? Verdict.INCOMPLETE : stored;
   }
 
   /** Without detections. */
@@ -59,8 +71,11 @@ final class Reports {
     Map<String, WatchProgress> progress = ledger.run(name).concluded() ? Map.of() : progress(name);
     Run run = ledger.run(name);
     RunEnding ending = ledger.ending(name);
+    List<Gap> vanished = new VanishedHistory(ledger, peers).gaps(run);
     List<WatchReport> watches =
-        run.watches().stream().map(w -> report(run, ending, w, progress.get(w.name()))).toList();
+        run.watches().stream()
+            .map(w -> report(run, ending, w, progress.get(w.name()), vanished))
+            .toList();
     RunFacts facts = run.facts();
     List<String> offRoster = facts.offRoster(facts.listed().stream().map(RunFacts.Listed::process));
     return new Report(
@@ -85,7 +100,11 @@ final class Reports {
   }
 
   private WatchReport report(
-      Run run, RunEnding ending, RunWatch watch, @Nullable WatchProgress progress) {
+      Run run,
+      RunEnding ending,
+      RunWatch watch,
+      @Nullable WatchProgress progress,
+      List<Gap> vanished) {
     List<Gap> gaps = List.of();
     List<TermCount> terms = List.of();
     Conclusion conclusion = watch.conclusion();
@@ -103,15 +122,17 @@ final class Reports {
         gaps = GapList.join(gaps, List.of(Gap.late(Gap.WHOLE_RUN, "run not finished")));
       }
     }
-    Verdict verdict = Verdict.valueOf(watch.verdict().name());
+    if (!vanished.isEmpty()) {
+      gaps = GapList.join(gaps, vanished);
+    }
     return new WatchReport(
         watch.name(),
         watch.spec().condition(),
         watch.spec().sinceMicros(),
         watch.spec().expect(),
         watch.spec().known(),
-        verdict,
-        resultOf(watch, ending),
+        verdictOf(watch, vanished),
+        resultOf(watch, ending, vanished),
         gaps,
         terms,
         conclusion == null ? 0 : conclusion.takeovers(),

@@ -233,6 +233,7 @@ final class StatusSurvey {
         new Trimmings(ledger, run)
             .status(
                 () -> holds(run),
+                () -> peers.ask(health.keySet(), peer -> peer.copies(run.name())).values(),
                 histories.stream().mapToLong(Peer.Held::length).sum(),
                 secondsUntilADiskIsFull()),
         run.facts().clocks(),

@@ -14,11 +14,14 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.node.handover.Remains;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.UnavailableException;
+import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.wire.Clock;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -105,7 +108,10 @@ final class Trimmings {
 
   /** Null if the run has no retention. */
   Status.@Nullable Retention status(
-      Supplier<List<Needs.Hold>> survey, long confirmedBytes, @Nullable Long diskFullSeconds) {
+      Supplier<List<Needs.Hold>> survey,
+      Supplier<Collection<List<Copy>>> copies,
+      long confirmedBytes,
+      @Nullable Long diskFullSeconds) {
     Retention retention = run.retention();
     if (retention == null) {
       return null;
@@ -124,10 +130,22 @@ final class Trimmings {
             Math.max(0, confirmedBytes - trimmedBytes), confirmedBytes / seconds, diskFullSeconds);
     return new Status.Retention(
         retention.retainMillis(),
-        trimmedBytes,
+        trimmedBytes + (run.facts().losses().isEmpty() ? 0 : bytesCutOff(copies)),
         trimmedMicros(),
         holds,
         holds.isEmpty() ? null : cost);
+  }
+
+  /** Stores keep nothing of a lost history from its first hole on. */
+  private long bytesCutOff(Supplier<Collection<List<Copy>>> copies) {
+    Remains remains = Remains.survey(ledger, run.name(), copies);
+    return remains.copies().entrySet().stream()
+        .filter(each -> ledger.isLost(run.name(), each.getKey()))
+        .mapToLong(
+            each ->
+                each.getValue().stream().mapToLong(Copy::end).max().orElse(0)
+                    - remains.jointLength(each.getKey()))
+        .sum();
   }
 
   private @Nullable Long trimmedMicros() {

@@ -60,6 +60,7 @@ final class RunRetainer {
   private final Lock turn;
   private final BaseAges ages;
   private final Claims claims;
+  private final LastingHoles holes;
 
   /** Of the time between bases, how much longer it waits than the first checker would. */
   private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
@@ -96,6 +97,7 @@ final class RunRetainer {
     this.turn = turn;
     this.parts = parts;
     this.background = background;
+    holes = new LastingHoles(parts, background);
     claims = new Claims(parts.ledger());
   }
 
@@ -108,6 +110,9 @@ final class RunRetainer {
     }
     if (run.facts().finished()) {
       return;
+    }
+    if (!run.facts().losses().isEmpty()) {
+      holes.review(run.name(), nowMicros);
     }
     Job lead = Split.leadOf(run);
     long spacingMicros = spacingMicros(retention);

@@ -26,6 +26,7 @@ import io.cutwatch.node.checking.Lenders;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
 import io.cutwatch.node.checking.Plans;
+import io.cutwatch.node.checking.Scheduler;
 import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.histories.StoredHistories;
@@ -53,6 +54,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +75,10 @@ class EvidenceTakerTest {
   private final Ledger real = LocalLedger.inMemory();
   private final ScriptedHistories histories = new ScriptedHistories();
   private final List<String> calls = new ArrayList<>();
+
+  /** By a method's name, what it gives in place of the truth. */
+  private final Map<String, Object> answers = new ConcurrentHashMap<>();
+
   private volatile Thread taker;
   private int answersPerCall = Integer.MAX_VALUE;
   private volatile List<Address> members = List.of();
@@ -183,6 +189,40 @@ class EvidenceTakerTest {
     assertThatThrownBy(this::take).hasMessage("detection 1 is refuted: why");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1000000, , , false",
+    "1000000, 301, , false",
+    "1000000, 299, , true",
+    "1, , , true",
+    "1000000, , full, true"
+  })
+  void aTrimGoesWithoutEvidenceOnlyAfterTwoMinutesAndForADiskThatIsFilling(
+      long freeMebibytes, Long fullSeconds, String problem, boolean trims, @TempDir Path root) {
+    recordLength();
+    storesNothing = true;
+    host.close(); // A checker could not read this base.
+    commit(new Command.PutBasePiece("r", 1, 0, new byte[1]));
+    commit(new Command.CommitBase("r", 1, 0, 1, 2, List.of()));
+    var store = new NodeHealth.Store(0, 0, false, problem);
+    answers.put(
+        "health", new NodeHealth(null, freeMebibytes << 20, 0, store, List.of(), List.of()));
+    answers.put(
+        "inventory",
+        new Peer.Inventory(List.of(), null, 0, List.of(), Set.of(), Set.of(), 0, fullSeconds, ""));
+    answers.put("nanoTime", 0L);
+    var retainer = new Retainer(parts, root.resolve("ages"));
+
+    for (long millis :
+        new long[] {0, RETAIN_MILLIS, RETAIN_MILLIS + 119_000, RETAIN_MILLIS + 120_000}) {
+      assertThat(real.view().run("r").retention().oldest().number()).isZero();
+      answers.put("nanoTime", 1_000_000 * millis);
+      retainer.step(0);
+    }
+
+    assertThat(real.view().run("r").retention().oldest().number()).isEqualTo(trims ? 1 : 0);
+  }
+
   private static List<Address> deadNodes(int count) throws IOException {
     try (var first = new ServerSocket(0);
         var second = new ServerSocket(0)) {
@@ -259,7 +299,8 @@ class EvidenceTakerTest {
         new LocalDebugger(
             new LocalDebugger.Parts(ledger, new LedgerChanges(), peers, null), UUID::randomUUID);
     var plans = new Plans(SELF, real.view(), () -> List.of(SELF));
-    return new Retainer.Parts(ledger, store, peers, plans, scheduler, Runnable::run, debugger);
+    return new Retainer.Parts(
+        ledger, store, peers, plans, counted(Scheduler.class, scheduler), Runnable::run, debugger);
   }
 
   private <T> T counted(Class<T> type, T target) {
@@ -267,6 +308,9 @@ class EvidenceTakerTest {
         (proxy, method, arguments) -> {
           if (Thread.currentThread() == taker) {
             calls.add(method.getName());
+          }
+          if (answers.containsKey(method.getName())) {
+            return answers.get(method.getName());
           }
           if (storesNothing && method.getName().equals("histories")) {
             return List.of();

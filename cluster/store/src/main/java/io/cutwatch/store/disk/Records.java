@@ -68,17 +68,37 @@ public final class Records {
   }
 
   /**
-   * Reads the sound records among some bytes, wherever they start, and returns whether there were
-   * any.
+   * Reads all sound records of a log. Returns whether it is damaged: a bad record has sound ones
+   * after it, unlike a torn end.
    *
    * @param wellFormed looks at a body first, since a checksum at every offset would take too long
    */
-  public static boolean salvage(
-      byte[] bytes, int salt, Predicate<Decoder> wellFormed, Consumer<Decoder> bodies) {
+  public static boolean readSound(
+      Disk disk,
+      String file,
+      int version,
+      int salt,
+      Predicate<Decoder> wellFormed,
+      Consumer<Decoder> bodies)
+      throws IOException {
+    long end = readAll(disk, file, version, salt, bodies);
+    byte[] rest = new byte[Math.toIntExact(disk.size(file) - end)];
+    if (rest.length > 0) {
+      DamageException.readOrThrow(disk, file, end, rest, rest.length);
+    }
+    return salvage(rest, version, salt, wellFormed, bodies);
+  }
+
+  private static boolean salvage(
+      byte[] bytes,
+      int version,
+      int salt,
+      Predicate<Decoder> wellFormed,
+      Consumer<Decoder> bodies) {
     ByteBuffer headers = ByteBuffer.wrap(bytes);
     boolean found = false;
     for (int body = HEADER_BYTES; body < bytes.length; ) {
-      int length = bytes[body] == VERSION ? headers.getInt(body - HEADER_BYTES) : 0;
+      int length = bytes[body] == version ? headers.getInt(body - HEADER_BYTES) : 0;
       if (length > 0
           && length <= bytes.length - body
           && wellFormed.test(new Decoder(bytes, body + 1, body + length))

@@ -13,6 +13,7 @@ import io.cutwatch.wire.Message;
 import io.cutwatch.wire.Placement;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -126,6 +127,14 @@ public final class Partition {
       }
     }
     losses.incrementAndGet();
+  }
+
+  /** Whether bytes from this offset on lie behind a hole that lasts, and so are not kept. */
+  public boolean isCutOff(long history, long offset) {
+    Map<Long, Long> holes = run.lastingHoles;
+    return !holes.isEmpty()
+        && offset > holes.getOrDefault(history, Long.MAX_VALUE)
+        && offset > coverage.firstMissing(history, 0);
   }
 
   /** Whether its segments have all of a range that is not trimmed. */

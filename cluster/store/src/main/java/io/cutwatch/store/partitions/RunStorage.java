@@ -34,6 +34,9 @@ public final class RunStorage {
   /** As its file has them. For the store's thread. */
   public Map<Long, Long> filedStarts = Map.of();
 
+  /** For each lost history whose later bytes are trimmed, the first byte that no store has. */
+  public volatile Map<Long, Long> lastingHoles = Map.of();
+
   /** Present while this node reads the run as it comes. */
   public volatile @Nullable Mirror mirror;
 

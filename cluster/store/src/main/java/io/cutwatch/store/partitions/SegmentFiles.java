@@ -122,8 +122,7 @@ public final class SegmentFiles {
     }
     var segment =
         new Segment(partition.run.directory, partition.group, first, last, nextNumber++, 0);
-    try (var writer =
-        new SegmentWriter(target, limits.blockBytes(), partition.run, segments, segment)) {
+    try (var writer = new SegmentWriter(target, limits.blockBytes(), partition, segment)) {
       source.writeTo(writer);
       return writer.finish();
     } catch (IOException e) {
@@ -189,8 +188,17 @@ public final class SegmentFiles {
     if (made != null) {
       next.add(at, made);
     }
-    segments.replace(next, null);
+    if (hasFiledWhatIsCutOff()) {
+      install(next);
+    } else {
+      segments.replace(next, null);
+    }
     delete(old);
+  }
+
+  private boolean hasFiledWhatIsCutOff() {
+    return partition.run.lastingHoles.entrySet().stream()
+        .anyMatch(hole -> segments.nextStart(hole.getKey(), hole.getValue()) < Long.MAX_VALUE);
   }
 
   private void copy(List<Segment> old, SegmentWriter writer) throws IOException {
@@ -263,7 +271,10 @@ public final class SegmentFiles {
         for (int i = 0; i < directory.size(); i++) {
           long before = partition.run.start(directory.histories[i]) - directory.offsets[i];
           all += directory.lengths[i];
-          trimmed += Math.max(0, Math.min(directory.lengths[i], before));
+          trimmed +=
+              partition.isCutOff(directory.histories[i], directory.offsets[i])
+                  ? directory.lengths[i]
+                  : Math.max(0, Math.min(directory.lengths[i], before));
         }
         if (trimmed * TRIMMED_SHARE >= all) {
           bloated.add(segment);

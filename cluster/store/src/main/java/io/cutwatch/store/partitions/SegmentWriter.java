@@ -16,6 +16,7 @@ public final class SegmentWriter implements AutoCloseable {
   private final int blockBytes;
   private final RunStorage run;
   private final Segments filed;
+  private final Partition partition;
   private final Segment segment;
   private final String draft;
   private final ByteBuffer buffer;
@@ -31,11 +32,12 @@ public final class SegmentWriter implements AutoCloseable {
   private int inBlock;
   private boolean finished;
 
-  SegmentWriter(Disk disk, int blockBytes, RunStorage run, Segments filed, Segment segment) {
+  SegmentWriter(Disk disk, int blockBytes, Partition partition, Segment segment) {
     this.disk = disk;
     this.blockBytes = blockBytes;
-    this.run = run;
-    this.filed = filed;
+    this.partition = partition;
+    run = partition.run;
+    filed = partition.segments;
     this.segment = segment;
     draft = segment.file() + Segment.DRAFT_SUFFIX;
     buffer = ByteBuffer.allocate(BUFFERED_BLOCKS * (blockBytes + Integer.BYTES));
@@ -54,6 +56,9 @@ public final class SegmentWriter implements AutoCloseable {
 
   /** Leaves out what is trimmed, and what it has been given before. */
   public void add(long of, long offset, byte[] bytes, int start, int length) throws IOException {
+    if (partition.isCutOff(of, offset)) {
+      return;
+    }
     if (of != history) {
       endExtent();
       history = of;
