@@ -140,9 +140,7 @@ class CheckCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a gauge outlives its process, as a flag does",
-      withExceptions = AssertionError.class)
+  
   void aGaugeHasNoValueOnceItsProcessHasExited() throws IOException {
     String trace =
         """

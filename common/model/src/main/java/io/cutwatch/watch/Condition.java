@@ -183,6 +183,13 @@ public record Condition(
     return forMicros != null && !whileAlive && terms.stream().anyMatch(Term::negated);
   }
 
+  /** Whether a death can start a local part that is no outage, by taking its gauges' values. */
+  public boolean seesGaugesDie() {
+    return forMicros == null
+        && !whileAlive
+        && terms.stream().anyMatch(term -> term.negated() && term.comparison() != null);
+  }
+
   /** The keyword for which it needs wall times, or null if it needs none. */
   public @Nullable String wallKeyword() {
     if (slackMicros() == null) {

@@ -69,7 +69,7 @@ final class ClockCheck {
       long position =
           histories
               .apply(interval.history)
-              .at(interval.heardAtMost(past.reached(interval.history)))
+              .at(interval.heardAtMost(past.reached(interval.history), List.of(start)))
               .leastPosition;
       if (position > 0) {
         clock.put(interval.entry.process(), position);
@@ -106,7 +106,7 @@ final class ClockCheck {
     for (StoredInterval interval : cut) {
       String process = interval.entry.process();
       Moments history = histories.apply(interval.history);
-      long time = interval.heardAtMost(past.reached(interval.history));
+      long time = interval.heardAtMost(past.reached(interval.history), starts);
       Moment known = history.at(time);
       long least = known.leastPosition;
       long most =

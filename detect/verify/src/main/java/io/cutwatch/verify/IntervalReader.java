@@ -60,6 +60,7 @@ final class IntervalReader {
   private final Map<String, List<Followed>> overAllKeys = new HashMap<>();
   private final Set<String> flagNames = new HashSet<>();
   private int running;
+private String process = "";
   private boolean scripted;
   private long wallBefore;
 
@@ -124,7 +125,7 @@ final class IntervalReader {
 
   private void walk(HistoryCursor cursor) {
     HistoryDecoder record = cursor.record;
-    String process = record.text();
+    process = record.text();
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     if ((record.argument() & OPEN_UNBORN) != 0) {
       parts.values().forEach(part -> part.state.awaitBirth());
@@ -133,27 +134,18 @@ final class IntervalReader {
       if (cursor.type() == HEARD) {
         continue;
       }
-      apply(cursor);
-      LongFunction<StoredInterval.Start> here =
-          time ->
-              new StoredInterval.Start(
-                  process,
-                  record.direct(),
-                  scripted,
-                  tainted,
-                  afterGap,
-                  time,
-                  record.position(),
-                  record.wall());
+      if (cursor.type() == RESTART && !dying.isEmpty()) {
+meetDeath(cursor, record.time() - 1, record.position() - 1, deathAt(cursor));
+}
+apply(cursor);
       while (!waiting.isEmpty() && waiting.element().entry.from() <= record.position()) {
-        begin(waiting.remove(), here.apply(record.time()));
+        begin(waiting.remove(), startAt(record, record.time(), record.position(), record.wall()));
       }
       wallBefore = record.wall();
       boolean ends = cursor.type() == MARK && record.argument() != MARK_ALIVE;
       ended = ends ? new Death(record.wall(), record.deadBy()) : null;
       if (!dying.isEmpty()) {
-        // With vector stamps, what a seal records was heard after the last event.
-        meetDeath(cursor, here.apply(record.time() + (record.direct() ? 0 : 1)));
+        meetDeath(cursor, record.time(), record.position(), ended);
       }
       if (ends && record.argument() == MARK_CLOSED) {
         surviving.removeIf(interval -> interval.excusesClose);
@@ -164,16 +156,25 @@ final class IntervalReader {
     }
   }
 
-  /** Those that a death may start must see it before any further event. */
-  private void meetDeath(HistoryCursor cursor, StoredInterval.Start start) {
+  private StoredInterval.Start startAt(HistoryDecoder record, long time, long position, long wall) {
+return new StoredInterval.Start(process, record.direct(), scripted, tainted, afterGap, time, position, wall);
+}
+
+/** Those that a death may start must see it before any further event. */
+private void meetDeath(HistoryCursor cursor, long time, long position, @Nullable Death death) {
+// With vector stamps, what a seal records was heard after the last event.
+StoredInterval.Start start = startAt(cursor.record, time + (cursor.record.direct() ? 0 : 1), position, wallBefore);
     for (StoredInterval interval : List.copyOf(dying)) {
       PartState state = followed(interval).state;
       if (start.position() > interval.entry.from()) {
         dying.remove(interval);
         interval.begin(start, state);
-      } else if (ended != null) {
-        dying.remove(interval);
-        interval.beginAtDeath(start, state, cursor, ended);
+      } else if (death != null) {
+dying.remove(interval);
+interval.beginAtDeath(start, state, cursor, death);
+if (!interval.holdsWhileDown) {
+awaitEnd(interval);
+}
       }
     }
   }
@@ -193,13 +194,17 @@ final class IntervalReader {
 
   private void begin(StoredInterval interval, StoredInterval.Start start) {
     Followed part = followed(interval);
-    if (interval.mayStartAtDeath() && !part.state.holds()) {
+    if (interval.mayStartAtDeath(part.state) && !part.state.holds()) {
       dying.add(interval);
       return;
     }
     interval.begin(start, part.state);
-    if (interval.objection() == null && !interval.entry.neverEnds()) {
-      part.running.add(interval);
+    awaitEnd(interval);
+}
+
+private void awaitEnd(StoredInterval interval) {
+if (interval.objection() == null && !interval.entry.neverEnds()) {
+followed(interval).running.add(interval);
       running++;
     }
   }

@@ -78,7 +78,11 @@ class PartState {
     return holds;
   }
 
-  long intervalNumber() {
+  boolean holdsWithoutGauges() {
+return part.stream().allMatch(need -> need.flag().test() == null ? Objects.equals(valueOf(need.flag()), need.value()) : !need.value());
+}
+
+long intervalNumber() {
     return intervals;
   }
 

@@ -78,7 +78,7 @@ final class StagedVerification {
                               holds.isEmpty() ? null : holds.get(entries.get(i)),
                               livesUntil,
                               detection.exitsCounted() == null,
-                              condition.findsOutages())));
+                              condition)));
       if (reading.choose(any -> true).isPresent()) {
         readings.add(reading);
       }

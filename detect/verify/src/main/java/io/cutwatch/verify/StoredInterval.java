@@ -1,5 +1,7 @@
 package io.cutwatch.verify;
 
+import java.util.List;
+import io.cutwatch.watch.Condition;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.GAP_NO_SPACE;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
@@ -72,6 +74,8 @@ final class StoredInterval {
   /** Under FOR, a part of NOT terms alone does. */
   final boolean holdsWhileDown;
 
+private final boolean seesGaugesDie;
+
   /** The values that it has of a comparison between two processes. */
   Map<GaugeState.Side, Long> sides = Map.of();
 
@@ -87,10 +91,12 @@ final class StoredInterval {
       HoldState.@Nullable Claim hold,
       long livesUntil,
       boolean excusesClose,
-      boolean findsOutages) {
+      Condition condition) {
     this.excusesClose = excusesClose;
     this.hold = hold;
-    holdsWhileDown = findsOutages && hold == null && part.stream().noneMatch(Need::value);
+    boolean onlyNot = hold == null && part.stream().noneMatch(Need::value);
+holdsWhileDown = onlyNot && condition.findsOutages();
+seesGaugesDie = onlyNot && condition.seesGaugesDie();
     this.livesUntil = livesUntil;
     this.entry = entry;
     this.part = part;
@@ -120,10 +126,8 @@ final class StoredInterval {
     start = found;
     require(found.process.equals(Parts.nameOf(entry)), "is in the history of " + found.process);
     require(found.position == entry.from() && state.holds(), "starts where the part does not hold");
-    require(
-        holdsWhileDown || Objects.equals(startMicros(), entry.startMicros()),
-        "starts at another wall time");
-    sides = state.gauges.sides();
+    requireStartWall();
+sides = state.gauges.sides();
     if (entry.neverEnds()) {
       end =
           new End(
@@ -139,16 +143,17 @@ final class StoredInterval {
     }
   }
 
-  /** Whether the entry would fit an outage that a death began just after its position. */
-  boolean mayStartAtDeath() {
-    return holdsWhileDown && entry.open() && entry.exited() && entry.until() == entry.from() + 1;
+  /** Whether the entry would fit an interval that a death began in this state. */
+boolean mayStartAtDeath(PartState state) {
+boolean holds = holdsWhileDown ? entry.open() : seesGaugesDie && state.holdsWithoutGauges();
+return holds && entry.exited() && entry.until() == entry.from() + 1;
   }
 
   boolean startsAtDeath() {
     return startsAtDeath;
   }
 
-  /** The part does not hold as the history ends, which the cursor's record says. */
+  /** The part does not hold as its life ends, which the cursor's record says. */
   void beginAtDeath(Start found, PartState state, HistoryCursor cursor, Death death) {
     startsAtDeath = true;
     start = found;
@@ -158,11 +163,20 @@ final class StoredInterval {
     require(found.process.equals(Parts.nameOf(entry)), "is in the history of " + found.process);
     long number = state.intervalNumber() + 1;
     require(found.afterGap || number == entry.interval(), "is number " + number);
+requireStartWall();
+}
+
+private void requireStartWall() {
+require(holdsWhileDown || Objects.equals(startMicros(), entry.startMicros()), "starts at another wall time");
   }
 
-  /** The latest time of its own history that a start can follow. */
-  long heardAtMost(long time) {
-    return startsAtDeath ? Math.min(time, end().time) : time;
+  /** The latest time of its own history that these starts can follow. */
+long heardAtMost(long time, List<StoredInterval> starts) {
+if (startsAtDeath && holdsWhileDown) {
+return Math.min(time, end().time);
+}
+// With vector stamps, a death has the time of any restart after it.
+return startsAtDeath && !start().direct && starts.contains(this) ? Math.min(time, start().time - 1) : time;
   }
 
   /** The cursor is on the ending event, or past the last record. */

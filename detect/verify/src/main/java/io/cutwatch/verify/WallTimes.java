@@ -117,6 +117,7 @@ final class WallTimes implements WallOverlap.Hosts {
         if (within != null) {
           String late = "an interval starts too long after the end at " + process;
           require(interval, end, start.plus(-within), late);
+requireUnseenDeathsWithin(within, interval, late);
         }
         if (condition.whileAlive() && !end.byItself()) {
           require(interval, end, start, "an interval starts after " + process + " was last alive");
@@ -133,7 +134,20 @@ final class WallTimes implements WallOverlap.Hosts {
     };
   }
 
-  /** By the clock of the time that matters most. If several tie, each gives a true bound. */
+  /** What a death starts has the time of the last sighting, but may have begun later. */
+private void requireUnseenDeathsWithin(long within, StoredInterval interval, String otherwise) {
+for (StoredInterval other : cut) {
+Death death = other.startsAtDeath() && !other.entry.equals(interval.entry) ? other.end().death() : null;
+if (death != null && death.deadByMicros() > death.lastSeenMicros()) {
+var found = new WallTime(clockOf(other), death.deadByMicros());
+if (!new Deadline(List.of(found), -within, false).isSurelyReachedBy(timesLived(interval, interval.end()))) {
+throw Objection.unproven(otherwise + ", if " + other.entry.process() + " lived on unseen");
+}
+}
+}
+}
+
+/** By the clock of the time that matters most. If several tie, each gives a true bound. */
   private static long blackout(Downtime downtime, Deadline start, long lastingMicros) {
     return start.times.stream()
         .filter(time -> time.micros() == start.times.get(0).micros())

@@ -42,7 +42,12 @@ public final class Execution {
     }
   }
 
-  public List<String> roster() {
+  /** Its life counts only until its last step, though it is not known to have ended. */
+void loseSightOf(String process) {
+timelines.get(column(process)).loseSight();
+}
+
+public List<String> roster() {
     return roster;
   }
 
@@ -51,7 +56,12 @@ public final class Execution {
     return timelines.get(column(part.iterator().next().process())).intervals(part);
   }
 
-  /** The value of a paired gauge in an interval. */
+  /** The same, with those that the end of a life starts for this watch, outages aside. */
+public List<Interval> intervals(Set<Fact> part, Watch watch) {
+return timelines.get(column(part.iterator().next().process())).intervals(part, watch);
+}
+
+/** The value of a paired gauge in an interval. */
   long valueIn(Interval interval, Fact side) {
     return timelines
         .get(column(side.process()))

@@ -104,7 +104,7 @@ public final class Holding {
                     new Need(
                         null,
                         1,
-                        execution.intervals(part).stream()
+                        execution.intervals(part, watch).stream()
                             .filter(each -> each.countsFor(watch))
                             .toList())));
     return needs;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param life that of its process in which it lies
  * @param openedMicros the time of its process's first step, unless that is a restart
  * @param uptime null unless the interval holds while its process is down
+ * @param gaugesDied it is no outage, and starts where its life ends, after the event at {@code from}
  */
 public record Interval(
     String process,
@@ -31,7 +32,7 @@ public record Interval(
     boolean endedByItself,
     Life life,
     @Nullable Long openedMicros,
-    @Nullable Uptime uptime) {
+    @Nullable Uptime uptime, boolean gaugesDied) {
 
   /**
    * A process's steps up to a restart, or to its last.
@@ -75,9 +76,11 @@ public record Interval(
         endedByItself ? aliveMicros : Long.valueOf(micros),
         endedByItself,
         new Life(life.restartStep, true, micros, takeoverMicros),
-        openedMicros,
-        uptime);
-  }
+        openedMicros, uptime, gaugesDied); }
+
+Interval fromDeath(int step, @Nullable Long micros) {
+return new Interval(process, number, from, until, step, endStep, micros, endMicros, aliveMicros, endedByItself, life, openedMicros, uptime, true);
+}
 
   /** The same events, over another stretch of the wall clock. */
   Interval lasting(@Nullable Long start, long end, long opened, Uptime counted) {
@@ -93,15 +96,13 @@ public record Interval(
         end,
         endedByItself,
         life,
-        opened,
-        counted);
+        opened, counted, gaugesDied);
   }
 
   /** Whether the watch's limits on the wall clock keep this interval from matching the other. */
   public boolean endsTooLongBefore(Interval other, Watch watch) {
     Long start = other.startMicros;
-    return start != null
-        && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
+    return start != null && !(gaugesDied && equals(other)) && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
             || (watch.forMicros() != null && endsBefore(start + watch.forMicros()))
             || (watch.whileAlive() && !endedByItself && endsBefore(start))
             || (watch.whileAlive() && life.over && life.endsBefore(start))

@@ -55,7 +55,7 @@ final class Kills {
         alive = Math.max(alive, Math.min(heard, kill.foundMicros));
       }
     }
-    return interval.killedAt(alive);
+    return startingAt(kill.foundMicros, interval).killedAt(alive);
   }
 
   /** It lasts until its process was found dead, or taken over from in a short unseen stretch. */
@@ -65,10 +65,14 @@ final class Kills {
       return known;
     }
     Kill kill = killOf(interval);
-    return kill.foundMicros - kill.lastSeenMicros > MAX_TAKEOVER_MICROS
-        ? interval.killedAt(kill.foundMicros)
-        : interval.killedAt(kill.foundMicros, requireNonNull(known.life().aliveMicros()));
-  }
+    Interval early = startingAt(kill.lastSeenMicros, interval);
+return kill.foundMicros - kill.lastSeenMicros > MAX_TAKEOVER_MICROS
+? early.killedAt(kill.foundMicros)
+: early.killedAt(kill.foundMicros, requireNonNull(known.life().aliveMicros())); }
+
+private static Interval startingAt(long deathMicros, Interval interval) {
+return interval.gaugesDied() ? interval.fromDeath(interval.startStep(), deathMicros) : interval;
+}
 
   private boolean isKilled(Interval interval) {
     return byRestart.containsKey(interval.life().restartStep())

@@ -38,9 +38,8 @@ public final class Oracle {
    * was last seen, so WHILE ALIVE counts its life only until then.
    */
   public static Map<String, Answer> liveAnswers(Scenario scenario) {
-    List<Step> steps = new ArrayList<>(scenario.steps());
-    scenario.unfinished().forEach(process -> steps.add(new Step(process, new Step.End(), null)));
-    Execution seen = new Execution(new Scenario(steps, List.of()));
+    Execution seen = new Execution(scenario);
+scenario.unfinished().forEach(seen::loseSightOf);
     var downtime = new Downtime(scenario, seen, UnaryOperator.identity(), Deaths.EXACT);
     return answers(scenario, seen, new ClockSearch(seen), (interval, cut) -> interval, downtime);
   }
@@ -134,7 +133,7 @@ public final class Oracle {
         Downtime.applies(watch, part)
             ? downtime.intervals(part).stream()
                 .filter(any -> downtime.runLastsUntil(watch.sinceMicros()))
-            : execution.intervals(part).stream().map(duration);
+            : execution.intervals(part, watch).stream().map(duration);
     return all.filter(interval -> interval.countsFor(watch)).toList();
   }
 

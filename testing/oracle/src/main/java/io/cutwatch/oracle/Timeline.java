@@ -1,5 +1,6 @@
 package io.cutwatch.oracle;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,7 +30,11 @@ final class Timeline {
     }
   }
 
-  private final List<Hold> holds = new ArrayList<>();
+  /** The end of a life, with the flags that it left raised. */
+private record Death(Map<FlagId, Step.SetFlag> flags, int step, int position, @Nullable Long micros) {}
+
+private final List<Death> deaths = new ArrayList<>();
+private final List<Hold> holds = new ArrayList<>();
   private final Map<FlagId, Map<Long, Hold>> openHolds = new HashMap<>();
   private final String process;
   private final List<Event> events = new ArrayList<>();
@@ -41,6 +46,7 @@ final class Timeline {
   private @Nullable Long openedMicros;
   private boolean opened;
   private boolean closed;
+private int lastStep;
 
   Timeline(String process) {
     this.process = process;
@@ -51,10 +57,15 @@ final class Timeline {
     Long wall = step.wallMicros();
     openedMicros = opened || step.op() instanceof Step.Restart ? openedMicros : wall;
     opened = true;
-    closed = step.op() instanceof Step.End;
-    if (wall != null && (latestMicros == null || wall > latestMicros)) {
-      latestMicros = wall;
-    }
+    if (step.op() instanceof Step.Restart && !closed) {
+die();
+}
+lastStep = index;
+closed = step.op() instanceof Step.End;
+if (wall != null && (latestMicros == null || wall > latestMicros)) { latestMicros = wall; }
+if (closed) {
+die();
+}
     if (step.op() instanceof Step.SetFlag set && !set.flag().isGauge()) {
       addHold(index, set);
     } else if (step.op() instanceof Step.SetFlag set) {
@@ -73,7 +84,20 @@ final class Timeline {
     }
   }
 
-  private void addHold(int index, Step.SetFlag set) {
+  void loseSight() {
+closed = true;
+}
+
+private void die() {
+Map<FlagId, Step.SetFlag> flags = new HashMap<>();
+openHolds.forEach((flag, open) -> {
+if (!open.isEmpty()) {
+flags.put(flag, new Step.SetFlag(flag, true));
+}});
+deaths.add(new Death(flags, lastStep, position(), latestMicros));
+}
+
+private void addHold(int index, Step.SetFlag set) {
     Map<Long, Hold> open = openHolds.computeIfAbsent(set.flag(), flag -> new HashMap<>());
     if (open.containsKey(set.number()) == set.value()) {
       return;
@@ -128,7 +152,30 @@ final class Timeline {
     return intervalsByPart.computeIfAbsent(part, this::findIntervals);
   }
 
-  private List<Interval> findIntervals(Set<Fact> part) {
+  /**
+* With those that start where a life ends, and its gauges lose their values. If a restart follows,
+* its interval is the same one, and only WITHIN tells the two apart.
+*/
+List<Interval> intervals(Set<Fact> part, Watch watch) {
+List<Interval> living = intervals(part);
+if (watch.forMicros() != null || watch.whileAlive() || part.stream().anyMatch(Fact::value)) {
+return living;
+}
+List<Interval> all = new ArrayList<>(living);
+for (Death death : deaths) {
+int at = death.position;
+List<Interval> before = living.stream().filter(each -> each.from() <= at).toList();
+if (holds(part, death.flags)
+ && before.stream().allMatch(each -> each.until() <= at)
+ && (at == position() || watch.withinMicros() != null)) {
+all.add(interval(before.size() + 1, at, at + 1).fromDeath(death.step, death.micros));
+}
+}
+all.sort(Comparator.comparingInt(Interval::from));
+return all;
+}
+
+private List<Interval> findIntervals(Set<Fact> part) {
     Set<Integer> positions = new TreeSet<>(restartPositions);
     Set<Integer> breaks = new HashSet<>(restartPositions);
     for (Fact fact : part) {
@@ -183,8 +230,7 @@ final class Timeline {
         end == null ? latestMicros : end.aliveMicros(),
         end != null && end.op() instanceof Step.SetFlag,
         lifeAfter(from),
-        openedMicros,
-        null);
+        openedMicros, null, false);
   }
 
   private Interval.Life lifeAfter(int position) {

@@ -51,7 +51,7 @@ class VerifierPropertiesTest {
           List<Interval> intervals =
               mayBeDown
                   ? answer.candidates(earliest, process)
-                  : answer.execution().intervals(earliest.part(process));
+                  : answer.execution().intervals(earliest.part(process), answer.watch());
           other.add(intervals.get(random.nextInt(intervals.size())));
         }
         for (List<Interval> cut : List.of(List.copyOf(earliest.cut().values()), other)) {
@@ -91,7 +91,7 @@ class VerifierPropertiesTest {
               clock,
               false,
               interval.isOpen(),
-              interval.isOpen() && interval.life().over(),
+              interval.gaugesDied() || (interval.isOpen() && interval.life().over()),
               interval.startMicros(),
               interval.endMicros(),
               null,

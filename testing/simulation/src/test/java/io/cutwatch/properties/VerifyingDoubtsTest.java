@@ -1,5 +1,7 @@
 package io.cutwatch.properties;
 
+import java.util.Comparator;
+import io.cutwatch.oracle.Watch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
@@ -66,7 +68,7 @@ class VerifyingDoubtsTest {
           for (Detection found : detections(careless, kind, seed)) {
             Verification result = verifier.verify(Runs.spec(scenario, found), found);
             Match match = answers.get(found.watch()).matchOf(found.bindings());
-            boolean holds = holds(certain, match, found);
+            boolean holds = holds(certain, answers.get(found.watch()).watch(), match, found);
             assertThat(holds || result.outcome() != Outcome.VERIFIED).as("%s", found).isTrue();
             accepted.add(result.outcome() == Outcome.VERIFIED && found.cut().size() > 1 ? 1 : 0);
             uncertain.add(holds ? 0 : 1);
@@ -103,10 +105,10 @@ class VerifyingDoubtsTest {
     return found.stream().distinct().limit(20).toList();
   }
 
-  private static boolean holds(Execution execution, Match match, Detection found) {
+  private static boolean holds(Execution execution, Watch watch, Match match, Detection found) {
     List<Interval> cut = new ArrayList<>();
     for (CutEntry entry : found.cut()) {
-      cut.add(execution.intervals(match.part(entry.process())).get((int) entry.interval() - 1));
+      cut.add(execution.intervals(match.part(entry.process()), watch).stream().filter(each -> each.number() == entry.interval() ).min(Comparator.comparingLong(each -> Math.abs(each.from() - entry.from()))).orElseThrow());
     }
     return cut.stream()
         .allMatch(a -> cut.stream().allMatch(b -> execution.clock(b, a.process()) < a.until()));

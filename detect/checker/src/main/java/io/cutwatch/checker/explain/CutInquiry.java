@@ -1,5 +1,6 @@
 package io.cutwatch.checker.explain;
 
+import java.util.function.Predicate;
 import io.cutwatch.checker.explain.Hops.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
@@ -174,15 +175,20 @@ public final class CutInquiry extends Inquiry {
     }
 
     private boolean isOutage() {
-      return condition != null
-          && entry.hold() == null
-          && condition.findsOutages()
+return hasOnlyNotUnder(Condition::findsOutages);
+}
+
+private boolean hasOnlyNotUnder(Predicate<Condition> kind) {
+return condition != null
+&& entry.hold() == null
+&& kind.test(condition)
           && part.terms().stream().allMatch(Term::negated);
     }
 
-    /** The position of such an outage is that of the last event, which did not start it. */
+    /** The position of such an interval is that of the last event, which did not start it. */
     private boolean beganAtDeath() {
-      if (!entry.open() || !entry.exited() || entry.from() == 0 || !isOutage()) {
+      boolean may = (entry.open() && isOutage()) || hasOnlyNotUnder(Condition::seesGaugesDie);
+if (!may || !entry.exited() || entry.from() == 0) {
         return false;
       }
       var last = new EventCursor(timeline, entry.from() - 1);

@@ -83,12 +83,31 @@ final class Durations {
       unheard = unheard == null ? outages.unheardAtStart(part) : unheard;
       return outages.startOf(part);
     }
-    long time = found ? part.start() : 0;
+    if (found && part.startsAtDeath()) {
+return deathOf(part);
+}
+long time = found ? part.start() : 0;
     var reading = new Reading(part.timeline(), part.timeline().wallAt(time));
     return new Start(reading, reading, time == 0, null);
   }
 
-  boolean countFromOpening() {
+  private static Start deathOf(Intervals head) {
+Timeline process = head.timeline();
+var seen = new Reading(process, head.startWall());
+Death death = head.death();
+return death == null ? Start.at(seen) : new Start(seen, new Reading(process, death.deadByMicros()), false, WallGaps.ofDeath(process, death));
+}
+
+/** Outside an outage, what a death starts lasts just until that death, whenever that was. */
+private @Nullable LatestStart startToReach(Intervals head) {
+if (!limits.seesGaugesDie() || !head.startsAtDeath()) {
+return start;
+}
+List<Start> others = parts.stream().filter(part -> part != head).map(starts::get).toList();
+return others.isEmpty() ? null : new LatestStart(others, clocks);
+}
+
+boolean countFromOpening() {
     return start.isOpening();
   }
 
@@ -154,8 +173,9 @@ final class Durations {
     if (unheard != null) {
       return lasted.and(Lasted.awaiting(unheard));
     }
-    if (limits.hasFor() || (limits.hasSlack() && !start.isOpening())) {
-      lasted = lasted.and(lastsUntil(head, start.plus(-limits.slackMicros()), null));
+    LatestStart latest = limits.hasSlack() ? startToReach(head) : null;
+if (latest != null && (limits.hasFor() || !latest.isOpening())) {
+lasted = lasted.and(lastsUntil(head, latest.plus(-limits.slackMicros()), null));
     }
     return limits.whileAlive() && !start.isOpening() ? lasted.and(livesUntilStart(head)) : lasted;
   }

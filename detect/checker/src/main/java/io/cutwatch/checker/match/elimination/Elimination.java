@@ -71,7 +71,7 @@ public final class Elimination {
         List.of(new MissingRecords(watch), new TrimmedLosses(watch), new MissingStamps(watch));
     hazards.add(new Lifetimes(watch));
     hazards.addAll(ofOrder);
-    if (limits.findsOutages()) {
+    if (limits.seesDeaths()) {
       hazards.add(new LastWords());
     }
   }

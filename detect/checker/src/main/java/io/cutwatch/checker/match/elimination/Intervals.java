@@ -25,14 +25,15 @@ public interface Intervals {
   long start();
 
   /**
-   * Whether the head is one of the {@link Outages} that began with the death which ends its
-   * history. It is then open, and its {@link #start} is the history's last time.
+   * Whether the end of a life began the head: as one of the {@link Outages}, or by taking the
+   * values of gauges. Its {@link #start} is then that life's last time. It is open, or else ends at
+   * the restart and shares its number with the interval that begins there.
    */
   boolean startsAtDeath();
 
   /** The least wall time of what started the head. */
   default long startWall() {
-    return startsAtDeath() ? timeline().latestWall() : timeline().wallAt(start());
+    return startsAtDeath() ? aliveWall() : timeline().wallAt(start());
   }
 
   /**

@@ -30,7 +30,7 @@ public record KnownLifetime(List<Reading> times, Answer mayBeLater) {
       if (other == dead) {
         continue;
       }
-      long heard = end > dead.known() ? heardAfterLastEvent(dead, other) : 0;
+      long heard = end > dead.known() ? heardAfterLastEvent(dead, dead.known(), other) : 0;
       Answer further = past.contains(other, heard + 1);
       for (; further == Answer.YES; further = past.contains(other, heard + 1)) {
         heard = past.reached(other);
@@ -62,12 +62,11 @@ public record KnownLifetime(List<Reading> times, Answer mayBeLater) {
   }
 
   /** With vector stamps, the entries that a seal records are in the past of no event. */
-  public static long heardAfterLastEvent(Timeline dead, Timeline sender) {
+  public static long heardAfterLastEvent(Timeline dead, long lastTime, Timeline sender) {
     long[] latest = {0};
     if (!dead.isDirect()) {
       dead.forEachReceive(
-          Math.max(0, dead.known() - 1),
-          dead.known() + 1,
+          Math.max(0, lastTime - 1), lastTime + 1,
           heard -> {
             if (PackedPoint.timeline(heard) == sender.number()) {
               latest[0] = Math.max(latest[0], PackedPoint.time(heard));

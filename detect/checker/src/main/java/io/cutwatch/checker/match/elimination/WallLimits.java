@@ -31,6 +31,7 @@ public final class WallLimits {
   private final boolean hasFor;
   private final boolean whileAlive;
   private final boolean findsOutages;
+ private final boolean seesGaugesDie;
   private final @Nullable Long sinceMicros;
   private final Origin origin;
 
@@ -45,6 +46,7 @@ public final class WallLimits {
     hasFor = condition.forMicros() != null;
     whileAlive = condition.whileAlive();
     findsOutages = condition.findsOutages();
+ seesGaugesDie = condition.seesGaugesDie();
     this.sinceMicros = sinceMicros;
     this.origin = origin;
   }
@@ -92,6 +94,24 @@ public final class WallLimits {
   /** See {@link Outages}. */
   public boolean findsOutages() {
     return findsOutages;
+  }
+
+  /** See {@link Condition#seesGaugesDie}. */
+  public boolean seesGaugesDie() {
+    return seesGaugesDie;
+  }
+
+  /** Whether any interval can {@link Intervals#startsAtDeath start at a death}. */
+  public boolean seesDeaths() {
+    return findsOutages || seesGaugesDie;
+  }
+
+  /**
+   * Whether that is so even if a restart follows. Only WITHIN can rule out the restart's interval,
+   * and not the death's, so any other watch lets the one stand for the other.
+   */
+  public boolean seesDeathsBeforeRestarts() {
+    return seesGaugesDie && hasSlack();
   }
 
   @Nullable Long sinceMicros() {

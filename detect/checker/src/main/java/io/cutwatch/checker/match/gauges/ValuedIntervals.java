@@ -169,13 +169,11 @@ final class ValuedIntervals implements Intervals {
   @Override
   public long number() {
     var spare = new TrackedIntervals(literals(), index, through());
-    long count = 0;
-    spare.moveTo(floor);
-    while (spare.findHead()
-        && spare.start() <= start
-        && (startsAtDeath() || !spare.startsAtDeath())) {
-      effort.spend(Join.LOOKUP_EFFORT);
-      count += spare.start() + (spare.startsAtDeath() ? 1 : 0) > floor ? 1 : 0;
+    long count = startsAtDeath() && start >= floor ? 1 : 0;
+ spare.moveTo(floor);
+    while (spare.findHead() && spare.start() <= start) {
+effort.spend(Join.LOOKUP_EFFORT);
+count += spare.start() > floor && !spare.startsAtDeath() ? 1 : 0;
       count += newValues(Math.max(floor, spare.start()), Math.min(start, spare.end() - 1));
       if (spare.isOpen()) {
         break;

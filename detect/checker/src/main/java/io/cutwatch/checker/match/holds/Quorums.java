@@ -176,10 +176,10 @@ public final class Quorums {
         && IntStream.range(0, row.tails()).noneMatch(holder -> row.timeline(holder) == timeline);
   }
 
-  /** The flag is also down on a namesake, after a restart, and in an outage. */
+  /** The flag is also down on a namesake, after a restart, and perhaps after a death. */
   private boolean lastsUntilItsFall(Timeline process, long rise) {
     return process.breaks().nextSplit(rise) == Breaks.NEVER
-        && !(watch.limits().findsOutages() && process.hasEnded())
+        && !(watch.limits().seesDeaths() && process.hasEnded())
         && run.named(process.process()).size() == 1;
   }
 

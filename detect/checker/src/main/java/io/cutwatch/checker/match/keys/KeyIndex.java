@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.keys;
 
+import io.cutwatch.checker.match.elimination.WallLimits;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.causality.Handoffs;
@@ -52,6 +53,7 @@ public final class KeyIndex {
   private final Handoffs handoffs;
   private final Origin origin;
   private final Outages outages;
+ private final WallLimits limits;
   private final ToLongFunction<Timeline> indexedThrough;
   private final KeyCollector collector;
   private final Numbering numbering;
@@ -84,6 +86,7 @@ public final class KeyIndex {
       ToLongFunction<Timeline> indexedThrough) {
     this.indexedThrough = indexedThrough;
     outages = watch.outages();
+ limits = watch.limits();
     Shard shard = watch.shard();
     origin = watch.origin();
     numbering = new Numbering(shard.effort());
@@ -419,7 +422,11 @@ public final class KeyIndex {
     return indexedThrough.applyAsLong(process);
   }
 
-  Outages outages() {
+  WallLimits limits() {
+ return limits;
+}
+
+ Outages outages() {
     return outages;
   }
 

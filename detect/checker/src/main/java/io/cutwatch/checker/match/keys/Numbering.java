@@ -68,14 +68,14 @@ public final class Numbering {
     spare.paceBy(effort);
     spare.moveTo(count.reached);
     for (;
-        spare.findHead() && !spare.startsAtDeath() && spare.start() < Math.max(start, mark.time);
+        spare.findHead() && !(spare.startsAtDeath() && spare.isOpen()) && spare.start() < Math.max(start, mark.time);
         spare.drop()) {
       if (between - count.between >= LEAST_COUNTED && effort.exhausted()) {
         unfinished = new Count(part, start, mark, spare.start(), between);
         return Intervals.UNNUMBERED;
       }
       effort.spend((long) TrackedIntervals.TERM_EFFORT * part.size());
-      between += spare.start() >= count.reached ? 1 : 0;
+      between += spare.start() >= count.reached && !spare.startsAtDeath() ? 1 : 0;
     }
     if (spare.isPaused()) {
       unfinished = new Count(part, start, mark, spare.from(), between);

@@ -295,7 +295,7 @@ public final class Proof {
     long heard = 0;
     for (Member start : starts) {
       if (start.head.startsAtDeath()) {
-        heard = Math.max(heard, KnownLifetime.heardAfterLastEvent(start.head.timeline(), process));
+        heard = Math.max(heard, KnownLifetime.heardAfterLastEvent(start.head.timeline(), start.head.start(), process));
       }
     }
     return heard == 0 ? 0 : process.positionAt(heard);

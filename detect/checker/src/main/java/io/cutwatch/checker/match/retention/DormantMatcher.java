@@ -56,9 +56,9 @@ public final class DormantMatcher implements Matcher {
   private boolean hasEvent(Quiet each) {
     EventCursor next = EventCursor.after(each.process, each.through);
     woken |= next.hasNext() && !watch.endedBefore(each.process, next.time());
-    // A death is no event, but it can begin an outage.
+    // A death is no event, but it can begin an interval.
     woken |=
-        watch.limits().findsOutages()
+        watch.limits().seesDeaths()
             && !each.ended
             && each.process.hasEnded()
             && !next.hasNext()

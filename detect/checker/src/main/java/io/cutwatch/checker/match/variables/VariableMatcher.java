@@ -307,7 +307,8 @@ public final class VariableMatcher implements Matcher {
     for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
       for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
         splitsSeen[process.number()] = time;
-        index.newcomer().arrive(process, time);
+        boolean fromDeath = watch.limits().seesDeathsBeforeRestarts() && process.breaks().isRestart(time);
+ index.newcomer().arrive(process, fromDeath ? time - 1 : time);
         proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
         if (!proposer.advance()) {
           return false;
@@ -317,7 +318,7 @@ public final class VariableMatcher implements Matcher {
     return true;
   }
 
-  /** A death lowers no flag, but it can begin an outage. */
+  /** A death lowers no flag, but it can begin an outage, and it takes the gauges' values. */
   private boolean takeDeaths() {
     for (Timeline process : untakenDeaths()) {
       deathsSeen.put(process, process.known());
@@ -334,7 +335,7 @@ public final class VariableMatcher implements Matcher {
   }
 
   private List<Timeline> untakenDeaths() {
-    if (!watch.limits().findsOutages()) {
+    if (!watch.limits().seesDeaths()) {
       return List.of();
     }
     return run.opened().stream()
