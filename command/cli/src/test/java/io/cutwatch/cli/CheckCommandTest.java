@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class CheckCommandTest {
@@ -140,7 +139,6 @@ class CheckCommandTest {
   }
 
   @Test
-  
   void aGaugeHasNoValueOnceItsProcessHasExited() throws IOException {
     String trace =
         """

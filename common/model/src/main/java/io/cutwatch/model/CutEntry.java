@@ -92,6 +92,11 @@ public record CutEntry(
     return hold != null && hold.endless;
   }
 
+  /** What a detection calls a process beside another of its name. */
+  public static String label(String process, long history) {
+    return process + "#" + HistoryIds.format(history);
+  }
+
   /** Without the history, which a cut adds to a name that two of its processes share. */
   public String processName() {
     String suffix = "#" + history;

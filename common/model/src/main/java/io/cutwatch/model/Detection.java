@@ -38,8 +38,8 @@ public record Detection(
     this(watch, instance, bindings, cut, join, overlappedOnWallClock, null, null, afterGaps);
   }
 
-  public Detection withOverlap() {
+  public Detection withOverlap(@Nullable Boolean overlapped) {
     return new Detection(
-        watch, instance, bindings, cut, join, true, allAlive, exitsCounted, afterGaps);
+        watch, instance, bindings, cut, join, overlapped, allAlive, exitsCounted, afterGaps);
   }
 }

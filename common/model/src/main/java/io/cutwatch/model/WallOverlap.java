@@ -57,6 +57,17 @@ public final class WallOverlap {
     return overlap;
   }
 
+  /** Corrects an answer for an interval that an unseen death started, at this time or sooner. */
+  public static @Nullable Boolean ifStartedBy(
+      long micros, String history, List<CutEntry> cut, @Nullable Boolean overlap) {
+    boolean unsure =
+        Boolean.TRUE.equals(overlap)
+            && cut.stream()
+                .anyMatch(
+                    e -> !e.history().equals(history) && requireNonNull(e.endMicros()) < micros);
+    return unsure ? null : overlap;
+  }
+
   /** Whether more history could show that some entry lasted longer. */
   public static boolean maySettle(List<CutEntry> cut) {
     return !lacksATime(cut) && cut.stream().anyMatch(entry -> entry.open() || entry.exited());

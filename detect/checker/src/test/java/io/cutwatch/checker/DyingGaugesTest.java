@@ -11,7 +11,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DyingGaugesTest {
   private static final long SECOND = 1_000_000;
 
-  enum End { EXIT, KILL, RESTART }
+  enum End {
+    EXIT,
+    KILL,
+    RESTART
+  }
 
   /** a is last seen at 2 s, and a kill is found at 5 s. b writes from 10 s to 11 s. */
   @ParameterizedTest

@@ -2,7 +2,9 @@ package io.cutwatch.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.Detection;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -36,6 +38,34 @@ class OpenLimitsTest {
       withExceptions = AssertionError.class)
   void eachFurtherCombinationOfNamesakesIsReportedToo() {
     assertThat(amongNamesakes(9, true).detections).hasSize(81);
+  }
+
+  @Test
+  void namesakesInEachOthersPlaceHaveOtherBindings() {
+    assertThat(betweenNamesakes("up@$p AND busy@$q"))
+        .map(found -> found.bindings().get("p"))
+        .containsExactlyInAnyOrder("a#000000000001", "a#000000000002");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a variable shows which namesake it stands for",
+      withExceptions = AssertionError.class)
+  void soDoesATermThatNamesThem() {
+    assertThat(betweenNamesakes("up@$p AND up@$q AND busy@a"))
+        .map(found -> List.of(found.bindings(), found.cut()))
+        .doesNotHaveDuplicates();
+  }
+
+  private static List<Detection> betweenNamesakes(String condition) {
+    var run = new ScriptedRun(condition);
+    ScriptedProbe[] both = {run.open("a"), run.open("a")};
+    for (ScriptedProbe each : both) {
+      each.probe().flag("busy").set(true);
+      each.probe().flag("up").set(true);
+    }
+    run.conclude(both);
+    return run.detections;
   }
 
   private static ScriptedRun amongNamesakes(int ofEachName, boolean bothUp) {

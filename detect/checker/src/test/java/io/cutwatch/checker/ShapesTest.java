@@ -22,6 +22,7 @@ class ShapesTest {
         "AT LEAST 2 HOLDS boss[$s]@*; no process has declared the flag boss with keys",
         "depth@a > 5; no process has declared the gauge depth without a key",
         "committed[$i,$x]@$a AND committed[$i,$y]@$b; none of the keys of committed has 2 parts",
+        "boss@a AND NOT leader[shard-1,$x]@b AND leader[$x]@a; none of the keys of leader has 2 parts",
         "leader[$k,write]@$a; none of the keys of leader has 2 parts"
       })
   void itDoesNotPass(String condition, String reason) {
@@ -64,7 +65,8 @@ class ShapesTest {
             "boss@a AND NOT leader@a",
             "boss@$p AND NOT leader@$p",
             "boss@$q AND NOT leader@$q",
-            "committed[$i,$x]@$a");
+            "committed[$i,$x]@$a",
+            "leader[$x]@a AND NOT committed[5,$x]@a");
     ScriptedProbe a = use(run.openLive("a"));
     run.ship(a);
     run.settle();
@@ -75,7 +77,7 @@ class ShapesTest {
     run.ship(a);
     run.settle();
 
-    assertThat(run.detections).hasSize(4);
+    assertThat(run.detections).hasSize(5);
   }
 
   @ParameterizedTest

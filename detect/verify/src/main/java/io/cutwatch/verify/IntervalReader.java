@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds any number of {@link StoredInterval}s of one history, in one pass. */
@@ -60,7 +59,7 @@ final class IntervalReader {
   private final Map<String, List<Followed>> overAllKeys = new HashMap<>();
   private final Set<String> flagNames = new HashSet<>();
   private int running;
-private String process = "";
+  private String process = "";
   private boolean scripted;
   private long wallBefore;
 
@@ -135,9 +134,9 @@ private String process = "";
         continue;
       }
       if (cursor.type() == RESTART && !dying.isEmpty()) {
-meetDeath(cursor, record.time() - 1, record.position() - 1, deathAt(cursor));
-}
-apply(cursor);
+        meetDeath(cursor, record.time() - 1, record.position() - 1, deathAt(cursor));
+      }
+      apply(cursor);
       while (!waiting.isEmpty() && waiting.element().entry.from() <= record.position()) {
         begin(waiting.remove(), startAt(record, record.time(), record.position(), record.wall()));
       }
@@ -157,24 +156,26 @@ apply(cursor);
   }
 
   private StoredInterval.Start startAt(HistoryDecoder record, long time, long position, long wall) {
-return new StoredInterval.Start(process, record.direct(), scripted, tainted, afterGap, time, position, wall);
-}
+    return new StoredInterval.Start(
+        process, record.direct(), scripted, tainted, afterGap, time, position, wall);
+  }
 
-/** Those that a death may start must see it before any further event. */
-private void meetDeath(HistoryCursor cursor, long time, long position, @Nullable Death death) {
-// With vector stamps, what a seal records was heard after the last event.
-StoredInterval.Start start = startAt(cursor.record, time + (cursor.record.direct() ? 0 : 1), position, wallBefore);
+  /** Those that a death may start must see it before any further event. */
+  private void meetDeath(HistoryCursor cursor, long time, long position, @Nullable Death death) {
+    // With vector stamps, what a seal records was heard after the last event.
+    StoredInterval.Start start =
+        startAt(cursor.record, time + (cursor.record.direct() ? 0 : 1), position, wallBefore);
     for (StoredInterval interval : List.copyOf(dying)) {
       PartState state = followed(interval).state;
       if (start.position() > interval.entry.from()) {
         dying.remove(interval);
         interval.begin(start, state);
       } else if (death != null) {
-dying.remove(interval);
-interval.beginAtDeath(start, state, cursor, death);
-if (!interval.holdsWhileDown) {
-awaitEnd(interval);
-}
+        dying.remove(interval);
+        interval.beginAtDeath(start, state, cursor, death);
+        if (!interval.holdsWhileDown) {
+          awaitEnd(interval);
+        }
       }
     }
   }
@@ -200,11 +201,11 @@ awaitEnd(interval);
     }
     interval.begin(start, part.state);
     awaitEnd(interval);
-}
+  }
 
-private void awaitEnd(StoredInterval interval) {
-if (interval.objection() == null && !interval.entry.neverEnds()) {
-followed(interval).running.add(interval);
+  private void awaitEnd(StoredInterval interval) {
+    if (interval.objection() == null && !interval.entry.neverEnds()) {
+      followed(interval).running.add(interval);
       running++;
     }
   }

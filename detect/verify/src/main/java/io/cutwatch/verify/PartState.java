@@ -79,10 +79,15 @@ class PartState {
   }
 
   boolean holdsWithoutGauges() {
-return part.stream().allMatch(need -> need.flag().test() == null ? Objects.equals(valueOf(need.flag()), need.value()) : !need.value());
-}
+    return part.stream()
+        .allMatch(
+            need ->
+                need.flag().test() == null
+                    ? Objects.equals(valueOf(need.flag()), need.value())
+                    : !need.value());
+  }
 
-long intervalNumber() {
+  long intervalNumber() {
     return intervals;
   }
 

@@ -103,7 +103,12 @@ final class Parts {
     Map<Operand, List<Integer>> choices = new LinkedHashMap<>();
     long count = 1;
     for (Operand role : roles.keySet()) {
-      List<Integer> entries = entriesByName.get(valueOf(role, detection));
+      CutEntry labelled =
+          role instanceof Variable variable ? labelledBy(variable, detection) : null;
+      List<Integer> entries =
+          labelled != null
+              ? List.of(cut.indexOf(labelled))
+              : entriesByName.get(valueOf(role, detection));
       if (entries == null) {
         throw Objection.refuted("the cut has no entry for " + valueOf(role, detection));
       }
@@ -230,6 +235,18 @@ final class Parts {
     if (value == null) {
       throw Objection.refuted(variable + " is not bound");
     }
-    return value;
+    CutEntry labelled = labelledBy(variable, detection);
+    return labelled == null ? value : nameOf(labelled);
+  }
+
+  /** The entry, if the variable's value tells it from a namesake. */
+  private static @Nullable CutEntry labelledBy(Variable variable, Detection detection) {
+    String value = detection.bindings().getOrDefault(variable.name(), "");
+    return value.indexOf('#') < 0
+        ? null
+        : detection.cut().stream()
+            .filter(entry -> entry.process().equals(value) && !nameOf(entry).equals(value))
+            .findAny()
+            .orElse(null);
   }
 }

@@ -1,7 +1,5 @@
 package io.cutwatch.verify;
 
-import java.util.List;
-import io.cutwatch.watch.Condition;
 import static io.cutwatch.history.HistoryFormat.GAP;
 import static io.cutwatch.history.HistoryFormat.GAP_NO_SPACE;
 import static io.cutwatch.history.HistoryFormat.NO_WALL;
@@ -13,6 +11,8 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.verify.Parts.Need;
+import io.cutwatch.watch.Condition;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -74,7 +74,7 @@ final class StoredInterval {
   /** Under FOR, a part of NOT terms alone does. */
   final boolean holdsWhileDown;
 
-private final boolean seesGaugesDie;
+  final boolean seesGaugesDie;
 
   /** The values that it has of a comparison between two processes. */
   Map<GaugeState.Side, Long> sides = Map.of();
@@ -95,8 +95,8 @@ private final boolean seesGaugesDie;
     this.excusesClose = excusesClose;
     this.hold = hold;
     boolean onlyNot = hold == null && part.stream().noneMatch(Need::value);
-holdsWhileDown = onlyNot && condition.findsOutages();
-seesGaugesDie = onlyNot && condition.seesGaugesDie();
+    holdsWhileDown = onlyNot && condition.findsOutages();
+    seesGaugesDie = onlyNot && condition.seesGaugesDie();
     this.livesUntil = livesUntil;
     this.entry = entry;
     this.part = part;
@@ -127,7 +127,7 @@ seesGaugesDie = onlyNot && condition.seesGaugesDie();
     require(found.process.equals(Parts.nameOf(entry)), "is in the history of " + found.process);
     require(found.position == entry.from() && state.holds(), "starts where the part does not hold");
     requireStartWall();
-sides = state.gauges.sides();
+    sides = state.gauges.sides();
     if (entry.neverEnds()) {
       end =
           new End(
@@ -144,9 +144,9 @@ sides = state.gauges.sides();
   }
 
   /** Whether the entry would fit an interval that a death began in this state. */
-boolean mayStartAtDeath(PartState state) {
-boolean holds = holdsWhileDown ? entry.open() : seesGaugesDie && state.holdsWithoutGauges();
-return holds && entry.exited() && entry.until() == entry.from() + 1;
+  boolean mayStartAtDeath(PartState state) {
+    boolean holds = holdsWhileDown ? entry.open() : seesGaugesDie && state.holdsWithoutGauges();
+    return holds && entry.exited() && entry.until() == entry.from() + 1;
   }
 
   boolean startsAtDeath() {
@@ -163,20 +163,24 @@ return holds && entry.exited() && entry.until() == entry.from() + 1;
     require(found.process.equals(Parts.nameOf(entry)), "is in the history of " + found.process);
     long number = state.intervalNumber() + 1;
     require(found.afterGap || number == entry.interval(), "is number " + number);
-requireStartWall();
-}
+    requireStartWall();
+  }
 
-private void requireStartWall() {
-require(holdsWhileDown || Objects.equals(startMicros(), entry.startMicros()), "starts at another wall time");
+  private void requireStartWall() {
+    require(
+        holdsWhileDown || Objects.equals(startMicros(), entry.startMicros()),
+        "starts at another wall time");
   }
 
   /** The latest time of its own history that these starts can follow. */
-long heardAtMost(long time, List<StoredInterval> starts) {
-if (startsAtDeath && holdsWhileDown) {
-return Math.min(time, end().time);
-}
-// With vector stamps, a death has the time of any restart after it.
-return startsAtDeath && !start().direct && starts.contains(this) ? Math.min(time, start().time - 1) : time;
+  long heardAtMost(long time, List<StoredInterval> starts) {
+    if (startsAtDeath && holdsWhileDown) {
+      return Math.min(time, end().time);
+    }
+    // With vector stamps, a death has the time of any restart after it.
+    return startsAtDeath && !start().direct && starts.contains(this)
+        ? Math.min(time, start().time - 1)
+        : time;
   }
 
   /** The cursor is on the ending event, or past the last record. */

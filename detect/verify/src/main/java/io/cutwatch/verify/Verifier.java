@@ -95,7 +95,9 @@ public final class Verifier {
       if (isUnsettled(detection)) {
         StagedVerification hearing = new StagedVerification(watch, condition, detection, run);
         List<CutEntry> entries = WallOverlap.unsettled(detection.cut(), run.clocks());
-        hearing.intervals().stream().filter(s -> entries.contains(s.entry)).forEach(wanted::add);
+        hearing.intervals().stream()
+            .filter(s -> entries.contains(s.entry) || s.seesGaugesDie)
+            .forEach(wanted::add);
         hearings.put(i, hearing);
       }
     }

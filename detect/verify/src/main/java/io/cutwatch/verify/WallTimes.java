@@ -117,7 +117,7 @@ final class WallTimes implements WallOverlap.Hosts {
         if (within != null) {
           String late = "an interval starts too long after the end at " + process;
           require(interval, end, start.plus(-within), late);
-requireUnseenDeathsWithin(within, interval, late);
+          requireUnseenDeathsWithin(within, interval, late);
         }
         if (condition.whileAlive() && !end.byItself()) {
           require(interval, end, start, "an interval starts after " + process + " was last alive");
@@ -135,19 +135,22 @@ requireUnseenDeathsWithin(within, interval, late);
   }
 
   /** What a death starts has the time of the last sighting, but may have begun later. */
-private void requireUnseenDeathsWithin(long within, StoredInterval interval, String otherwise) {
-for (StoredInterval other : cut) {
-Death death = other.startsAtDeath() && !other.entry.equals(interval.entry) ? other.end().death() : null;
-if (death != null && death.deadByMicros() > death.lastSeenMicros()) {
-var found = new WallTime(clockOf(other), death.deadByMicros());
-if (!new Deadline(List.of(found), -within, false).isSurelyReachedBy(timesLived(interval, interval.end()))) {
-throw Objection.unproven(otherwise + ", if " + other.entry.process() + " lived on unseen");
-}
-}
-}
-}
+  private void requireUnseenDeathsWithin(long within, StoredInterval interval, String otherwise) {
+    for (StoredInterval other : cut) {
+      Death death =
+          other.startsAtDeath() && !other.entry.equals(interval.entry) ? other.end().death() : null;
+      if (death != null && death.deadByMicros() > death.lastSeenMicros()) {
+        var found = new WallTime(clockOf(other), death.deadByMicros());
+        if (!new Deadline(List.of(found), -within, false)
+            .isSurelyReachedBy(timesLived(interval, interval.end()))) {
+          throw Objection.unproven(
+              otherwise + ", if " + other.entry.process() + " lived on unseen");
+        }
+      }
+    }
+  }
 
-/** By the clock of the time that matters most. If several tie, each gives a true bound. */
+  /** By the clock of the time that matters most. If several tie, each gives a true bound. */
   private static long blackout(Downtime downtime, Deadline start, long lastingMicros) {
     return start.times.stream()
         .filter(time -> time.micros() == start.times.get(0).micros())
@@ -318,14 +321,25 @@ throw Objection.unproven(otherwise + ", if " + other.entry.process() + " lived o
         mayHaveLivedUntil.put(interval.entry.history(), death.deadByMicros());
       }
     }
+    Boolean overlap =
+        WallOverlap.of(
+            entries, this, e -> mayHaveLivedUntil.getOrDefault(e.history(), Long.MIN_VALUE));
+    for (StoredInterval interval : cut) {
+      Death death =
+          interval.seesGaugesDie && interval.startsAtDeath() ? interval.end().death() : null;
+      if (death != null) {
+        overlap =
+            WallOverlap.ifStartedBy(
+                death.deadByMicros(), interval.entry.history(), entries, overlap);
+      }
+    }
     return new Detection(
         detection.watch(),
         detection.instance(),
         detection.bindings(),
         entries,
         detection.join(),
-        WallOverlap.of(
-            entries, this, e -> mayHaveLivedUntil.getOrDefault(e.history(), Long.MIN_VALUE)),
+        overlap,
         detection.allAlive(),
         detection.exitsCounted(),
         detection.afterGaps());

@@ -169,7 +169,9 @@ final class Downtime {
               null,
               false,
               life,
-              own.get(0).born, null, false);
+              own.get(0).born,
+              null,
+              false);
       all.add(extended(atDeath, new Since(death(last), false), downUntil(last)));
     }
     return all;

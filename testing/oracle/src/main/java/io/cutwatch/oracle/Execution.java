@@ -43,11 +43,11 @@ public final class Execution {
   }
 
   /** Its life counts only until its last step, though it is not known to have ended. */
-void loseSightOf(String process) {
-timelines.get(column(process)).loseSight();
-}
+  void loseSightOf(String process) {
+    timelines.get(column(process)).loseSight();
+  }
 
-public List<String> roster() {
+  public List<String> roster() {
     return roster;
   }
 
@@ -57,11 +57,11 @@ public List<String> roster() {
   }
 
   /** The same, with those that the end of a life starts for this watch, outages aside. */
-public List<Interval> intervals(Set<Fact> part, Watch watch) {
-return timelines.get(column(part.iterator().next().process())).intervals(part, watch);
-}
+  public List<Interval> intervals(Set<Fact> part, Watch watch) {
+    return timelines.get(column(part.iterator().next().process())).intervals(part, watch);
+  }
 
-/** The value of a paired gauge in an interval. */
+  /** The value of a paired gauge in an interval. */
   long valueIn(Interval interval, Fact side) {
     return timelines
         .get(column(side.process()))

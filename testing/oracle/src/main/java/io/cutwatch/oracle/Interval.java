@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param life that of its process in which it lies
  * @param openedMicros the time of its process's first step, unless that is a restart
  * @param uptime null unless the interval holds while its process is down
- * @param gaugesDied it is no outage, and starts where its life ends, after the event at {@code from}
+ * @param gaugesDied it is no outage, and starts where its life ends, after the event at {@code
+ *     from}
  */
 public record Interval(
     String process,
@@ -32,7 +33,8 @@ public record Interval(
     boolean endedByItself,
     Life life,
     @Nullable Long openedMicros,
-    @Nullable Uptime uptime, boolean gaugesDied) {
+    @Nullable Uptime uptime,
+    boolean gaugesDied) {
 
   /**
    * A process's steps up to a restart, or to its last.
@@ -76,11 +78,28 @@ public record Interval(
         endedByItself ? aliveMicros : Long.valueOf(micros),
         endedByItself,
         new Life(life.restartStep, true, micros, takeoverMicros),
-        openedMicros, uptime, gaugesDied); }
+        openedMicros,
+        uptime,
+        gaugesDied);
+  }
 
-Interval fromDeath(int step, @Nullable Long micros) {
-return new Interval(process, number, from, until, step, endStep, micros, endMicros, aliveMicros, endedByItself, life, openedMicros, uptime, true);
-}
+  Interval fromDeath(int step, @Nullable Long micros) {
+    return new Interval(
+        process,
+        number,
+        from,
+        until,
+        step,
+        endStep,
+        micros,
+        endMicros,
+        aliveMicros,
+        endedByItself,
+        life,
+        openedMicros,
+        uptime,
+        true);
+  }
 
   /** The same events, over another stretch of the wall clock. */
   Interval lasting(@Nullable Long start, long end, long opened, Uptime counted) {
@@ -96,13 +115,17 @@ return new Interval(process, number, from, until, step, endStep, micros, endMicr
         end,
         endedByItself,
         life,
-        opened, counted, gaugesDied);
+        opened,
+        counted,
+        gaugesDied);
   }
 
   /** Whether the watch's limits on the wall clock keep this interval from matching the other. */
   public boolean endsTooLongBefore(Interval other, Watch watch) {
     Long start = other.startMicros;
-    return start != null && !(gaugesDied && equals(other)) && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
+    return start != null
+        && !(gaugesDied && equals(other))
+        && ((watch.withinMicros() != null && endsBefore(start - watch.withinMicros()))
             || (watch.forMicros() != null && endsBefore(start + watch.forMicros()))
             || (watch.whileAlive() && !endedByItself && endsBefore(start))
             || (watch.whileAlive() && life.over && life.endsBefore(start))

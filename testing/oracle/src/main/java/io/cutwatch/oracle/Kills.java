@@ -66,13 +66,14 @@ final class Kills {
     }
     Kill kill = killOf(interval);
     Interval early = startingAt(kill.lastSeenMicros, interval);
-return kill.foundMicros - kill.lastSeenMicros > MAX_TAKEOVER_MICROS
-? early.killedAt(kill.foundMicros)
-: early.killedAt(kill.foundMicros, requireNonNull(known.life().aliveMicros())); }
+    return kill.foundMicros - kill.lastSeenMicros > MAX_TAKEOVER_MICROS
+        ? early.killedAt(kill.foundMicros)
+        : early.killedAt(kill.foundMicros, requireNonNull(known.life().aliveMicros()));
+  }
 
-private static Interval startingAt(long deathMicros, Interval interval) {
-return interval.gaugesDied() ? interval.fromDeath(interval.startStep(), deathMicros) : interval;
-}
+  private static Interval startingAt(long deathMicros, Interval interval) {
+    return interval.gaugesDied() ? interval.fromDeath(interval.startStep(), deathMicros) : interval;
+  }
 
   private boolean isKilled(Interval interval) {
     return byRestart.containsKey(interval.life().restartStep())

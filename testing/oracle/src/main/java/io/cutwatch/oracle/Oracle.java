@@ -39,7 +39,7 @@ public final class Oracle {
    */
   public static Map<String, Answer> liveAnswers(Scenario scenario) {
     Execution seen = new Execution(scenario);
-scenario.unfinished().forEach(seen::loseSightOf);
+    scenario.unfinished().forEach(seen::loseSightOf);
     var downtime = new Downtime(scenario, seen, UnaryOperator.identity(), Deaths.EXACT);
     return answers(scenario, seen, new ClockSearch(seen), (interval, cut) -> interval, downtime);
   }

@@ -1,8 +1,8 @@
 package io.cutwatch.oracle;
 
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,10 +31,11 @@ final class Timeline {
   }
 
   /** The end of a life, with the flags that it left raised. */
-private record Death(Map<FlagId, Step.SetFlag> flags, int step, int position, @Nullable Long micros) {}
+  private record Death(
+      Map<FlagId, Step.SetFlag> flags, int step, int position, @Nullable Long micros) {}
 
-private final List<Death> deaths = new ArrayList<>();
-private final List<Hold> holds = new ArrayList<>();
+  private final List<Death> deaths = new ArrayList<>();
+  private final List<Hold> holds = new ArrayList<>();
   private final Map<FlagId, Map<Long, Hold>> openHolds = new HashMap<>();
   private final String process;
   private final List<Event> events = new ArrayList<>();
@@ -46,7 +47,7 @@ private final List<Hold> holds = new ArrayList<>();
   private @Nullable Long openedMicros;
   private boolean opened;
   private boolean closed;
-private int lastStep;
+  private int lastStep;
 
   Timeline(String process) {
     this.process = process;
@@ -58,14 +59,16 @@ private int lastStep;
     openedMicros = opened || step.op() instanceof Step.Restart ? openedMicros : wall;
     opened = true;
     if (step.op() instanceof Step.Restart && !closed) {
-die();
-}
-lastStep = index;
-closed = step.op() instanceof Step.End;
-if (wall != null && (latestMicros == null || wall > latestMicros)) { latestMicros = wall; }
-if (closed) {
-die();
-}
+      die();
+    }
+    lastStep = index;
+    closed = step.op() instanceof Step.End;
+    if (wall != null && (latestMicros == null || wall > latestMicros)) {
+      latestMicros = wall;
+    }
+    if (closed) {
+      die();
+    }
     if (step.op() instanceof Step.SetFlag set && !set.flag().isGauge()) {
       addHold(index, set);
     } else if (step.op() instanceof Step.SetFlag set) {
@@ -85,19 +88,21 @@ die();
   }
 
   void loseSight() {
-closed = true;
-}
+    closed = true;
+  }
 
-private void die() {
-Map<FlagId, Step.SetFlag> flags = new HashMap<>();
-openHolds.forEach((flag, open) -> {
-if (!open.isEmpty()) {
-flags.put(flag, new Step.SetFlag(flag, true));
-}});
-deaths.add(new Death(flags, lastStep, position(), latestMicros));
-}
+  private void die() {
+    Map<FlagId, Step.SetFlag> flags = new HashMap<>();
+    openHolds.forEach(
+        (flag, open) -> {
+          if (!open.isEmpty()) {
+            flags.put(flag, new Step.SetFlag(flag, true));
+          }
+        });
+    deaths.add(new Death(flags, lastStep, position(), latestMicros));
+  }
 
-private void addHold(int index, Step.SetFlag set) {
+  private void addHold(int index, Step.SetFlag set) {
     Map<Long, Hold> open = openHolds.computeIfAbsent(set.flag(), flag -> new HashMap<>());
     if (open.containsKey(set.number()) == set.value()) {
       return;
@@ -153,29 +158,29 @@ private void addHold(int index, Step.SetFlag set) {
   }
 
   /**
-* With those that start where a life ends, and its gauges lose their values. If a restart follows,
-* its interval is the same one, and only WITHIN tells the two apart.
-*/
-List<Interval> intervals(Set<Fact> part, Watch watch) {
-List<Interval> living = intervals(part);
-if (watch.forMicros() != null || watch.whileAlive() || part.stream().anyMatch(Fact::value)) {
-return living;
-}
-List<Interval> all = new ArrayList<>(living);
-for (Death death : deaths) {
-int at = death.position;
-List<Interval> before = living.stream().filter(each -> each.from() <= at).toList();
-if (holds(part, death.flags)
- && before.stream().allMatch(each -> each.until() <= at)
- && (at == position() || watch.withinMicros() != null)) {
-all.add(interval(before.size() + 1, at, at + 1).fromDeath(death.step, death.micros));
-}
-}
-all.sort(Comparator.comparingInt(Interval::from));
-return all;
-}
+   * With those that start where a life ends, and its gauges lose their values. If a restart
+   * follows, its interval is the same one, and only WITHIN tells the two apart.
+   */
+  List<Interval> intervals(Set<Fact> part, Watch watch) {
+    List<Interval> living = intervals(part);
+    if (watch.forMicros() != null || watch.whileAlive() || part.stream().anyMatch(Fact::value)) {
+      return living;
+    }
+    List<Interval> all = new ArrayList<>(living);
+    for (Death death : deaths) {
+      int at = death.position;
+      List<Interval> before = living.stream().filter(each -> each.from() <= at).toList();
+      if (holds(part, death.flags)
+          && before.stream().allMatch(each -> each.until() <= at)
+          && (at == position() || watch.withinMicros() != null)) {
+        all.add(interval(before.size() + 1, at, at + 1).fromDeath(death.step, death.micros));
+      }
+    }
+    all.sort(Comparator.comparingInt(Interval::from));
+    return all;
+  }
 
-private List<Interval> findIntervals(Set<Fact> part) {
+  private List<Interval> findIntervals(Set<Fact> part) {
     Set<Integer> positions = new TreeSet<>(restartPositions);
     Set<Integer> breaks = new HashSet<>(restartPositions);
     for (Fact fact : part) {
@@ -230,7 +235,9 @@ private List<Interval> findIntervals(Set<Fact> part) {
         end == null ? latestMicros : end.aliveMicros(),
         end != null && end.op() instanceof Step.SetFlag,
         lifeAfter(from),
-        openedMicros, null, false);
+        openedMicros,
+        null,
+        false);
   }
 
   private Interval.Life lifeAfter(int position) {

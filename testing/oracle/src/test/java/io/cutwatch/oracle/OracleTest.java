@@ -93,7 +93,8 @@ class OracleTest {
                 false,
                 new Interval.Life(1, true, 0L),
                 0L,
-                null, false),
+                null,
+                false),
             new Interval(
                 "a",
                 2,
@@ -107,7 +108,8 @@ class OracleTest {
                 true,
                 new Interval.Life(Integer.MAX_VALUE, false, 20L),
                 0L,
-                null, false));
+                null,
+                false));
   }
 
   @Test

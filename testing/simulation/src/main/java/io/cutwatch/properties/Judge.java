@@ -119,7 +119,8 @@ public final class Judge {
   }
 
   private @Nullable String noteAtStartOf(Interval interval) {
-    Step start = interval.from() == 0 || interval.gaugesDied() ? null : steps.get(interval.startStep());
+    Step start =
+        interval.from() == 0 || interval.gaugesDied() ? null : steps.get(interval.startStep());
     return start != null
             && start.op() instanceof Step.SetFlag set
             && (set.value() || !set.flag().isGauge())

@@ -99,6 +99,18 @@ class DeathsTest {
     assertThat(gaps.sum()).isGreaterThan(20);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soIsTheEndOfAGauge(StampKind kind) {
+    Seeds.check(
+        60,
+        seed -> WithDyingGauges.of(withOutages(WithDyingGauges.plain(seed), Shape.SMALL), seed),
+        (scenario, seed) -> {
+          new Trial(scenario, kind).run(seed);
+          new Trial(scenario, kind).runTrimmed(seed);
+        });
+  }
+
   /** Every process ends, so only an unseen death leaves it open how long one lived. */
   private static Scenario withOutages(long seed, Shape shape) {
     Scenario plain = WithOutages.withShortLives(Scenarios.generate(seed, shape), seed);
@@ -279,8 +291,11 @@ class DeathsTest {
       return byInstance;
     }
 
+    /** What a death starts comes before the interval of its restart, which has the same number. */
     private static List<Integer> positions(Match match) {
-      return match.cut().values().stream().map(Interval::number).toList();
+      return match.cut().values().stream()
+          .map(each -> 2 * each.number() - (each.gaugesDied() ? 1 : 0))
+          .toList();
     }
 
     private boolean hasUnseenDeath(List<Conclusion> shares) {

@@ -61,6 +61,18 @@ class RetentionTest {
 
   @ParameterizedTest
   @EnumSource
+  void soAreThoseForGaugesWhoseLivesEnd(StampKind kind) {
+    Seeds.check(
+        30,
+        WithDyingGauges::generate,
+        (scenario, seed) -> {
+          WholeHistoryTest.agreesWithOracle(scenario, kind, seed);
+          agreesWithOracle(scenario, kind, seed);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void soAreThoseForKeysWithManyHolders(StampKind kind) {
     Seeds.check(30, SharedHoldsTest::mixed, (run, seed) -> agreesWithOracle(run, kind, seed));
     assertThat(foundAfterATrim.sum()).isGreaterThan(30);

@@ -2,6 +2,7 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.oracle.Answer;
 import io.cutwatch.oracle.Oracle;
@@ -95,9 +96,17 @@ class SharedNameTest {
         .watches()
         .forEach(watch -> readings.put(watch.name(), readings(watch, scenario, roster)));
     Set<String> detected = new HashSet<>();
+    Map<List<?>, String> instances = new HashMap<>();
     Consumer<Detection> judging =
         detection -> {
           detected.add(detection.watch());
+          // Nothing shows which namesake met a term that names it: see OpenLimitsTest.
+          if (readings.get(detection.watch()).get(0).watch().terms().stream()
+              .noneMatch(term -> term.process().equals(NAME))) {
+            assertThat(instances.computeIfAbsent(looksOf(detection), first -> detection.instance()))
+                .as("the instance that looks like %s", detection)
+                .isEqualTo(detection.instance());
+          }
           assertThat(readings.get(detection.watch()))
               .as("a reading under which %s is true", detection)
               .anyMatch(
@@ -125,6 +134,11 @@ class SharedNameTest {
         });
     host.play(Judge.watches(scenario), Runs.facts(recording));
     scenario.watches().forEach(watch -> assertThat(host.conclusion(watch.name())).isNotNull());
+  }
+
+  private static List<?> looksOf(Detection found) {
+    return List.of(
+        found.watch(), found.bindings(), found.cut().stream().map(CutEntry::history).toList());
   }
 
   /** The oracle knows the namesake by another name, so it cannot use that name as a key. */

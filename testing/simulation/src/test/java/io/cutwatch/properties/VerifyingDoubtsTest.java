@@ -1,7 +1,5 @@
 package io.cutwatch.properties;
 
-import java.util.Comparator;
-import io.cutwatch.oracle.Watch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.model.CutEntry;
@@ -16,12 +14,14 @@ import io.cutwatch.oracle.Oracle;
 import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Step;
+import io.cutwatch.oracle.Watch;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.properties.Faults.Fault;
 import io.cutwatch.verify.Verification;
 import io.cutwatch.verify.Verification.Outcome;
 import io.cutwatch.verify.Verifier;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +108,11 @@ class VerifyingDoubtsTest {
   private static boolean holds(Execution execution, Watch watch, Match match, Detection found) {
     List<Interval> cut = new ArrayList<>();
     for (CutEntry entry : found.cut()) {
-      cut.add(execution.intervals(match.part(entry.process()), watch).stream().filter(each -> each.number() == entry.interval() ).min(Comparator.comparingLong(each -> Math.abs(each.from() - entry.from()))).orElseThrow());
+      cut.add(
+          execution.intervals(match.part(entry.process()), watch).stream()
+              .filter(each -> each.number() == entry.interval())
+              .min(Comparator.comparingLong(each -> Math.abs(each.from() - entry.from())))
+              .orElseThrow());
     }
     return cut.stream()
         .allMatch(a -> cut.stream().allMatch(b -> execution.clock(b, a.process()) < a.until()));

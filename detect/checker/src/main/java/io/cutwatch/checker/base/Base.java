@@ -10,12 +10,14 @@ import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.Term;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -111,6 +113,11 @@ public final class Base {
   public @Nullable FirstHolds firstHolds(long history) {
     Contents.HistoryEntry entry = histories.get(history);
     return entry == null ? FirstHolds.NONE : entry.firstHolds();
+  }
+
+  PartCounts partCounts(long history) {
+    Contents.HistoryEntry entry = histories.get(history);
+    return entry == null ? PartCounts.NONE : entry.partCounts();
   }
 
   /** {@code flag} is the history's own number for the flag's name. */
@@ -341,10 +348,11 @@ public final class Base {
     return most;
   }
 
-  /** For the recorded term with this index, by the keys in the cut that a watch has seen. */
-  public PartsSeen partsSeen(Condition condition, int term) {
-    return entriesOf(condition).stream()
-        .map(entry -> entry.partsByTerm().get(term))
+  /** For a recorded term whose key has parts, by the keys in the cut on these processes. */
+  public PartsSeen partsSeen(Term term, Predicate<String> processes) {
+    return contents.histories().values().stream()
+        .filter(entry -> processes.test(entry.cutoff().process()))
+        .map(entry -> entry.partCounts().against(term))
         .reduce(PartsSeen.NO_KEY, PartsSeen::and);
   }
 

@@ -128,13 +128,12 @@ public final class BaseMaker {
           Condition condition = Objects.requireNonNull(conditions.get(watch));
           long[] before = parent.uncounted(condition);
           List<Long> uncounted = new ArrayList<>();
-          List<PartsSeen> parts = new ArrayList<>();
+
           for (PreludeMaker.TermKeys more : preludeMaker.keysByTerm(condition)) {
             uncounted.add(before[uncounted.size()] + more.uncounted);
-            parts.add(parent.partsSeen(condition, parts.size()).and(more.parts));
           }
           var sights = parent.blindness(condition).map(Blindness::firstSights).orElse(Map.of());
-          watches.put(watch, new Contents.WatchEntry(id, coverage, uncounted, parts, sights));
+          watches.put(watch, new Contents.WatchEntry(id, coverage, uncounted, sights));
         });
     long hidden = Math.max(parent.hiddenThrough(), cut.hiddenThrough());
     Map<Long, Long> untraced = new TreeMap<>(cut.untraced());

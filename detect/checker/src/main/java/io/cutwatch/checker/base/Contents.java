@@ -46,7 +46,7 @@ record Contents(
   /**
    * From 5, preludes have records of history format 3, and what came before a restart, and counts
    * have ages. From 6, it says which flags its preludes abridge, where late watches first saw each
-   * history, what the keys under TWICE are, and each term's {@link PartsSeen}.
+   * history, what the keys under TWICE are, and how many parts the keys have.
    */
   private static final int VERSION = 6;
 
@@ -58,6 +58,7 @@ record Contents(
    * @param omitted see {@link Base#omittedChanges}
    * @param abridged see {@link Abridgement#kinds}. Null before format 6
    * @param firstHolds see {@link Base#firstHolds}
+   * @param partCounts without the keys that were trimmed before format 6
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record HistoryEntry(
@@ -67,7 +68,8 @@ record Contents(
       Map<String, Long> tables,
       long[] omitted,
       @Nullable BitSet abridged,
-      @Nullable FirstHolds firstHolds) {
+      @Nullable FirstHolds firstHolds,
+      PartCounts partCounts) {
     HistoryEntry {
       // Most histories have the same shapes.
       tables =
@@ -82,14 +84,12 @@ record Contents(
    * One arming's part of a base.
    *
    * @param uncountedByTerm how many of the changes that make it hold are in no prelude, nor omitted
-   * @param partsByTerm of the keys in the cut that the watch has seen. Before format 6, no key
    * @param firstSights see {@link Blindness#firstSights}. Null before format 6
    */
   record WatchEntry(
       long id,
       WatchCoverage coverage,
       List<Long> uncountedByTerm,
-      List<PartsSeen> partsByTerm,
       @Nullable Map<Long, Blindness.Sight> firstSights) {}
 
   static long latestWall(Map<Long, HistoryEntry> histories) {
@@ -213,6 +213,7 @@ record Contents(
     if (first != null) {
       first.write(out);
     }
+    entry.partCounts().write(out);
   }
 
   private static HistoryEntry history(
@@ -239,7 +240,15 @@ record Contents(
         version >= 4 && in.flag()
             ? FirstHolds.read(in, flag -> flags.computeIfAbsent(flag, same -> same))
             : null;
-    return new HistoryEntry(cutoff, preludeAt, preludeBytes, tables, omitted, abridged, first);
+    return new HistoryEntry(
+        cutoff,
+        preludeAt,
+        preludeBytes,
+        tables,
+        omitted,
+        abridged,
+        first,
+        version >= 6 ? PartCounts.read(in) : PartCounts.NONE);
   }
 
   private static BitSet kinds(Unpacking in) {
@@ -250,7 +259,6 @@ record Contents(
     return kinds;
   }
 
-  @SuppressWarnings("EnumOrdinal") // Their order is their meaning.
   private static void put(Packing out, WatchEntry entry) {
     WatchCoverage coverage = entry.coverage();
     out.number(entry.id()).text(coverage.watch()).text(coverage.condition());
@@ -267,7 +275,7 @@ record Contents(
     coverage.vouched().forEach((id, time) -> out.number(id).number((time + 1) & Long.MAX_VALUE));
     out.number(entry.uncountedByTerm().size());
     entry.uncountedByTerm().forEach(out::number);
-    entry.partsByTerm().forEach(parts -> out.number(parts.ordinal()));
+
     Map<Long, Blindness.Sight> sights = Objects.requireNonNull(entry.firstSights());
     out.number(sights.size());
     sights.forEach((id, sight) -> out.number(id).number(sight.position()).signed(sight.wall()));
@@ -279,7 +287,6 @@ record Contents(
     return new Gap(gap.process(), gap.reason(), true, history, in.optional(), gap.toMicros());
   }
 
-  @SuppressWarnings("EnumOrdinal")
   private static WatchEntry watch(Unpacking in, long version) {
     long id = in.number();
     String watch = in.text();
@@ -300,11 +307,8 @@ record Contents(
     for (int left = in.count(); left > 0; left--) {
       uncounted.add(in.number());
     }
-    List<PartsSeen> parts = new ArrayList<>();
-    while (parts.size() < uncounted.size()) {
-      parts.add(version < 6 ? PartsSeen.NO_KEY : PartsSeen.values()[in.count()]);
-    }
-    return new WatchEntry(id, coverage, uncounted, parts, version < 6 ? null : sights(in));
+
+    return new WatchEntry(id, coverage, uncounted, version < 6 ? null : sights(in));
   }
 
   private static Map<Long, Blindness.Sight> sights(Unpacking in) {

@@ -13,6 +13,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +122,17 @@ final class GaugeReplay {
       }
       sources.addAll(derived == null ? List.of() : derived.sources());
     }
+  }
+
+  /** The gauges that a flag follows from, if it is derived. */
+  static Stream<FlagKind> sourcesOf(FlagKind flag) {
+    DerivedFlag derived = DerivedFlag.named(flag.name());
+    if (derived instanceof LocalTest test) {
+      return Stream.concat(Stream.of(test.subject()), Stream.ofNullable(test.reference()))
+          .map(GaugeReplay::kindOf);
+    }
+    return Stream.ofNullable(derived)
+        .map(side -> new FlagKind(side.sources().get(0), flag.keyed()));
   }
 
   private static FlagKind kindOf(Term gauge) {

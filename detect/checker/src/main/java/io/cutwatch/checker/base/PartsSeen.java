@@ -2,7 +2,7 @@ package io.cutwatch.checker.base;
 
 /**
  * How the keys that a term's processes have set compare with its number of parts. Each outweighs
- * those before it. A base stores the ordinal.
+ * those before it.
  */
 public enum PartsSeen {
   NO_KEY,

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Counts the intervals of parts that a base has not counted, from a prelude. The count is never too
@@ -30,9 +29,8 @@ final class PreludeIntervals {
 
   private static boolean hasAbridgedGauges(PartShape shape, Abridgement prelude) {
     return shape.slots().stream()
-        .flatMap(slot -> Stream.ofNullable(DerivedFlag.named(slot.flag().name())))
-        .flatMap(derived -> derived.sources().stream())
-        .anyMatch(gauge -> prelude.flags().stream().map(FlagKind::name).anyMatch(gauge::equals));
+        .flatMap(slot -> GaugeReplay.sourcesOf(slot.flag()))
+        .anyMatch(prelude.flags()::contains);
   }
 
   static void count(

@@ -9,7 +9,6 @@ import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.FlagName;
-import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,14 +91,8 @@ final class PreludeMaker {
     /** How many more of its changes are now in no prelude. */
     long uncounted;
 
-    PartsSeen parts = PartsSeen.NO_KEY;
-
     private void take(Term term, Replay change, int sign) {
       uncounted += comesToHold(term, change.key(), change.raises()) ? sign : 0;
-      if (parts != PartsSeen.ITS_NUMBER && term.key() instanceof KeyParts own) {
-        boolean same = KeyParts.split(change.key()).size() == own.parts().size();
-        parts = same ? PartsSeen.ITS_NUMBER : PartsSeen.ONLY_OTHER_NUMBERS;
-      }
     }
   }
 
@@ -124,6 +117,7 @@ final class PreludeMaker {
     long preludeBytes = parent.length(history, 0);
     var omitted = new Omitted(prelude.process(), parent.omittedChanges(history));
     var first = new FirstHoldsMaker(parent.firstHolds(history), replay.record);
+    var parts = new PartCounts.Maker(parent.partCounts(history));
     for (int type = replay.next(); type != INCOMPLETE; type = replay.next()) {
       tables.inPrelude = replay.offset() <= preludeBytes;
       for (HoldCounter counter : holds) {
@@ -133,6 +127,9 @@ final class PreludeMaker {
       omitted.take(replay, 1);
       prelude.take(type);
       first.take(type, replay, tables.inPrelude);
+      if (type == HistoryFormat.RAISE_KEY) {
+        parts.takeRaisedKey(replay);
+      }
       if (!first.wantsReceive()) {
         prelude.skipReceives();
       }
@@ -161,7 +158,8 @@ final class PreludeMaker {
         tables.numbers,
         omitted.changes,
         omitted.abridged(parent.abridgement(history).kinds()),
-        first.finish());
+        first.finish(),
+        parts.finish());
   }
 
   private List<HoldCounter> holdCounters(String process, Tables tables) {

@@ -1,6 +1,5 @@
 package io.cutwatch.checker.explain;
 
-import java.util.function.Predicate;
 import io.cutwatch.checker.explain.Hops.Hop;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.EventCursor;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,20 +175,20 @@ public final class CutInquiry extends Inquiry {
     }
 
     private boolean isOutage() {
-return hasOnlyNotUnder(Condition::findsOutages);
-}
+      return hasOnlyNotUnder(Condition::findsOutages);
+    }
 
-private boolean hasOnlyNotUnder(Predicate<Condition> kind) {
-return condition != null
-&& entry.hold() == null
-&& kind.test(condition)
+    private boolean hasOnlyNotUnder(Predicate<Condition> kind) {
+      return condition != null
+          && entry.hold() == null
+          && kind.test(condition)
           && part.terms().stream().allMatch(Term::negated);
     }
 
     /** The position of such an interval is that of the last event, which did not start it. */
     private boolean beganAtDeath() {
       boolean may = (entry.open() && isOutage()) || hasOnlyNotUnder(Condition::seesGaugesDie);
-if (!may || !entry.exited() || entry.from() == 0) {
+      if (!may || !entry.exited() || entry.from() == 0) {
         return false;
       }
       var last = new EventCursor(timeline, entry.from() - 1);

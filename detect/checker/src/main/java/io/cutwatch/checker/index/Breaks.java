@@ -94,7 +94,7 @@ public final class Breaks {
   }
 
   /** The time of the first restart after this time. */
-  long nextRestart(long time) {
+  public long nextRestart(long time) {
     long count = restarts.countBy(time);
     return count == restarts.size() ? NEVER : restarts.time(count);
   }

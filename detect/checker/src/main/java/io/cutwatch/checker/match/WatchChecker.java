@@ -2,7 +2,6 @@ package io.cutwatch.checker.match;
 
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.base.Base;
-import io.cutwatch.checker.base.Cutoff;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.index.Effort;
@@ -26,6 +25,7 @@ import io.cutwatch.checker.match.retention.DormantMatcher;
 import io.cutwatch.checker.match.retention.LatecomerMatcher;
 import io.cutwatch.checker.match.retention.Origin;
 import io.cutwatch.checker.match.retention.TrimBounds;
+import io.cutwatch.checker.match.retention.TrimmedBreaches;
 import io.cutwatch.checker.match.variables.Member;
 import io.cutwatch.checker.match.variables.Members;
 import io.cutwatch.checker.match.variables.VariableMatcher;
@@ -33,7 +33,6 @@ import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
 import io.cutwatch.history.HistoryFormat;
-import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Conclusion;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.GapList;
@@ -42,6 +41,7 @@ import io.cutwatch.model.TermCount;
 import io.cutwatch.model.WatchProgress;
 import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.ConditionParser;
+import io.cutwatch.watch.KeyParts;
 import io.cutwatch.watch.Term;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,7 +51,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -83,6 +82,8 @@ public final class WatchChecker {
   private final Scouting scouting;
   private final KeyCounts keyCounts;
   private final List<Tally> tallies;
+  private final boolean reportsCounts;
+  private final boolean mayAwaitAKey;
   private final Map<List<Timeline>, Matcher> matchers = new LinkedHashMap<>();
   private final Map<List<Timeline>, LatecomerMatcher> latecomerMatchers = new HashMap<>();
 
@@ -94,6 +95,10 @@ public final class WatchChecker {
 
   private long memberId;
   private @Nullable HistoryChoices historyChoices;
+
+  /** See {@link Tally#awaitedKey}. Unless it is empty, the matchers take no turns. */
+  private String awaitedKey = "";
+
   private long steppedVersion = -1;
   private boolean counting;
   private boolean level;
@@ -141,9 +146,11 @@ public final class WatchChecker {
     }
     context = new WatchContext(shard, assignment, limits, findings);
     // Terms are counted over the whole run, which the current arming's first part does for all.
-    boolean counts = assignment.arming().untilMicros() == null && assignment.part() == 0;
+    reportsCounts = assignment.arming().untilMicros() == null && assignment.part() == 0;
     Condition recorded = FlagsOnly.recorded(condition);
-    List<Term> counted = counts ? recorded.terms() : List.of();
+    mayAwaitAKey =
+        recorded.terms().stream().anyMatch(t -> t.negated() && t.key() instanceof KeyParts);
+    List<Term> counted = reportsCounts || mayAwaitAKey ? recorded.terms() : List.of();
     long[] uncounted = origin.uncounted();
     keyCounts = new KeyCounts(shard, recorded, counted);
     tallies =
@@ -216,7 +223,9 @@ public final class WatchChecker {
   }
 
   long eventsBehind() {
-    return matchers.values().stream().mapToLong(Matcher::eventsBehind).sum();
+    return awaitedKey.isEmpty()
+        ? matchers.values().stream().mapToLong(Matcher::eventsBehind).sum()
+        : 0;
   }
 
   /** Does a slice of work, and returns whether it has more to do at once. */
@@ -227,6 +236,12 @@ public final class WatchChecker {
     recast();
     context.beginTurn();
     steppedVersion = run.version();
+    if (mayAwaitAKey && context.shard().absentees() == null && lacksAKey(allowedEffort)) {
+      scouting.recall();
+      level = !counting;
+      return counting;
+    }
+
     boolean busy = false;
     for (var each : matchers.entrySet()) {
       effort.allow(allowedEffort);
@@ -248,6 +263,14 @@ public final class WatchChecker {
     }
     level = !busy && !counting;
     return !level;
+  }
+
+  private boolean lacksAKey(long allowedEffort) {
+    effort.allow(allowedEffort);
+    counting = keyCounts.step();
+    awaitedKey =
+        tallies.stream().flatMap(tally -> tally.awaitedKey().stream()).findFirst().orElse("");
+    return counting || !awaitedKey.isEmpty();
   }
 
   /** Whether its last turn left it nothing to do at once. */
@@ -423,7 +446,11 @@ public final class WatchChecker {
     }
     return steppedVersion == run.version()
         && !counting
-        && hasMatchedLatecomers()
+        && (!awaitedKey.isEmpty() || hasMatchedAll());
+  }
+
+  private boolean hasMatchedAll() {
+    return hasMatchedLatecomers()
         && (matchers.values().stream().allMatch(Matcher::isSettled) || isSettledByScout());
   }
 
@@ -458,7 +485,7 @@ public final class WatchChecker {
 
   public WatchProgress progress(long unreadBytes, RunGaps runGaps, Suggestions suggestions) {
     long lag = unreadBytes + lagBytes();
-    String waitingFor = recast().waitingFor();
+    String waitingFor = awaited();
     waitingFor = waitingFor.isEmpty() ? context.outages().waitingFor() : waitingFor;
     for (Matcher matcher : matchers.values()) {
       waitingFor = waitingFor.isEmpty() ? matcher.waitingFor() : waitingFor;
@@ -485,8 +512,8 @@ public final class WatchChecker {
       return null;
     }
     boolean mayAwait =
-        recast().waitingFor().isEmpty() && quiet.stream().anyMatch(origin.participants()::admits);
-    String awaited = mayAwait ? origin.awaited() : recast().waitingFor();
+        awaited().isEmpty() && quiet.stream().anyMatch(origin.participants()::admits);
+    String awaited = mayAwait ? origin.awaited() : awaited();
     if (!parts.stream().allMatch(part -> part.keep(awaited, bounds, allowedEffort))) {
       return null;
     }
@@ -495,6 +522,11 @@ public final class WatchChecker {
         bounds,
         parts.stream().anyMatch(part -> part.context.hasSkipped()),
         parts.stream().flatMap(part -> part.context.gaps().stream()).toList());
+  }
+
+  /** Empty if the watch can be checked. */
+  private String awaited() {
+    return recast().waitingFor().isEmpty() ? awaitedKey : recast().waitingFor();
   }
 
   private boolean keep(String awaited, TrimBounds bounds, long allowedEffort) {
@@ -568,15 +600,14 @@ public final class WatchChecker {
   public List<Gap> gaps(RunGaps runGaps) {
     List<Gap> gaps = new ArrayList<>(recast().gaps(runGaps));
     if (!counting) {
-      IntStream.range(0, tallies.size())
-          .boxed()
-          .flatMap(term -> tallies.get(term).gapOfOtherParts(origin.partsSeen(term)).stream())
+      tallies.stream()
+          .flatMap(tally -> tally.gapOfOtherParts().stream())
           .distinct()
           .limit(WatchContext.MAX_GAPS_NAMED)
           .forEachOrdered(gaps::add);
     }
     gaps.addAll(origin.gaps());
-    gaps.addAll(breachesInTrimmed());
+    gaps.addAll(TrimmedBreaches.gapsOf(context));
     context.gaps().stream()
         .filter(gap -> !gaps.contains(gap) && !runGaps.contains(gap))
         .forEachOrdered(gaps::add);
@@ -599,37 +630,10 @@ public final class WatchChecker {
     return condition.findsOutages();
   }
 
-  /** What the clocks ruled out before the base cannot be checked again. */
-  private List<Gap> breachesInTrimmed() {
-    Clocks clocks = run.clocks();
-    WallLimits limits = context.limits();
-    if ((clocks.breaches().isEmpty() && clocks.jumps().isEmpty())
-        || origin.base().isEmpty()
-        || !context.usesWallClock()) {
-      return List.of();
-    }
-    boolean armed = context.hasEnded() || assignment.spec().sinceMicros() != null;
-    boolean oneClock = !armed && run.opened().stream().map(Timeline::host).distinct().count() <= 1;
-    long cut = origin.base().cutoffs().stream().mapToLong(Cutoff::wall).max().orElseThrow();
-    long reach =
-        clocks.toleranceMicros() + (limits.hasSlack() ? Math.max(0, limits.slackMicros()) : 0);
-    long since = Objects.requireNonNullElse(assignment.spec().sinceMicros(), Long.MIN_VALUE);
-    return (oneClock
-            ? clocks.jumpsIn(since, cut + reach)
-            : clocks.breachesAndJumpsIn(since, cut + reach))
-        .stream()
-            .map(
-                breach ->
-                    Gap.trimmed(
-                        Gap.WHOLE_RUN, Gap.reasonOfClocks(clocks.toleranceMicros(), breach), null))
-            .distinct()
-            .toList();
-  }
-
   private List<TermCount> counts(Suggestions suggestions) {
     List<TermCount> counts = new ArrayList<>();
     int suggestionsLeft = MAX_SUGGESTIONS;
-    for (Tally tally : tallies) {
+    for (Tally tally : reportsCounts ? tallies : List.<Tally>of()) {
       boolean suggest = !tally.wasRaised() && suggestionsLeft-- > 0;
       counts.add(tally.count(origin.isBlind(), suggest ? tally.suggestion(suggestions) : null));
     }

@@ -166,6 +166,16 @@ class BlindnessTest extends ScriptedBases {
     assertThat(entries()).map(CutEntry::startMicros).containsExactly(shown * SECOND);
   }
 
+  @Test
+  void valuesThatWereLeftOutOfAGaugeWithoutAKeyLowerNoNumberOfAKeyedOne() {
+    a.probe().keyedGauge("depth");
+    setDepth(1, 2, 3);
+    a.restart();
+    trimAt(1);
+    addAt(2, "NOT depth[7]@a > 0");
+    assertThat(entries()).map(CutEntry::interval).containsExactly(2L);
+  }
+
   private void setDepth(long... values) {
     for (long value : values) {
       a.probe().gauge("depth").set(value);

@@ -13,7 +13,14 @@ class ContentsTest {
     Contents migrated = read(formatOne(7));
     var entry =
         new Contents.HistoryEntry(
-            new Cutoff(5, "a", 40, 30, 20, 1, 9), 0, 0, Map.of(), new long[0], null, null);
+            new Cutoff(5, "a", 40, 30, 20, 1, 9),
+            0,
+            0,
+            Map.of(),
+            new long[0],
+            null,
+            null,
+            PartCounts.NONE);
     assertThat(migrated)
         .usingRecursiveComparison()
         .isEqualTo(
@@ -32,7 +39,9 @@ class ContentsTest {
         .usingRecursiveComparison()
         .isEqualTo(
             Map.of(
-                5L, new Contents.HistoryEntry(cutoff, 0, 0, Map.of(), new long[] {7}, null, null)));
+                5L,
+                new Contents.HistoryEntry(
+                    cutoff, 0, 0, Map.of(), new long[] {7}, null, null, PartCounts.NONE)));
   }
 
   @Test

@@ -53,9 +53,13 @@ abstract class ScriptedBases implements Findings {
   }
 
   ScriptedProbe openLive(String process) {
+    return openLive(process, 0);
+  }
+
+  ScriptedProbe openLive(String process, long wallMicros) {
     names.add(process);
     long id = probes.size() + 1;
-    probes.add(ScriptedProbe.openLive("run", process, "host", id, StampKind.DIRECT, 0));
+    probes.add(ScriptedProbe.openLive("run", process, "host", id, StampKind.DIRECT, wallMicros));
     return probes.get(probes.size() - 1);
   }
 

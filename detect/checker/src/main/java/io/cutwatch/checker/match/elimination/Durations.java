@@ -84,30 +84,36 @@ final class Durations {
       return outages.startOf(part);
     }
     if (found && part.startsAtDeath()) {
-return deathOf(part);
-}
-long time = found ? part.start() : 0;
+      return deathOf(part);
+    }
+    long time = found ? part.start() : 0;
     var reading = new Reading(part.timeline(), part.timeline().wallAt(time));
     return new Start(reading, reading, time == 0, null);
   }
 
   private static Start deathOf(Intervals head) {
-Timeline process = head.timeline();
-var seen = new Reading(process, head.startWall());
-Death death = head.death();
-return death == null ? Start.at(seen) : new Start(seen, new Reading(process, death.deadByMicros()), false, WallGaps.ofDeath(process, death));
-}
+    Timeline process = head.timeline();
+    var seen = new Reading(process, head.startWall());
+    Death death = head.death();
+    return death == null
+        ? Start.at(seen)
+        : new Start(
+            seen,
+            new Reading(process, death.deadByMicros()),
+            false,
+            WallGaps.ofDeath(process, death));
+  }
 
-/** Outside an outage, what a death starts lasts just until that death, whenever that was. */
-private @Nullable LatestStart startToReach(Intervals head) {
-if (!limits.seesGaugesDie() || !head.startsAtDeath()) {
-return start;
-}
-List<Start> others = parts.stream().filter(part -> part != head).map(starts::get).toList();
-return others.isEmpty() ? null : new LatestStart(others, clocks);
-}
+  /** Outside an outage, what a death starts lasts just until that death, whenever that was. */
+  private @Nullable LatestStart startToReach(Intervals head) {
+    if (!limits.seesGaugesDie() || !head.startsAtDeath()) {
+      return start;
+    }
+    List<Start> others = parts.stream().filter(part -> part != head).map(starts::get).toList();
+    return others.isEmpty() ? null : new LatestStart(others, clocks);
+  }
 
-boolean countFromOpening() {
+  boolean countFromOpening() {
     return start.isOpening();
   }
 
@@ -174,8 +180,8 @@ boolean countFromOpening() {
       return lasted.and(Lasted.awaiting(unheard));
     }
     LatestStart latest = limits.hasSlack() ? startToReach(head) : null;
-if (latest != null && (limits.hasFor() || !latest.isOpening())) {
-lasted = lasted.and(lastsUntil(head, latest.plus(-limits.slackMicros()), null));
+    if (latest != null && (limits.hasFor() || !latest.isOpening())) {
+      lasted = lasted.and(lastsUntil(head, latest.plus(-limits.slackMicros()), null));
     }
     return limits.whileAlive() && !start.isOpening() ? lasted.and(livesUntilStart(head)) : lasted;
   }

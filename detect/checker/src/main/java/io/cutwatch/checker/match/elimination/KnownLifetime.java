@@ -66,7 +66,8 @@ public record KnownLifetime(List<Reading> times, Answer mayBeLater) {
     long[] latest = {0};
     if (!dead.isDirect()) {
       dead.forEachReceive(
-          Math.max(0, lastTime - 1), lastTime + 1,
+          Math.max(0, lastTime - 1),
+          lastTime + 1,
           heard -> {
             if (PackedPoint.timeline(heard) == sender.number()) {
               latest[0] = Math.max(latest[0], PackedPoint.time(heard));

@@ -3,8 +3,8 @@ package io.cutwatch.checker.match.elimination;
 import java.util.List;
 
 /**
- * The hazard that a death began a head after another head's end, by what its process heard last. With
- * vector stamps that is in the past of no event, and so in no start's cone.
+ * The hazard that a death began a head after another head's end, by what its process heard last.
+ * With vector stamps that is in the past of no event, and so in no start's cone.
  */
 final class LastWords implements Hazard {
   @Override
@@ -24,7 +24,8 @@ final class LastWords implements Hazard {
   }
 
   private static boolean hasHeardOfEnd(Intervals dead, Intervals head) {
-    return KnownLifetime.heardAfterLastEvent(dead.timeline(), dead.start(), head.timeline()) >= head.end();
+    return KnownLifetime.heardAfterLastEvent(dead.timeline(), dead.start(), head.timeline())
+        >= head.end();
   }
 
   @Override

@@ -31,7 +31,7 @@ public final class WallLimits {
   private final boolean hasFor;
   private final boolean whileAlive;
   private final boolean findsOutages;
- private final boolean seesGaugesDie;
+  private final boolean seesGaugesDie;
   private final @Nullable Long sinceMicros;
   private final Origin origin;
 
@@ -46,7 +46,7 @@ public final class WallLimits {
     hasFor = condition.forMicros() != null;
     whileAlive = condition.whileAlive();
     findsOutages = condition.findsOutages();
- seesGaugesDie = condition.seesGaugesDie();
+    seesGaugesDie = condition.seesGaugesDie();
     this.sinceMicros = sinceMicros;
     this.origin = origin;
   }

@@ -16,10 +16,13 @@ import io.cutwatch.checker.scratch.HashIndex;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.checker.scratch.Scratch;
+import io.cutwatch.history.Death;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WallOverlap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -325,9 +328,24 @@ public final class WatchContext {
             limits.whileAlive() ? true : null,
             gapsBefore(instance, proof.heads(), elsewhere));
     Detection amended = origin().amend(found, instance, fromFloor, doubtGaps.all().toList());
-    // FOR asks for an overlap. The cut cannot show it if an outage has no start, despite a restart.
-    boolean lacksOverlap = limits.findsOutages() && amended.overlappedOnWallClock() == null;
-    report(instance, lacksOverlap ? amended.withOverlap() : amended);
+    report(instance, amended.withOverlap(overlapOf(amended, proof.heads())));
+  }
+
+  /** By what the cut's own times do not show. */
+  private @Nullable Boolean overlapOf(Detection found, List<? extends Intervals> heads) {
+    Boolean shown = found.overlappedOnWallClock();
+    if (limits.findsOutages()) {
+      // FOR asks for an overlap, though an outage may have no start, despite a restart.
+      return shown == null || shown;
+    }
+    for (Intervals head : heads) {
+      Death death = head.startsAtDeath() ? head.death() : null;
+      if (death != null) {
+        String history = HistoryIds.format(head.timeline().history());
+        shown = WallOverlap.ifStartedBy(death.deadByMicros(), history, found.cut(), shown);
+      }
+    }
+    return shown;
   }
 
   /**

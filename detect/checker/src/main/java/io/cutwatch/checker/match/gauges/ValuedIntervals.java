@@ -170,10 +170,10 @@ final class ValuedIntervals implements Intervals {
   public long number() {
     var spare = new TrackedIntervals(literals(), index, through());
     long count = startsAtDeath() && start >= floor ? 1 : 0;
- spare.moveTo(floor);
+    spare.moveTo(floor);
     while (spare.findHead() && spare.start() <= start) {
-effort.spend(Join.LOOKUP_EFFORT);
-count += spare.start() > floor && !spare.startsAtDeath() ? 1 : 0;
+      effort.spend(Join.LOOKUP_EFFORT);
+      count += spare.start() > floor && !spare.startsAtDeath() ? 1 : 0;
       count += newValues(Math.max(floor, spare.start()), Math.min(start, spare.end() - 1));
       if (spare.isOpen()) {
         break;

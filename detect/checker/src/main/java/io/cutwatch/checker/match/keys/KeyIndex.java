@@ -1,6 +1,5 @@
 package io.cutwatch.checker.match.keys;
 
-import io.cutwatch.checker.match.elimination.WallLimits;
 import static io.cutwatch.checker.scratch.Scratch.NULL;
 
 import io.cutwatch.checker.causality.Handoffs;
@@ -10,6 +9,7 @@ import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Outages;
 import io.cutwatch.checker.match.elimination.Shard;
+import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.JoinPlan;
 import io.cutwatch.checker.match.pattern.Literal;
@@ -53,7 +53,7 @@ public final class KeyIndex {
   private final Handoffs handoffs;
   private final Origin origin;
   private final Outages outages;
- private final WallLimits limits;
+  private final WallLimits limits;
   private final ToLongFunction<Timeline> indexedThrough;
   private final KeyCollector collector;
   private final Numbering numbering;
@@ -86,7 +86,7 @@ public final class KeyIndex {
       ToLongFunction<Timeline> indexedThrough) {
     this.indexedThrough = indexedThrough;
     outages = watch.outages();
- limits = watch.limits();
+    limits = watch.limits();
     Shard shard = watch.shard();
     origin = watch.origin();
     numbering = new Numbering(shard.effort());
@@ -423,10 +423,10 @@ public final class KeyIndex {
   }
 
   WallLimits limits() {
- return limits;
-}
+    return limits;
+  }
 
- Outages outages() {
+  Outages outages() {
     return outages;
   }
 

@@ -68,7 +68,9 @@ public final class Numbering {
     spare.paceBy(effort);
     spare.moveTo(count.reached);
     for (;
-        spare.findHead() && !(spare.startsAtDeath() && spare.isOpen()) && spare.start() < Math.max(start, mark.time);
+        spare.findHead()
+            && !(spare.startsAtDeath() && spare.isOpen())
+            && spare.start() < Math.max(start, mark.time);
         spare.drop()) {
       if (between - count.between >= LEAST_COUNTED && effort.exhausted()) {
         unfinished = new Count(part, start, mark, spare.start(), between);

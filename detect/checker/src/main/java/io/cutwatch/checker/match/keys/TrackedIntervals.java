@@ -1,10 +1,10 @@
 package io.cutwatch.checker.match.keys;
 
-import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.derived.LocalTest;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.elimination.WallLimits;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.scratch.Scratch;
 import java.util.List;
@@ -118,36 +118,41 @@ public class TrackedIntervals implements SeekableIntervals {
           return false;
         }
         held = notBefore(from);
-atDeath = held != from && startsAtDeathBefore(held);
-} while (held != from && held != Breaks.NEVER && !atDeath);
-found = held == from || atDeath;
-start = atDeath ? Math.min(through, held - 1) : start;
-end = atDeath ? held : end;
-}
-return found;
-}
+        atDeath = held != from && startsAtDeathBefore(held);
+      } while (held != from && held != Breaks.NEVER && !atDeath);
+      found = held == from || atDeath;
+      start = atDeath ? Math.min(through, held - 1) : start;
+      end = atDeath ? held : end;
+    }
+    return found;
+  }
 
-/** For a part that is false until this time, or for good. */
-private boolean startsAtDeathBefore(long time) {
-WallLimits limits = index.limits();
-if (time != Breaks.NEVER) {
-return limits.seesDeathsBeforeRestarts() && time <= through && breaks.isRestart(time) && holdsWithoutGauges(time - 1);
-}
-return limits.seesGaugesDie()
- ? timeline.hasEnded() && through == timeline.known() && holdsWithoutGauges(through)
- : index.outages().startsAtDeath(literals, through);
-}
+  /** For a part that is false until this time, or for good. */
+  private boolean startsAtDeathBefore(long time) {
+    WallLimits limits = index.limits();
+    if (time != Breaks.NEVER) {
+      return limits.seesDeathsBeforeRestarts()
+          && time <= through
+          && breaks.isRestart(time)
+          && holdsWithoutGauges(time - 1);
+    }
+    return limits.seesGaugesDie()
+        ? timeline.hasEnded() && through == timeline.known() && holdsWithoutGauges(through)
+        : index.outages().startsAtDeath(literals, through);
+  }
 
-/** A death lowers no flag, but neither does it start a part that needs one raised. */
-private boolean holdsWithoutGauges(long time) {
-for (int i = 0; i < trackOf.length; i++) {
-Literal term = literals.get(i);
-if (!term.negated() || (!LocalTest.isNamed(term.flagName()) && tracks.countWhile(trackOf[i], toggled -> toggled <= time) % 2 == 1)) {
-return false;
-}
-}
-return !breaks.isInGap(time) && !hasHiddenTerm(time);
-}
+  /** A death lowers no flag, but neither does it start a part that needs one raised. */
+  private boolean holdsWithoutGauges(long time) {
+    for (int i = 0; i < trackOf.length; i++) {
+      Literal term = literals.get(i);
+      if (!term.negated()
+          || (!LocalTest.isNamed(term.flagName())
+              && tracks.countWhile(trackOf[i], toggled -> toggled <= time) % 2 == 1)) {
+        return false;
+      }
+    }
+    return !breaks.isInGap(time) && !hasHiddenTerm(time);
+  }
 
   /**
    * A time, from this one, before which the part cannot hold. If that is the time itself, the part

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.pattern;
 
 import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.watch.KeyParts;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Of the bindings that give one instance, picks the first by name, so that all checkers agree. */
@@ -80,9 +82,32 @@ public final class LeastBinding {
     Binding least = Objects.requireNonNullElse(find(pattern, instance, spelling, others), known);
     Map<String, String> values = new LinkedHashMap<>();
     for (String variable : pattern.variables()) {
-      values.put(variable, Objects.requireNonNull(least.text(values.size())));
+      Timeline process = pattern.isProcess(values.size()) ? least.process(values.size()) : null;
+      boolean labelled =
+          process != null && differsFromANamesake(process, instance) && !pattern.isKey(variable);
+      values.put(
+          variable,
+          process != null && labelled
+              ? CutEntry.label(process.process(), process.history())
+              : Objects.requireNonNull(least.text(values.size())));
     }
     return values;
+  }
+
+  /** If so, the two in each other's place are another instance. */
+  private static boolean differsFromANamesake(Timeline process, Instance instance) {
+    List<Literal> all = instance.literals();
+    return all.stream()
+        .map(Literal::process)
+        .filter(other -> other != process && other.process().equals(process.process()))
+        .anyMatch(other -> !valuesOn(other, all).equals(valuesOn(process, all)));
+  }
+
+  private static Set<FlagValue> valuesOn(Timeline process, List<Literal> all) {
+    return all.stream()
+        .filter(each -> each.process() == process)
+        .map(FlagValue::of)
+        .collect(Collectors.toSet());
   }
 
   /**

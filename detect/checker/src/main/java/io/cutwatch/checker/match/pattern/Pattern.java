@@ -247,6 +247,10 @@ public final class Pattern {
     return condition.applies(termOf(atom), process.process());
   }
 
+  boolean isKey(String variable) {
+    return condition.standsForKey(new Variable(variable));
+  }
+
   boolean isProcess(int variable) {
     return constraints.isProcess(variable);
   }

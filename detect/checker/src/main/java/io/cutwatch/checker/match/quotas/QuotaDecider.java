@@ -19,6 +19,7 @@ import io.cutwatch.checker.match.pattern.NamedTerms;
 import io.cutwatch.checker.match.pattern.Pattern;
 import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.checker.match.results.UnreadTails;
+import io.cutwatch.checker.match.retention.CommonPast;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.match.variables.Decisions;
 import io.cutwatch.checker.match.variables.Join;
@@ -430,7 +431,7 @@ public final class QuotaDecider implements Decisions {
     for (CandidateSources.Source source : candidateSources.all().toList()) {
       SeekableIntervals part = candidateSources.from(place, source);
       if (CandidateSources.seek(part, place)) {
-        untried.merge(source.process(), Math.max(0, part.start() - 1), Math::min);
+        untried.merge(source.process(), Math.max(CommonPast.NOTHING, part.start() - 1), Math::min);
       }
     }
   }

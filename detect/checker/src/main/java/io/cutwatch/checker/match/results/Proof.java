@@ -108,7 +108,9 @@ public final class Proof {
 
   /** What a cut calls the process. */
   public static String label(Timeline process, boolean besideNamesake) {
-    return process.process() + (besideNamesake ? "#" + HistoryIds.format(process.history()) : "");
+    return besideNamesake
+        ? CutEntry.label(process.process(), process.history())
+        : process.process();
   }
 
   private static boolean hasEventAt(Timeline timeline, long time) {
@@ -295,7 +297,11 @@ public final class Proof {
     long heard = 0;
     for (Member start : starts) {
       if (start.head.startsAtDeath()) {
-        heard = Math.max(heard, KnownLifetime.heardAfterLastEvent(start.head.timeline(), start.head.start(), process));
+        heard =
+            Math.max(
+                heard,
+                KnownLifetime.heardAfterLastEvent(
+                    start.head.timeline(), start.head.start(), process));
       }
     }
     return heard == 0 ? 0 : process.positionAt(heard);

@@ -25,6 +25,8 @@ public final class Tally {
   private final Term term;
   private @Nullable String suggested;
   private long suggestedAmong = -1;
+  private PartsSeen trimmed = PartsSeen.NO_KEY;
+  private long trimmedBase;
 
   /** The changes in trimmed history that the index cannot count. */
   private long uncounted;
@@ -76,8 +78,8 @@ public final class Tally {
   }
 
   /** For a term whose live processes raised keys, but none with its number of parts. */
-  public Optional<Gap> gapOfOtherParts(PartsSeen trimmed) {
-    if (!(term.key() instanceof KeyParts key) || !hasOnlyOtherParts(trimmed)) {
+  public Optional<Gap> gapOfOtherParts() {
+    if (!(term.key() instanceof KeyParts key) || !hasOnlyOtherParts()) {
       return Optional.empty();
     }
     String flag = HistoryFormat.shownName(term.flag());
@@ -87,10 +89,34 @@ public final class Tally {
             "none of the keys of " + flag + " has " + key.parts().size() + " parts"));
   }
 
-  private boolean hasOnlyOtherParts(PartsSeen trimmed) {
+  /** Such a term under NOT would hold throughout, so its watch waits for this. */
+  public Optional<String> awaitedKey() {
+    return term.negated() && term.key() instanceof KeyParts key && hasOnlyOtherParts()
+        ? Optional.of(
+            "a key of "
+                + HistoryFormat.shownName(term.flag())
+                + " with "
+                + key.parts().size()
+                + " parts")
+        : Optional.empty();
+  }
+
+  private PartsSeen trimmedParts() {
+    if (trimmedBase != run.base().number()) {
+      trimmedBase = run.base().number();
+      trimmed =
+          run.base()
+              .partsSeen(
+                  term,
+                  name -> condition.applies(term, name) && !term.leavesOut(name, run.roster()));
+    }
+    return trimmed;
+  }
+
+  private boolean hasOnlyOtherParts() {
     // A base before format 6 shows only the keys that made the term hold.
     return uncounted == 0
-        && trimmed.and(keys.partsSeen(term)) == PartsSeen.ONLY_OTHER_NUMBERS
+        && trimmedParts().and(keys.partsSeen(term)) == PartsSeen.ONLY_OTHER_NUMBERS
         && processes().stream()
             .filter(process -> condition.applies(term, process.process()))
             .anyMatch(process -> !process.isScripted() && process.totalChanges(flag(), true) > 0);

@@ -3,12 +3,14 @@ package io.cutwatch.checker.match.retention;
 import static java.util.Objects.requireNonNull;
 
 import io.cutwatch.checker.causality.Cone;
+import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.EventCursor;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.pattern.Atom;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.history.HistoryFormat;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -37,6 +39,11 @@ import org.jspecify.annotations.Nullable;
  * steps.
  */
 public final class CommonPast {
+  /**
+   * In place of a time that was seen: what holds from the process's opening has yet to be tried.
+   */
+  public static final long NOTHING = -1;
+
   private static final int MAX_TURNS = 256;
   private static final int MAX_EVENTS_PASSED = 10_000;
 
@@ -90,7 +97,8 @@ public final class CommonPast {
         .forEach(party -> bounds.keepFor(null, party, seen(party)));
     sources =
         possibleSources().stream()
-            .filter(p -> !participants.isSolo() && (!bounds.isGone(p) || seen(p) < p.known()))
+            .filter(
+                p -> !participants.isSolo() && (!bounds.isGone(p) || seenOrNothing(p) < p.known()))
             .filter(this::mayStartInTime)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     if (!watch.limits().findsOutages() && parties.stream().anyMatch(bounds::isGone)) {
@@ -231,6 +239,10 @@ public final class CommonPast {
   }
 
   private long seen(Timeline party) {
+    return Math.max(0, seenOrNothing(party));
+  }
+
+  private long seenOrNothing(Timeline party) {
     return requireNonNull(seenThrough.get(party));
   }
 
@@ -253,8 +265,19 @@ public final class CommonPast {
   }
 
   private long nextStartWall(Timeline source) {
-    long seen = seen(source);
+    long seen = seenOrNothing(source);
+    if (seen == NOTHING || mayGoBack(source, seen)) {
+      return HistoryFormat.NO_WALL;
+    }
     return seen == source.known() ? source.latestWall() : watch.limits().wallAt(source, seen);
+  }
+
+  /** An outage that begins a life goes back to a fall, which may be long before what was seen. */
+  private boolean mayGoBack(Timeline source, long seen) {
+    Breaks breaks = source.breaks();
+    return watch.limits().findsOutages()
+        && watch.origin().participants().holdsUnraised(source)
+        && (breaks.isUnborn(seen) || breaks.nextRestart(seen) != Breaks.NEVER);
   }
 
   /** A time by which every end is one that the watch's limits rule out. */

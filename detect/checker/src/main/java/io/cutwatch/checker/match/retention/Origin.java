@@ -4,7 +4,6 @@ import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.DetectionAdjuster;
 import io.cutwatch.checker.base.GroundTerm;
 import io.cutwatch.checker.base.IntervalNumbers;
-import io.cutwatch.checker.base.PartsSeen;
 import io.cutwatch.checker.base.WatchCoverage;
 import io.cutwatch.checker.causality.Handoffs;
 import io.cutwatch.checker.derived.FlagsOnly;
@@ -204,11 +203,6 @@ public final class Origin {
   /** For each term: of the changes that make it hold, how many the index cannot count. */
   public long[] uncounted() {
     return run.base().uncounted(condition);
-  }
-
-  /** For the term with this index. */
-  public PartsSeen partsSeen(int term) {
-    return base.partsSeen(condition, term);
   }
 
   /** How many intervals a part with no variables had in the history that has been trimmed. */
