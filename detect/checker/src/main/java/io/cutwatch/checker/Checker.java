@@ -508,4 +508,8 @@ public final class Checker {
   public void releaseOlderSnapshots() {
     file.releaseOlderSnapshots();
   }
+
+  SharedWatch watch(String key) {
+    return watches.get(key);
+  }
 }

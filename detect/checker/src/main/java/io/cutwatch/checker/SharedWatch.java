@@ -128,6 +128,7 @@ final class SharedWatch {
   void conclude(long version, RunGaps runGaps, Findings findings) {
     concludedVersion = version;
     concluding = true;
+    WatchChecker.checkBalance(shares);
     Conclusion all = Conclusion.merge(shares.stream().map(s -> s.conclusion(runGaps)).toList());
     var latest =
         new Conclusion(

@@ -43,7 +43,12 @@ final class ScriptedRun implements Findings {
   }
 
   ScriptedRun(long memoryBytes, String... conditions) {
-    checker = Checker.at(Base.START, new Checker.Resources(this::read, scratch, memoryBytes), this);
+    this(memoryBytes, TaskRunner.INLINE, conditions);
+  }
+
+  ScriptedRun(long memoryBytes, TaskRunner runner, String... conditions) {
+    var resources = new Checker.Resources(this::read, scratch, memoryBytes, runner);
+    checker = Checker.at(Base.START, resources, this);
     for (String condition : conditions) {
       checker.addWatch(new WatchSpec(condition, condition, null));
     }

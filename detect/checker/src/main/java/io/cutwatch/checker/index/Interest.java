@@ -30,6 +30,10 @@ public final class Interest {
     return processes == null && keyRoutes == null;
   }
 
+  public boolean coversEveryKey() {
+    return keyRoutes == null;
+  }
+
   @Nullable IntHashSet keyRoutes() {
     return keyRoutes;
   }

@@ -7,6 +7,7 @@ import io.cutwatch.checker.derived.FlagsOnly;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
+import io.cutwatch.checker.match.changes.Balance;
 import io.cutwatch.checker.match.elimination.HistoryChoices;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
@@ -17,6 +18,7 @@ import io.cutwatch.checker.match.elimination.WatchContext;
 import io.cutwatch.checker.match.fixed.FixedMatcher;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.checker.match.pattern.Pattern;
+import io.cutwatch.checker.match.results.Flaw;
 import io.cutwatch.checker.match.results.KeyCounts;
 import io.cutwatch.checker.match.results.RunGaps;
 import io.cutwatch.checker.match.results.Suggestions;
@@ -51,6 +53,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -467,6 +470,22 @@ public final class WatchChecker {
     return matchers.values().stream().anyMatch(Matcher::isHeld);
   }
 
+  /** Gives the watch a gap if all of its parts together have missed a change. */
+  public static void checkBalance(List<WatchChecker> parts) {
+    for (List<Timeline> cast : parts.get(0).matchers.keySet()) {
+      List<Balance> all =
+          parts.stream()
+              .map(part -> part.matchers.get(cast))
+              .filter(Objects::nonNull)
+              .map(Matcher::balance)
+              .filter(Objects::nonNull)
+              .toList();
+      if (all.size() == parts.size() && Balance.lacksChanges(all)) {
+        parts.get(0).context.note(Flaw.UNBALANCED);
+      }
+    }
+  }
+
   /** Call when the watch is settled, and all that a finished run has was read. */
   public Conclusion conclusion(RunGaps runGaps) {
     List<Gap> gaps = gaps(runGaps);
@@ -517,6 +536,7 @@ public final class WatchChecker {
     if (!parts.stream().allMatch(part -> part.keep(awaited, bounds, allowedEffort))) {
       return null;
     }
+    checkBalance(parts);
     bounds.beginCommonPasts();
     return origin.coverage(
         bounds,

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Watermark;
+import io.cutwatch.checker.match.changes.Balance;
 import io.cutwatch.checker.match.retention.DormantMatcher;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.scratch.Loader;
@@ -42,6 +43,11 @@ public interface Matcher {
    * Those may be gone already, so it must read no history.
    */
   boolean hasPassed(Base base);
+
+  /** Null unless it takes changes from the index, has every key of its part, and has none left. */
+  default @Nullable Balance balance() {
+    return null;
+  }
 
   /** A rough count of the events that it has yet to look at. */
   long eventsBehind();

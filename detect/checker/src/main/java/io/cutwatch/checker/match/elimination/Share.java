@@ -109,6 +109,11 @@ public final class Share {
         : bucket == 0;
   }
 
+  /** Whether each change of the flag goes to only one share. */
+  public boolean divides(int flag) {
+    return sharedOut.get(flag);
+  }
+
   /** False for a change of another share's key. */
   public boolean needs(int flag, int keyRoute) {
     return !sharedOut.get(flag) || watch.owns(keyRoute);

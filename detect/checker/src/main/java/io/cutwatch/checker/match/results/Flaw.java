@@ -10,7 +10,8 @@ public enum Flaw {
   UNORDERED_KEY(Gap.ofKey(Gap.WHOLE_RUN, "a key that was trimmed", null).reason()),
   NOT_CONCURRENT(Gap.OF_A_BUG + "the clocks of a match did not prove it"),
   NOT_IN_TIME(Gap.OF_A_BUG + "the times of a match did not meet its watch"),
-  NOT_WHILE_ARMED(Gap.OF_A_BUG + "a match started after its arming had ended");
+  NOT_WHILE_ARMED(Gap.OF_A_BUG + "a match started after its arming had ended"),
+  UNBALANCED(Gap.OF_A_BUG + "some changes of its flags reached no matcher");
 
   private final String reason;
 

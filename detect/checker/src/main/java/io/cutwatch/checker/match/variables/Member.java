@@ -3,6 +3,7 @@ package io.cutwatch.checker.match.variables;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.Watermark;
+import io.cutwatch.checker.match.changes.Balance;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.elimination.Matcher;
 import io.cutwatch.checker.match.elimination.Shard;
@@ -117,6 +118,12 @@ public final class Member implements Matcher {
         || (matcher != null
             && matcher.isSettled()
             && (decider == null || matcher.hasTriedAll(decider)));
+  }
+
+  @Override
+  public @Nullable Balance balance() {
+    VariableMatcher matcher = members.matcher();
+    return matcher == null ? null : matcher.balance();
   }
 
   @Override

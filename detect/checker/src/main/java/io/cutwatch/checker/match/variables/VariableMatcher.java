@@ -8,6 +8,7 @@ import io.cutwatch.checker.index.Effort;
 import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.index.Watermark;
+import io.cutwatch.checker.match.changes.Balance;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.changes.ChangeQueue;
 import io.cutwatch.checker.match.changes.EventOrder;
@@ -70,6 +71,7 @@ public final class VariableMatcher implements Matcher {
   private final Share share;
   private final EventOrder order;
   private final ChangeQueue changes;
+  private final Balance balance;
   private final KeyIndex index;
   private final Families families;
   private final Screening screening;
@@ -137,6 +139,8 @@ public final class VariableMatcher implements Matcher {
         new ChangeQueue(
             shard,
             new MergedEvents(shard, pattern.interests(), pattern.interestInSplits(), share, order));
+    balance = new Balance(run, pattern.interests(), share);
+
     List<List<Atom>> gated = pattern.hasHolds() ? List.of() : Gate.atomsFor(pattern);
     pattern.allAtoms().filter(Atom::negated).forEach(atom -> negated.set(atom.flag()));
     index = new KeyIndex(watch, plan, negated, !gated.isEmpty(), changes::through);
@@ -364,7 +368,9 @@ public final class VariableMatcher implements Matcher {
   private boolean takeChanges() {
     while (!effort.exhausted() && watch.hasRoom()) {
       if (changes.hasDrawn()) {
-        take(changes.take());
+        Change change = changes.take();
+        balance.count(change);
+        take(change);
         if (!proposer.advance()) {
           return false;
         }
@@ -476,6 +482,11 @@ public final class VariableMatcher implements Matcher {
   }
 
   @Override
+  public @Nullable Balance balance() {
+    return changes.isDrained() && watch.assignment().shares() == 1 ? balance : null;
+  }
+
+  @Override
   public boolean isHeld() {
     return !isDormant() && proposer.isIdle() && changes.isHeld();
   }
@@ -565,6 +576,7 @@ public final class VariableMatcher implements Matcher {
   @Override
   public void save(Saver out) {
     changes.save(out.put(processesSeen));
+    balance.save(out);
     index.save(out);
     if (gauges != null) {
       gauges.save(out);
@@ -583,6 +595,7 @@ public final class VariableMatcher implements Matcher {
   public void load(Loader in) {
     processesSeen = in.nextInt();
     changes.load(in);
+    balance.load(in);
     index.load(in);
     if (gauges != null) {
       gauges.load(in);
