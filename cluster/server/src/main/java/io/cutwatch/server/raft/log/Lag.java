@@ -21,13 +21,14 @@ public final class Lag {
     this.nanoTime = nanoTime;
   }
 
+  /** A lower index than before means nothing: a heartbeat during a slow call names no commit. */
   public synchronized void hearOfCommit(long index) {
     long reached = applied.getAsLong();
     if (!behind || reached != stuckAt) {
       stuckAt = reached;
       sinceNanos = nanoTime.getAsLong();
+      behind = index > reached;
     }
-    behind = index > reached;
   }
 
   public synchronized boolean isStalled() {

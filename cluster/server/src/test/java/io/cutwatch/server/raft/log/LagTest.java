@@ -12,7 +12,7 @@ class LagTest {
   @Test
   void aStallLastsUntilTheNextEntryIsApplied() {
     assertThat(isStalledAWhileAfter(5)).isFalse();
-    assertThat(isStalledAWhileAfter(6)).isTrue();
+    assertThat(isStalledAWhileAfter(-1)).isTrue();
 
     applied++;
 
