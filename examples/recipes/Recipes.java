@@ -36,6 +36,7 @@ public final class Recipes {
       case "leader" -> recipes.leader(false);
       case "leader-with-heartbeats" -> recipes.leader(true);
       case "lock" -> recipes.lock();
+      case "forgotten-lock" -> recipes.forgottenLock();
       case "fencing" -> recipes.fencing();
       case "paid-once" -> recipes.paidOnce();
       case "replicas" -> recipes.replicas();
@@ -139,16 +140,42 @@ public final class Recipes {
     };
   }
 
+  /** Broken: a worker skips its lock, between handovers of another lock that order it. */
+  private void forgottenLock() {
+    var database = new Database();
+    var first = new StampedLocks(process("worker-1"), "lock", database);
+    var second = new StampedLocks(process("worker-2"), "lock", database);
+    KeyedFlag unlocked = factsOf("worker-2").keyedFlag("lock");
+    for (int round = 0; round < 3; round++) {
+      first.acquired("acct-3", database::unlock).close();
+      first.acquired("acct-9", database::unlock).close();
+      second.acquired("acct-9", database::unlock).close();
+      if (broken) {
+        unlocked.hold("acct-3").close();
+      } else {
+        second.acquired("acct-3", database::unlock).close();
+      }
+      second.acquired("acct-9", database::unlock).close();
+      first.acquired("acct-9", database::unlock).close();
+    }
+  }
+
   /** Keeps one account. Broken: it does not look at tokens. */
   private final class Store {
+    private final KeyedFlag writing = process("store").keyedFlag("writing");
+    private final KeyedFlag wrote = process("store").keyedFlag("wrote");
     private long lastToken;
     private long version;
 
     /** The account's new version, or 0 if the write is refused. */
-    long write(long token) {
+    long write(String account, long token) {
       if (token < lastToken && !broken) {
         return 0;
       }
+      writing.set(Key.of(account, token), true);
+      wrote.set(Key.of(account, lastToken), false);
+      wrote.set(Key.of(account, token), true);
+      writing.set(Key.of(account, token), false);
       lastToken = token;
       return ++version;
     }
@@ -169,7 +196,7 @@ public final class Recipes {
   private static void write(Probe facts, Store store, long token) {
     KeyedFlag accepted = facts.keyedFlag("accepted");
     String account = "acct-3";
-    long version = store.write(token);
+    long version = store.write(account, token);
     if (version > 0) {
       accepted.set(Key.of(account, token, version), true);
     }
@@ -189,12 +216,13 @@ public final class Recipes {
     }
   }
 
-  /** A follower has an entry of an old term. Broken: it commits that, and not the leader's. */
+  /** A follower has an entry of an old term. Broken: it commits that before the leader's. */
   private void replicas() {
     List<Integer> leadersTerms = List.of(1, 2, 2);
     commit(factsOf("n1"), leadersTerms);
     restart("n1", "n2");
     commit(factsOf("n2"), broken ? List.of(1, 1) : leadersTerms);
+    commit(factsOf("n2"), leadersTerms);
   }
 
   private static void commit(Probe facts, List<Integer> terms) {

@@ -13,6 +13,6 @@ Found by the tester of the page, a model. `AgreeingPageTest` and `CurrentPageTes
 | `AT MOST` with no roster read "not so far" | The page looked only for `ALL` | It looks for both |
 | "Try ..." lost the project | The link had no query | It has |
 | A detection did not lead to its incident | There was no link | There is one |
-| A key with outer spaces could not be found | The filter trimmed it | It does not, and the list quotes such a key |
+| A key with outer spaces could not be found | The filter trimmed it | It also matches as typed, and the list quotes such a key |
 | An outage's "held until" was too early | That time is only what was known at the detection | It reads "held at least until". The later end is not sought |
 | A process that had long been dead had "last news 4.5 s ago" | Its shipper goes on reporting that it is down, so the figure is the lag of shipping | The column and the metric's text say so. This has no test |

@@ -54,6 +54,23 @@ class RecipesIT {
   }
 
   @Test
+  void soDoesTheWatchForAStoreWithNoVersion() throws Exception {
+    String condition = "writing[$k,$x]@store AND wrote[$k,$y]@store AND $x < $y";
+    assertThat(Path.of("../../docs", PAGE.page())).content().contains("`" + condition + "`");
+
+    assertThat(run("w: " + condition, "fencing correct").expect(0).out()).contains("w: never-held");
+    assertThat(run("w: " + condition, "fencing broken").expect(1).out()).contains("w: DETECTED");
+  }
+
+  @Test
+  void otherLocksHideNoPathThatForgetsItsOwn() throws Exception {
+    String watches = PAGE.blocks("yaml").get(names().indexOf("lock"));
+
+    run(watches, "forgotten-lock correct").expect(0);
+    assertThat(run(watches, "forgotten-lock broken").expect(1).out()).contains("$account = acct-3");
+  }
+
+  @Test
   void aStampedHeartbeatHidesTheLeadersRace() throws Exception {
     assertThat(run(PAGE.blocks("yaml").get(0), "leader-with-heartbeats broken").expect(0).out())
         .contains("two-leaders: never-held");
@@ -63,7 +80,11 @@ class RecipesIT {
   void thePageShowsOnlyWhatIsRun() throws IOException {
     List<String> program = code(Files.readString(PROGRAM));
 
-    assertThat(PAGE.blocks("yaml")).hasSameSizeAs(names());
+    assertThat(PAGE.blocks("yaml"))
+        .hasSize(names().size() + 1)
+        .last()
+        .asString()
+        .startsWith("two-votes:");
     assertThat(PAGE.blocks("java"))
         .isNotEmpty()
         .allSatisfy(block -> assertThat(program).containsSubsequence(code(block)));

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * The watched flags of one host. Missing events may have changed any of them, and unread text those
  * that it would change, so each is unknown from there until an event sets it. An unknown flag is
- * played as false, which can only hide a match, unless a watch has it under NOT.
+ * played as false, which can only hide a match, unless a watch has it under NOT, or counts its
+ * return as a further hold.
  */
 final class HostFlags {
   private final String host;
@@ -27,6 +28,7 @@ final class HostFlags {
   private final Map<CompiledFlag, Set<FlagName>> trueFlags = new LinkedHashMap<>();
   private final List<CompiledFlag> unwatched = new ArrayList<>();
   private final Set<Term> negatedAndUnknown = new HashSet<>();
+  private final UnbrokenHolds unbroken;
 
   HostFlags(String host, Collection<CompiledFlag> flags, List<Watch> watches) {
     this.host = host;
@@ -37,6 +39,7 @@ final class HostFlags {
             .toList();
     negated = terms.stream().filter(Term::negated).toList();
     countingHolds = terms.stream().filter(Term::countsHolds).toList();
+    unbroken = new UnbrokenHolds(terms);
     for (CompiledFlag flag : flags) {
       if (terms.stream().anyMatch(term -> term.flag().equals(flag.rule().name()))) {
         trueFlags.put(flag, new LinkedHashSet<>());
@@ -73,6 +76,7 @@ final class HostFlags {
    */
   boolean forget(Stray stray, Set<Change> changes) {
     CompiledFlag.Effect effect = stray.effect();
+    unbroken.allowFor(stray);
     if (effect == null) {
       forget(stray.flag(), changes);
       return true;
@@ -80,8 +84,7 @@ final class HostFlags {
     Set<FlagName> holding = Objects.requireNonNull(trueFlags.get(stray.flag()));
     List<FlagName> unknown =
         Stream.concat(
-                effect.raised().stream()
-                    .filter(name -> !holding.contains(name) || countsRepeats(stray.flag(), name)),
+                effect.raised().stream().filter(name -> !holding.contains(name)),
                 (effect.lowersTheRest() ? holding : effect.lowered())
                     .stream().filter(holding::contains))
             .toList();
@@ -89,7 +92,8 @@ final class HostFlags {
       lower(name, holding, changes);
       negated.stream().filter(term -> term.isAbout(name)).forEach(negatedAndUnknown::add);
     }
-    return !unknown.isEmpty();
+    return !unknown.isEmpty()
+        || effect.raised().stream().anyMatch(name -> countsRepeats(stray.flag(), name));
   }
 
   private void forget(CompiledFlag flag, Set<Change> changes) {
@@ -119,7 +123,13 @@ final class HostFlags {
     return Effects.of(event, host, trueFlags.keySet());
   }
 
+  /** Whether the latest event's change may only show that an earlier hold has gone on. */
+  boolean mayContinueAHold(Change change) {
+    return change.value() && unbroken.mayHaveReachedTheEvent(change.flag());
+  }
+
   Set<Change> apply(Effects effects) {
+    unbroken.take(effects);
     Set<Change> changes = new LinkedHashSet<>();
     trueFlags.forEach(
         (flag, holding) -> {

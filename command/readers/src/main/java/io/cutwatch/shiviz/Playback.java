@@ -108,6 +108,11 @@ final class Playback {
       String note = origin(event) + effects.text();
       if (change.repeats()) {
         script.mark(change.flag(), note);
+      } else if (!host.inGap && host.flags.mayContinueAHold(change)) {
+        // What begins in a gap is true after it, but is not counted as a hold.
+        script.beginGap();
+        script.set(change.flag(), true, note);
+        script.endGap();
       } else {
         script.set(change.flag(), change.value(), note);
       }

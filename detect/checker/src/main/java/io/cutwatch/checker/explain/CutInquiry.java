@@ -124,11 +124,15 @@ public final class CutInquiry extends Inquiry {
       this.entry = entry;
       this.timeline = timeline;
       holdEnd = HoldEnd.of(entry, timeline);
-      // Bindings do not say which of two processes with one name a term is about.
-      part =
-          condition == null || entry.hold() != null || !entry.process().equals(timeline.process())
-              ? new Part(List.of())
-              : Part.of(condition, detection, timeline.process(), run.roster());
+      if (condition == null || entry.hold() != null) {
+        part = Part.UNKNOWN;
+      } else if (entry.process().equals(timeline.process())) {
+        part = Part.of(condition, detection, timeline.process(), run.roster());
+      } else if (condition.findsOutages()) {
+        part = Part.UNKNOWN; // Any namesake may end it.
+      } else {
+        part = Part.ofNamesake(condition, detection, timeline.process(), run.roster());
+      }
       comparisons = new Comparisons(part, timeline, run.flagNames());
     }
 
@@ -159,7 +163,7 @@ public final class CutInquiry extends Inquiry {
               changed(timeline.positionAt(time), false, exited, timeline.lastAliveBefore(time)),
               time);
         }
-        if (effect == Comparisons.Effect.UNKNOWN) {
+        if (effect == Comparisons.Effect.UNKNOWN || part.mayBeEndedBy(cursor, run.flagNames())) {
           return add(entry, KeptInterval.OPEN);
         }
         if (--eventsLeft <= 0) {
@@ -359,7 +363,9 @@ public final class CutInquiry extends Inquiry {
         detection.bindings(),
         cut,
         joined ? join : null,
-        Proof.overlapOnWallClock(run, cut),
+        Boolean.TRUE.equals(detection.overlappedOnWallClock())
+            ? Boolean.TRUE
+            : Proof.overlapOnWallClock(run, cut),
         detection.allAlive(),
         detection.exitsCounted(),
         detection.afterGaps());

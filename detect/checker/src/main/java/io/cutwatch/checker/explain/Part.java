@@ -21,8 +21,21 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The terms that one instance of a watch puts on one process, with no variable left. */
-record Part(List<Term> terms) {
+/**
+ * The terms that one instance of a watch puts on one process, with no variable left.
+ *
+ * @param unsure further terms, of counts that may or may not have taken this process
+ */
+record Part(List<Term> terms, List<Term> unsure) {
+  static final Part UNKNOWN = new Part(List.of(), List.of());
+
+  /** Bindings do not say which namesake a term is about, so it is known only if all are alike. */
+  static Part ofNamesake(
+      Condition condition, Detection detection, String name, @Nullable Set<String> roster) {
+    Part ofAll = condition.hasGauges() ? UNKNOWN : of(condition, detection, name, roster);
+    return ofAll.terms.size() == 1 && ofAll.unsure.isEmpty() ? ofAll : UNKNOWN;
+  }
+
   /** The part has no terms if the detection does not show which they are. */
   static Part of(
       Condition condition, Detection detection, String process, @Nullable Set<String> roster) {
@@ -41,10 +54,18 @@ record Part(List<Term> terms) {
                         ? bind(term.process(), bindings).equals(name)
                         : term.appliesTo(process) && !term.leavesOut(process, roster))
             .toList();
-    if (terms.size() > 1 && terms.stream().anyMatch(term -> mayLeaveOut(term, cut))) {
-      return new Part(List.of());
+    List<Term> unsure =
+        terms.stream().filter(term -> terms.size() > 1 && mayLeaveOut(term, cut)).toList();
+    if (unsure.stream().anyMatch(term -> term.comparison() != null)) {
+      return UNKNOWN;
     }
-    return new Part(terms.stream().map(term -> ground(term, name, bindings)).distinct().toList());
+    return new Part(
+        terms.stream()
+            .filter(term -> !unsure.contains(term))
+            .map(term -> ground(term, name, bindings))
+            .distinct()
+            .toList(),
+        unsure.stream().map(term -> ground(term, name, bindings)).toList());
   }
 
   /** Each side keeps the value that it has on this process. */
@@ -106,6 +127,14 @@ record Part(List<Term> terms) {
    * Whether this event ends an interval in which the terms hold, but for their {@link Comparisons}.
    */
   boolean isEndedBy(EventCursor event, FlagNames flags) {
+    return endsAny(terms, event, flags) || event.splits();
+  }
+
+  boolean mayBeEndedBy(EventCursor event, FlagNames flags) {
+    return endsAny(unsure, event, flags);
+  }
+
+  private static boolean endsAny(List<Term> terms, EventCursor event, FlagNames flags) {
     for (Term term : terms) {
       if (term.comparison() == null
           && event.flag() == flags.find(term.flag(), term.key() != null)
@@ -114,7 +143,7 @@ record Part(List<Term> terms) {
         return true;
       }
     }
-    return event.splits();
+    return false;
   }
 
   List<String> spelled() {

@@ -1,0 +1,13 @@
+# `explain` did not seek the later ends of some intervals
+
+Found by the tester of the operator's tools, a model.
+
+**How it showed.** An interval stayed "open when detected" if its process was a namesake, or had a term beside a count.
+
+**Cause.** A detection does not say which terms such a process met, so no end was sought.
+
+**Fix.** The terms that it surely met end the interval. The search still gives up at a change that only a count's term
+would notice, and for namesakes with different terms. An overlap on the wall clock that the detection knew of is kept,
+which has no test.
+
+**Test.** `LaterEndsTest`.
