@@ -43,8 +43,10 @@ def _has_a_handlers_arguments(frame: FrameType) -> bool:
     if rest_name is not None and type(values.get(rest_name)) is tuple:
         given += values[rest_name]
     caller = frame.f_back
+    # Not isinstance, which would run the code of a lazy proxy.
     return caller is not None and any(
-        (isinstance(first, int) and second is caller) or (first is caller and type(second) is str and second in _EVENTS)
+        (issubclass(type(first), int) and second is caller)
+        or (first is caller and type(second) is str and second in _EVENTS)
         for first, second in (given[at : at + 2] for at in range(len(given) - 1))
     )
 

@@ -55,6 +55,15 @@ class ProbeTest(unittest.TestCase):
         for note in (b"trace-1", b"trace-2: taken", b"trace-3: let go", b"no context: StopIteration: deposed"):
             self.assertIn(note, self.histories()[0].read_bytes())
 
+    def test_a_context_that_fails_beside_a_lazy_proxy_loses_no_change(self) -> None:
+        class Lazy:
+            def __getattribute__(self, name: str) -> str:
+                raise LookupError(name)
+
+        with open_probe("a", run="r", spool=self.root, context=lambda: Lazy().user) as probe:
+            probe.flag("leader").set(True, "elected")
+        self.assertIn(b"no context: LookupError: elected", self.histories()[0].read_bytes())
+
     def test_after_a_partial_stamp_a_doubt_precedes_each_change_and_stamp(self) -> None:
         probe = self.open("b")
         probe.accept_text(self.open("a").stamp_text() + "~")
