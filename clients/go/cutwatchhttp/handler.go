@@ -14,9 +14,9 @@ func Handler(probe *cutwatch.Probe, next http.Handler) http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, original *http.Request) {
 		message := acceptRequest(probe, original.Header)
-		ctx := &doubtingContext{Context: original.Context(), request: message}
+		ctx := newDoubtingContext(original.Context(), message)
 		request := original.WithContext(ctx)
-		body := wrapBody(request, original, message)
+		body := wrapBody(request, original, ctx)
 		response := &heldResponse{inner: w, request: message, body: body, ctx: ctx, overTLS: original.TLS != nil}
 		returned := false
 		defer func() {

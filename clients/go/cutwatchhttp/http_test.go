@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"strings"
 	"testing"
+	"time"
 
 	"cutwatch"
 	"cutwatch/internal/format"
@@ -269,6 +270,43 @@ func TestTheFirstLookAtAContextShowsItsCancellation(t *testing.T) {
 			}
 		default:
 			t.Error("the context is not done")
+		}
+	})).ServeHTTP(httptest.NewRecorder(), request)
+}
+
+// A hangUp cancels its request before its read returns, as the server does.
+type hangUp context.CancelFunc
+
+func (cancel hangUp) Read([]byte) (int, error) {
+	cancel()
+	return 0, io.ErrUnexpectedEOF
+}
+
+func TestADerivedContextIsCancelledBeforeAFailedReadReturns(t *testing.T) {
+	handler := Handler(start(t, false, true, nil).giver, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		derived, stop := context.WithTimeout(r.Context(), time.Hour)
+		defer stop()
+		if _, _ = io.ReadAll(r.Body); derived.Err() != context.Canceled {
+			t.Fatal("the derived context's error is", derived.Err())
+		}
+	}))
+	for i := 0; i < 100; i++ {
+		ctx, cancel := context.WithCancel(context.Background())
+		handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("POST", "/", hangUp(cancel)).WithContext(ctx))
+	}
+}
+
+func TestAnOuterDeadlineIsNoCancellation(t *testing.T) {
+	probe := start(t, false, true, nil).giver
+	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Millisecond)
+	defer cancel()
+	request := httptest.NewRequest("GET", "/", nil).WithContext(ctx)
+	request.Header.Set(stampHeader, probe.StampText())
+	Handler(probe, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		derived, stop := context.WithCancel(r.Context())
+		defer stop()
+		if <-derived.Done(); derived.Err() != context.DeadlineExceeded || clockOf(probe).Tainted() {
+			t.Errorf("error %v, clock %d", derived.Err(), clockOf(probe))
 		}
 	})).ServeHTTP(httptest.NewRecorder(), request)
 }

@@ -17,7 +17,7 @@ var limiterType = reflect.TypeOf(http.MaxBytesReader(nil, nil, 0))
 // A requestBody accepts what a handler learns from its request's body.
 type requestBody struct {
 	inner             io.ReadCloser
-	message           incoming
+	ctx               *doubtingContext
 	request, original *http.Request
 
 	// Of the latest read: whether an http.MaxBytesReader made it, and whether it passed that one's limit.
@@ -25,8 +25,8 @@ type requestBody struct {
 }
 
 // wrapBody replaces the body of request, which is the handler's copy of original.
-func wrapBody(request, original *http.Request, message incoming) *requestBody {
-	body := &requestBody{inner: original.Body, message: message, request: request, original: original}
+func wrapBody(request, original *http.Request, ctx *doubtingContext) *requestBody {
+	body := &requestBody{inner: original.Body, ctx: ctx, request: request, original: original}
 	if reflect.TypeOf(original.Body) == limiterType {
 		// ParseForm sets a limit of its own unless it finds this type.
 		request.Body = http.MaxBytesReader(nil, body, math.MaxInt64-1)
@@ -59,10 +59,11 @@ func (b *requestBody) Close() error {
 
 func (b *requestBody) heard(err error) {
 	if err != nil && err != io.EOF {
-		b.message.brokeOff()
+		b.ctx.request.brokeOff()
 	} else {
-		b.message.pieceArrived()
+		b.ctx.request.pieceArrived()
 	}
+	b.ctx.catchUp()
 }
 
 // The server gives undeclared trailers only to the request that it made.

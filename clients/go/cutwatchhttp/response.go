@@ -3,7 +3,6 @@ package cutwatchhttp
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"io"
 	"net"
 	"net/http"
@@ -23,7 +22,7 @@ type heldResponse struct {
 	request incoming
 	body    *requestBody
 	overTLS bool
-	ctx     context.Context
+	ctx     *doubtingContext
 
 	status   int
 	asSent   http.Header
@@ -161,6 +160,7 @@ func (r *heldResponse) afterSending(err error) error {
 	} else {
 		r.request.pieceArrived() // The server waits for the request's end before it sends the headers.
 	}
+	r.ctx.catchUp()
 	return err
 }
 
