@@ -24,6 +24,7 @@ import org.apache.catalina.core.StandardContext;
 import org.apache.catalina.startup.Tomcat;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.handler.gzip.GzipHandler;
 import org.jspecify.annotations.Nullable;
 
 /** A real servlet container on loopback. With no probe it has no adapter. */
@@ -51,7 +52,9 @@ enum Container {
       type.getMethod("addServletContainerInitializer", ServletContainerInitializer.class)
           .invoke(context, initializer);
       Server server = new Server(Site.ANY_PORT);
-      server.setHandler((Handler) (context instanceof Supplier<?> ee9 ? ee9.get() : context));
+      var gzip = new GzipHandler();
+      gzip.setHandler((Handler) (context instanceof Supplier<?> ee9 ? ee9.get() : context));
+      server.setHandler(gzip);
       server.start();
       return new Site(server.getURI(), server::stop);
     }

@@ -106,6 +106,26 @@ class JettyTest extends ServletVerdicts {
     assertThat(answer.headers().firstValue("Content-Length")).hasValue("200000");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"resetBuffer", "forward", "forward by name"})
+  @Tag("servlet-6.1")
+  void aLengthFromBeforeAResetDoesNotEndACompressedBody(String how) throws Exception {
+    assertOrdered(
+        HttpRequest.newBuilder().header("Accept-Encoding", "gzip"),
+        (request, response, release) -> {
+          if (request.getDispatcherType() == DispatcherType.REQUEST) {
+            response.setContentType("text/plain");
+            response.setContentLength(9000);
+            if (discardsAndEnds(how, request, response)) {
+              return;
+            }
+          }
+          response.getOutputStream().write(new byte[9000]);
+          release.run();
+        },
+        answer -> assertThat(answer.headers().firstValue("Content-Encoding")).hasValue("gzip"));
+  }
+
   @Test
   void aRedirectLeavesAtOnce() throws Exception {
     assertLeavesAtOnce((request, response) -> response.sendRedirect("/elsewhere"));

@@ -382,6 +382,46 @@ abstract class ServletVerdicts {
         response -> assertThat(response.body()).isEqualTo("headrest"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"reset", "resetBuffer", "forward", "forward by name"})
+  void aDiscardedWriteIsNotTheBody(String how) throws Exception {
+    assertOrdered(
+        200,
+        (request, response, release) -> {
+          if (request.getDispatcherType() == DispatcherType.REQUEST) {
+            response.getOutputStream().write(new byte[5]);
+            if (discardsAndEnds(how, request, response)) {
+              return;
+            }
+          }
+          response.setContentLength(5);
+          response.flushBuffer();
+          release.run();
+          response.getOutputStream().write(new byte[5]);
+        });
+  }
+
+  /** Discards what is buffered, and returns whether a forward has then given the answer. */
+  static boolean discardsAndEnds(
+      String how, HttpServletRequest request, HttpServletResponse response)
+      throws IOException, ServletException {
+    switch (how) {
+      case "reset" -> response.reset();
+      case "resetBuffer" -> response.resetBuffer();
+      case "forward" -> request.getRequestDispatcher("/view").forward(request, response);
+      default -> request.getServletContext().getNamedDispatcher("test").forward(request, response);
+    }
+    return how.startsWith("forward");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8191, 8192, 20_000, 32_767, 40_000})
+  void aPrintedLineIsFramedAsWithoutTheFilter(int length) throws Exception {
+    unchangedAnswer(
+        HttpRequest.newBuilder(),
+        (request, response) -> response.getOutputStream().println("x".repeat(length)));
+  }
+
   @Test
   void whatASupplierOfTrailersDoesIsStamped() throws Exception {
     assertOrdered(

@@ -101,6 +101,10 @@ final class StampHeader {
     }
   }
 
+  boolean isTomcats() {
+    return TomcatFacade.of(unwrapped).isPresent();
+  }
+
   /** Only the container knows, since it ignores some lengths, such as that of an included file. */
   boolean declaresLength(int length) {
     String declared =

@@ -3,6 +3,7 @@ package io.cutwatch.http.servlet;
 import static io.cutwatch.http.servlet.StampHeader.LENGTH;
 
 import io.cutwatch.http.internal.Outgoing;
+import jakarta.servlet.RequestDispatcher;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +39,12 @@ final class StampedResponse extends HttpServletResponseWrapper {
           "org.eclipse.jetty.server.ResourceService",
           "org.eclipse.jetty.ee9.nested.ResourceService");
 
+  private static final long NO_LENGTH = -1;
+
   final Completion completion;
   private final BodyEnd bodyEnd;
   private volatile int lastWriteLength;
+  private volatile long dispatchesAtLength = NO_LENGTH;
   private volatile @Nullable RestampingStream output;
   private volatile @Nullable RestampingPrinter printer;
 
@@ -77,14 +82,36 @@ final class StampedResponse extends HttpServletResponseWrapper {
   /** Tomcat keeps back the end of a body that fills its buffer. */
   private void restampForWrite(int length) {
     lastWriteLength = length;
-    completion.header.renew(() -> length < getBufferSize() && isWrittenWhole());
+    completion.header.renew(
+        () -> length < getBufferSize() && isWrittenWhole() && endsAtItsLength());
   }
 
+  /** After a reset of the buffer, as in a forward, Jetty shows a length that it no longer heeds. */
+  private boolean endsAtItsLength() {
+    return !mayOutlastItsLength() || dispatchesAtLength == dispatches();
+  }
+
+  private boolean mayOutlastItsLength() {
+    return bodyEnd != BodyEnd.LENGTH && !completion.header.isTomcats();
+  }
+
+  /** Only the stack shows a forward by name, which passes no filter. */
+  private static long dispatches() {
+    return STACK.walk(
+        frames ->
+            frames
+                .filter(
+                    frame -> RequestDispatcher.class.isAssignableFrom(frame.getDeclaringClass()))
+                .count());
+  }
+
+  /** Only Tomcat keeps a whole body for a flush. In another container it has been discarded. */
   private void restampForFlush() {
+    BooleanSupplier sendsAll = () -> completion.header.isTomcats() && isWrittenWhole();
     if (bodyEnd == BodyEnd.MARK_IF_COMPRESSED) {
-      completion.header.renewForCompressible(this::isWrittenWhole, lastWriteLength);
+      completion.header.renewForCompressible(sendsAll, lastWriteLength);
     } else {
-      completion.header.renew(() -> bodyEnd == BodyEnd.LENGTH && isWrittenWhole());
+      completion.header.renew(() -> bodyEnd == BodyEnd.LENGTH && sendsAll.getAsBoolean());
     }
   }
 
@@ -95,11 +122,31 @@ final class StampedResponse extends HttpServletResponseWrapper {
   /** A length that has already been written commits the response. */
   private void restampIfLength(String name, Object value) {
     if (LENGTH.equalsIgnoreCase(name)) {
+      if (mayOutlastItsLength()) {
+        dispatchesAtLength = dispatches();
+      }
       completion.header.renew(
           () ->
               lastWriteLength > 0
                   && Integer.toString(lastWriteLength).equals(String.valueOf(value)));
     }
+  }
+
+  @Override
+  public void reset() {
+    super.reset();
+    forgetBody();
+  }
+
+  @Override
+  public void resetBuffer() {
+    super.resetBuffer();
+    forgetBody();
+  }
+
+  private void forgetBody() {
+    lastWriteLength = 0;
+    dispatchesAtLength = NO_LENGTH;
   }
 
   @Override
@@ -276,6 +323,13 @@ final class StampedResponse extends HttpServletResponseWrapper {
     public void print(String text) throws IOException {
       restampForWrite(String.valueOf(text).length());
       completion.request.answer(() -> stream.print(text));
+    }
+
+    /** Jetty makes one write of this, and two would be framed differently. */
+    @Override
+    public void println(String text) throws IOException {
+      restampForWrite(String.valueOf(text).length() + "\r\n".length());
+      completion.request.answer(() -> stream.println(text));
     }
 
     @Override
