@@ -12,4 +12,4 @@ Found by the tester of the use with outside programs, a model.
 
 **Cost.** Without `threadSafe`, a stalled Redis holds the program up for its client's timeout. A stamp that is owed waits for the process's next release, which leaves more time for the false alarm of a successor on another host.
 
-**Test.** `StampedLocksTest.aRedisClientThatWasNotLentStaysOnItsThreadAndStillPaysWhatItOwes`.
+**Test.** `StampedLocksTest.aRedisClientThatWasNotLentIsNotRetriedInTheBackgroundAndStillPaysWhatItOwes`.

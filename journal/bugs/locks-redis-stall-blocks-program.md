@@ -12,4 +12,4 @@ Found by the tester of the probes and adapters, a model.
 
 **Cost.** It relies on how the JVM keeps a lambda's captures. A client that is not recognized still waits for its own timeout, unless it is given to `threadSafe`.
 
-**Test.** `StampedLocksTest.aPoolIsLentWithoutBeingAskedForButNeverASingleConnection`.
+**Test.** `RedisClientsTest.aReadOnAPooledConnectionIsLeftBehind`. The fix has since been [replaced](redis-pool-deadlock.md).

@@ -64,6 +64,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
+            <cutwatch.test.patienceMs>60000</cutwatch.test.patienceMs>
             <library.version>${curator.version}</library.version>
           </systemPropertyVariables>
         </configuration>

@@ -65,6 +65,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
+            <cutwatch.test.patienceMs>60000</cutwatch.test.patienceMs>
             <library.version>${kafka.version}</library.version>
             <broker.clients>${org.apache.kafka:kafka-clients:jar}</broker.clients>
           </systemPropertyVariables>

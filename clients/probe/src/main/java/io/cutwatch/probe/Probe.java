@@ -115,6 +115,14 @@ public interface Probe extends AutoCloseable {
   /** For adapters: records a gap, where a change of a flag may have gone unrecorded. */
   default void recordGap() {}
 
+  /**
+   * For adapters that will know only later whether a change went unrecorded. Until the result is
+   * run, once, a close or a death of the process leaves a gap.
+   */
+  default Runnable leaveGapUnlessSettled() {
+    return () -> {};
+  }
+
   /** For adapters: a number that all probes of a run share, and that tells it from other runs. */
   default long runId() {
     return 0;

@@ -58,7 +58,7 @@ final class SelectorListener implements LeaderSelectorListener {
       if (event.getType() != CuratorEventType.CLOSING || leader.equals(Thread.currentThread())) {
         return;
       }
-      long deadlineNs = System.nanoTime() + Handovers.PATIENCE.toNanos();
+      long deadlineNs = System.nanoTime() + Handovers.patience().toNanos();
       boolean interrupted = false;
       while (stamped.getCount() > 0 && mayBeReturning() && deadlineNs - System.nanoTime() > 0) {
         try {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.harness.Overlaps;
+import io.cutwatch.harness.Patience;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import java.lang.reflect.Proxy;
@@ -483,7 +484,7 @@ class HandoverTest {
           };
       InterProcessLock lock =
           new CuratorOwnership(run.probe("a"), client).lock("lock", PATH, stallsOnceGranted);
-      assertThat(lock.acquire(1, TimeUnit.SECONDS)).isTrue();
+      Patience.real(() -> assertThat(lock.acquire(1, TimeUnit.SECONDS)).isTrue());
       stall.get();
       lock.release();
       assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
+import io.cutwatch.harness.Patience;
 import io.cutwatch.junit.TestRun;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -72,7 +73,7 @@ class SilentServerTest {
           };
       InterProcessLock lock =
           new CuratorOwnership(run.probe("a"), client).lock("lock", PATH, silentOnceGranted);
-      lock.acquire();
+      Patience.real(lock::acquire);
       server.disconnect(client);
       lock.release();
       assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);

@@ -3,6 +3,7 @@ package io.cutwatch.harness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.junit.TestRun;
+import io.cutwatch.probe.ownership.Handovers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ public final class Holder implements AutoCloseable {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
                 "-XX:+UseSerialGC",
+                "-D" + Handovers.TEST_PATIENCE + "=" + Handovers.patience().toMillis(),
                 "-cp",
                 System.getProperty("java.class.path"),
                 program.getName()));

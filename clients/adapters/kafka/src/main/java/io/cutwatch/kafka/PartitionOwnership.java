@@ -2,7 +2,6 @@ package io.cutwatch.kafka;
 
 import io.cutwatch.probe.KeyedFlag;
 import io.cutwatch.probe.Probe;
-import io.cutwatch.probe.ownership.Handovers;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +42,6 @@ public final class PartitionOwnership {
   private final KeyedFlag flag;
   private final String group;
   private final Map<String, Object> settings;
-  private final StampGroup.Patience patience;
   private final Map<Consumer<?, ?>, GroupMember> members = new WeakHashMap<>();
 
   /**
@@ -51,10 +49,6 @@ public final class PartitionOwnership {
    * @throws ConfigException if they name no group
    */
   public PartitionOwnership(Probe probe, String flag, Map<?, ?> settings) {
-    this(probe, flag, settings, Handovers::await);
-  }
-
-  PartitionOwnership(Probe probe, String flag, Map<?, ?> settings, StampGroup.Patience patience) {
     Map<String, Object> copy = KafkaStamps.copyOf(settings);
     if (probe.isEnabled()) {
       // As the consumer does, this has the config providers fill in any variables.
@@ -68,7 +62,6 @@ public final class PartitionOwnership {
     this.flag = probe.keyedFlag(flag);
     this.group = id.trim();
     this.settings = copy;
-    this.patience = patience;
   }
 
   /** The listener for a consumer that has none of its own. */
@@ -120,7 +113,7 @@ public final class PartitionOwnership {
   }
 
   private GroupMember newMember(Consumer<?, ?> consumer) {
-    StampGroup stamps = new StampGroup(group, settings, patience);
+    StampGroup stamps = new StampGroup(group, settings);
     GroupMember member = new GroupMember(probe, flag, group, stamps);
     CloseHook.add(consumer, member::close);
     stamps.openFor(consumer);

@@ -29,19 +29,12 @@ import org.jspecify.annotations.Nullable;
  * are made in order, on a thread of their own. Thread-safe.
  */
 final class StampGroup {
-  /** How a callback waits for a read or a write. */
-  interface Patience {
-    /** Returns null if it gives up. */
-    <T> @Nullable T await(Future<T> call);
-  }
-
   private static final String BOOTSTRAP = AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG;
   private static final Duration TIME_FOR_AN_ADDRESS = Duration.ofSeconds(1);
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final String name;
   private final Map<String, Object> settings;
-  private final Patience patience;
   private final ExecutorService inOrder =
       new ThreadPoolExecutor(
           0,
@@ -58,8 +51,7 @@ final class StampGroup {
   /** Only that thread uses this. */
   private @Nullable Admin admin;
 
-  StampGroup(String group, Map<String, Object> consumerSettings, Patience patience) {
-    this.patience = patience;
+  StampGroup(String group, Map<String, Object> consumerSettings) {
     // A suffix, so that an ACL on the group's prefix covers it.
     this.name = group + ".cutwatch";
     this.settings = new HashMap<>(consumerSettings);
@@ -80,7 +72,7 @@ final class StampGroup {
   /** Returns null if the entries could not be had in time. */
   @Nullable Map<TopicPartition, List<String>> read() {
     Future<Map<TopicPartition, List<String>>> read = inOrder.submit(this::stored);
-    Map<TopicPartition, List<String>> entries = patience.await(read);
+    Map<TopicPartition, List<String>> entries = Handovers.await(read);
     read.cancel(false);
     return entries;
   }
@@ -90,7 +82,7 @@ final class StampGroup {
    * expelled member that wakes must not erase the entry of the one that replaced it.
    */
   void write(String entry, Map<TopicPartition, List<String>> covered) {
-    patience.await(inOrder.submit(() -> replace(entry, covered)));
+    Handovers.await(inOrder.submit(() -> replace(entry, covered)));
   }
 
   /** Disconnects once the calls so far have ended, and does not wait for that. */

@@ -7,7 +7,6 @@ import io.cutwatch.harness.Overlaps;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
-import io.cutwatch.probe.ownership.Handovers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +44,7 @@ class GroupMemberTest {
     Owner(TestRun run, String name) {
       probe = run.probe(name);
       StampGroup stamps =
-          new StampGroup(
-              partition.topic(), Map.of("bootstrap.servers", broker.address()), Handovers::await);
+          new StampGroup(partition.topic(), Map.of("bootstrap.servers", broker.address()));
       while (stamps.read() == null) {
         Thread.yield(); // As while a consumer joins its group.
       }

@@ -13,8 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -57,20 +55,6 @@ final class Member implements AutoCloseable, ConsumerRebalanceListener {
     consumer.subscribe(
         List.of(settings.get("group.id").toString()),
         guard.apply(ownership.listener(consumer, this)));
-  }
-
-  /** One whose adapter waits for each stamp, so that a slow machine gives it no doubt. */
-  static Member patient(Probe probe, Map<String, Object> settings) {
-    var ownership = new PartitionOwnership(probe, "owns", settings, Member::resultOf);
-    return new Member(probe, settings, ownership, UnaryOperator.identity());
-  }
-
-  private static <T> T resultOf(Future<T> call) {
-    try {
-      return call.get();
-    } catch (ExecutionException | InterruptedException e) {
-      throw new AssertionError(e);
-    }
   }
 
   static Map<String, Object> settings(

@@ -8,6 +8,7 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.harness.Holder;
 import io.cutwatch.harness.Overlaps;
+import io.cutwatch.harness.Patience;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.kafka.Member.Protocol;
 import io.cutwatch.model.WatchSpec;
@@ -107,9 +108,9 @@ class PartitionOwnershipTest {
   @EnumSource(names = {"EAGER", "COOPERATIVE"})
   void workThatOutlastsARevocationIsFoundThoughItEndedInTime(Protocol protocol) {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("drains"), Overlaps.of("owns")))) {
-      Member a = Member.patient(run.probe("a"), settings(protocol));
+      Member a = new Member(run.probe("a"), settings(protocol));
       settle(2, a);
-      try (Member b = Member.patient(run.probe("b"), settings(protocol))) {
+      try (Member b = new Member(run.probe("b"), settings(protocol))) {
         settle(1, a, b);
         Member.reachOneGeneration(a, b);
         run.probe("a").keyedFlag("drains").set(0, true);
@@ -311,7 +312,7 @@ class PartitionOwnershipTest {
       a.onPartitionsAssigned(first);
       AutoCloseable pause = broker.pause();
       try (pause) {
-        a.onPartitionsRevoked(first);
+        Patience.real(() -> a.onPartitionsRevoked(first));
       }
       awaitEntries(1);
       listener(run.probe("b")).onPartitionsAssigned(first);
@@ -326,7 +327,7 @@ class PartitionOwnershipTest {
       ConsumerRebalanceListener a = listener(run.probe("a"));
       AutoCloseable pause = broker.pause();
       try (pause) {
-        a.onPartitionsAssigned(first);
+        Patience.real(() -> a.onPartitionsAssigned(first));
       }
       a.onPartitionsRevoked(first);
       awaitEntries(1);
@@ -366,7 +367,7 @@ class PartitionOwnershipTest {
         listener.onPartitionsAssigned(first);
         System.out.println("owns");
         System.in.readAllBytes();
-        listener.onPartitionsRevoked(first);
+        Patience.real(() -> listener.onPartitionsRevoked(first));
       }
     }
   }

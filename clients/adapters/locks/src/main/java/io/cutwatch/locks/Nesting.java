@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The open acquires that one thread has made of one lock, which share one hold. A further one may
  * be a re-entry, or a new grant after a lease ran out. It passes for a re-entry if that thread ends
- * it, the latest first. Any other end fits both, so it is a gap.
+ * it, the latest first. Any other end fits both, so it is a gap. So is the process's end.
  */
 final class Nesting {
   private record Taker(Thread thread, OwnedFlag flag) {}
@@ -36,23 +36,24 @@ final class Nesting {
     this.hold = taker.flag().addOwner(null);
   }
 
-  static Acquire enter(OwnedFlag flag, Supplier<Turn> beginTurn) {
+  /** A scoped acquire is sure to be ended by this thread. */
+  static Acquire enter(OwnedFlag flag, boolean isScoped, Supplier<Turn> beginTurn) {
     var taker = new Taker(Thread.currentThread(), flag);
     Nesting outer = OPEN.get(taker);
-    Acquire inner = outer == null ? null : outer.enterAgain();
+    Acquire inner = outer == null ? null : outer.enterAgain(isScoped);
     return inner == null ? new Nesting(taker, beginTurn.get()).enterFirst() : inner;
   }
 
   private synchronized Acquire enterFirst() {
-    latestFirst.push(new Acquire());
+    latestFirst.push(new Acquire(() -> {}));
     OPEN.put(taker, this);
     return latestFirst.getFirst();
   }
 
   /** Returns null if another thread has just ended the last acquire. */
-  private synchronized @Nullable Acquire enterAgain() {
+  private synchronized @Nullable Acquire enterAgain(boolean isScoped) {
     if (!latestFirst.isEmpty()) {
-      latestFirst.push(new Acquire());
+      latestFirst.push(new Acquire(isScoped ? () -> {} : turn.probe().leaveGapUnlessSettled()));
     }
     return latestFirst.peekFirst();
   }
@@ -84,8 +85,16 @@ final class Nesting {
 
   /** One acquire, which any thread may end, once. */
   final class Acquire {
+    private final Runnable settle;
+
+    private Acquire(Runnable settle) {
+      this.settle = settle;
+    }
+
     void leave(@Nullable String note) {
-      if (remove(this)) {
+      boolean wasLast = remove(this);
+      settle.run();
+      if (wasLast) {
         hold.close(note);
         turn.end();
       }

@@ -15,8 +15,8 @@ public interface StampStore {
   List<String> exchange(String lock, String added, List<String> removed) throws Exception;
 
   /**
-   * Whether other threads may call this while the program goes on. If not, it is called only by a
-   * thread that acquires or releases a lock, which waits for as long as the call takes.
+   * Whether other threads may call this while the program goes on. If not, it is called only while
+   * a thread waits in an acquire or a release, and a late call is interrupted.
    */
   default boolean isThreadSafe() {
     return true;

@@ -91,7 +91,7 @@ public final class StampedLocks {
   public <T extends @Nullable Object, E extends Exception> T call(
       String key, Action<E> acquire, Action<E> release, Work<T, E> work) throws E {
     acquire.run();
-    try (Held<E> lock = acquired(key, release)) {
+    try (Held<E> lock = enter(key, release, /* isScoped= */ true)) {
       try {
         return work.call();
       } catch (Throwable error) {
@@ -103,11 +103,16 @@ public final class StampedLocks {
 
   /** For a lock that the program has just taken by itself, as with {@code tryLock}. */
   public <E extends Exception> Held<E> acquired(String key, Action<E> release) {
+    return enter(key, release, /* isScoped= */ false);
+  }
+
+  private <E extends Exception> Held<E> enter(String key, Action<E> release, boolean isScoped) {
     if (!probe.isEnabled()) {
       return new Held<>(note -> {}, release);
     }
     Nesting.Acquire acquire =
-        Nesting.enter(new OwnedFlag(flag, key), () -> Turn.begin(probe, store, nameInStore(key)));
+        Nesting.enter(
+            new OwnedFlag(flag, key), isScoped, () -> Turn.begin(probe, store, nameInStore(key)));
     return new Held<>(acquire::leave, release);
   }
 

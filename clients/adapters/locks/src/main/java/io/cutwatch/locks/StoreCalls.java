@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls a store on other threads, so that the program waits only briefly and no call joins its
  * transaction. The threads end when they are idle. A store that is not thread-safe is called only
- * by the program's own thread, since a call that was left behind would share its connection.
+ * while the program waits, since a call that was left behind could share its connection.
  */
 final class StoreCalls {
   private static final int MAX_CALLS_OUT = 1024;
@@ -32,7 +31,7 @@ final class StoreCalls {
   private record Write(String added, List<String> removed) {}
 
   private final StampStore store;
-  private final Executor caller;
+  private final Executor caller = newThreads();
 
   /** Only the newest for each lock, since a process's later stamp covers its earlier ones. */
   private final Map<UUID, Write> owed = new ConcurrentHashMap<>();
@@ -42,7 +41,6 @@ final class StoreCalls {
 
   StoreCalls(StampStore store) {
     this.store = store;
-    this.caller = store.isThreadSafe() ? newThreads() : StoreCalls::runHere;
   }
 
   private static Executor newThreads() {
@@ -55,22 +53,17 @@ final class StoreCalls {
         StoreCalls::daemon);
   }
 
-  /** A client may refuse an interrupted thread, which must still hand over. */
-  private static void runHere(Runnable call) {
-    boolean interrupted = Thread.interrupted();
-    call.run();
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
   /** Returns null if the call failed, or is still out. */
   @Nullable List<String> exchange(UUID lock, String added, List<String> removed) {
-    var call = new FutureTask<>(() -> callStore(lock, added, removed));
+    var call = new StoreCall(() -> store.exchange(lock.toString(), added, removed));
     List<String> entries = null;
     try {
       caller.execute(call);
       entries = Handovers.await(call);
+      if (entries == null && !call.isDone()) {
+        call.awaitHarmless(store);
+        entries = call.isDone() ? Handovers.await(call) : null;
+      }
     } catch (RejectedExecutionException e) {
       Handovers.warn(MAX_CALLS_OUT + " calls of the store have no answer yet");
     }
@@ -80,20 +73,11 @@ final class StoreCalls {
     return entries;
   }
 
-  private List<String> callStore(UUID lock, String added, List<String> removed) throws Exception {
-    try {
-      return store.exchange(lock.toString(), added, removed);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt(); // It may be meant for the program.
-      throw e;
-    }
-  }
-
   /** One that does not succeed in time is tried again: in the background, or after later ones. */
   void write(UUID lock, String added, List<String> removed) {
     if (exchange(lock, added, removed) == null) {
       owe(lock, new Write(added, removed));
-    } else if (!store.isThreadSafe()) {
+    } else if (!owed.isEmpty() && !paysInBackground()) {
       payBriefly();
     }
   }
@@ -110,10 +94,16 @@ final class StoreCalls {
     if (owed.size() < MAX_OWED || owed.containsKey(lock)) {
       owed.put(lock, write);
     }
+    paysInBackground();
+  }
+
+  /** Starts doing so if the store allows it. */
+  private synchronized boolean paysInBackground() {
     if (!isRetrying && store.isThreadSafe()) {
       daemon(this::retry).start();
       isRetrying = true;
     }
+    return isRetrying;
   }
 
   private void retry() {
@@ -128,7 +118,7 @@ final class StoreCalls {
   }
 
   private void payBriefly() {
-    long deadlineNs = System.nanoTime() + Handovers.PATIENCE.toNanos();
+    long deadlineNs = System.nanoTime() + Handovers.patience().toNanos();
     for (Map.Entry<UUID, Write> debt : owed.entrySet()) {
       if (!pay(debt.getKey(), debt.getValue()) || System.nanoTime() - deadlineNs > 0) {
         return;

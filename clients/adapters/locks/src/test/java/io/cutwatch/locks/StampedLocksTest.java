@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Boardless;
 import io.cutwatch.harness.Overlaps;
+import io.cutwatch.harness.Patience;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.locks.StampedLocks.Action;
 import io.cutwatch.locks.StampedLocks.Held;
@@ -14,8 +15,6 @@ import io.cutwatch.probe.Key;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,9 +23,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,8 +35,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import redis.clients.jedis.Jedis;
-import redis.clients.jedis.RedisClient;
 
 /** The rule of a handover, over a store that fails as each test says. The test is the lock. */
 @Timeout(120)
@@ -195,7 +192,7 @@ class StampedLocksTest {
   }
 
   @Test
-  void aSilentStoreHoldsUpNobodyAndHidesNoOverlapInRealTime() {
+  void aSilentStoreHoldsUpNobodyAndHidesNoOverlapInRealTime() throws Exception {
     var answers = new CountDownLatch(1);
     StampStore silent =
         (lock, added, removed) -> {
@@ -204,8 +201,8 @@ class StampedLocksTest {
         };
     try (TestRun run = start()) {
       var b = new StampedLocks(run.probe("b"), "lock", silent);
-      new StampedLocks(run.probe("a"), "lock", silent)
-          .run("k", NOTHING, NOTHING, () -> takeTurn(b));
+      var a = new StampedLocks(run.probe("a"), "lock", silent);
+      Patience.real(() -> a.run("k", NOTHING, NOTHING, () -> takeTurn(b)));
       assertThat(Overlaps.found(run, "lock")).containsExactly("k a+b");
     } finally {
       answers.countDown();
@@ -267,8 +264,7 @@ class StampedLocksTest {
   })
   void twoAcquiresOfOneThreadAreOneHolderOnlyIfTheyEndAsAReentryDoes(
       boolean onThatThread, boolean latestFirst, Verdict verdict) {
-    try (TestRun run =
-        TestRun.start(List.of(new WatchSpec("two", "AT LEAST 2 HOLDS lock[$key]@*", null)))) {
+    try (TestRun run = startCountingHolds()) {
       StampedLocks locks = locks(run.probe("a"));
       Held<RuntimeException> first = locks.acquired("k", NOTHING);
       Held<RuntimeException> second = locks.acquired("k", NOTHING);
@@ -282,6 +278,32 @@ class StampedLocksTest {
       takeTurn(locks);
       assertThat(Overlaps.verdict(run, "two")).isEqualTo(verdict);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, INCOMPLETE", "1, INCOMPLETE", "2, NEVER_HELD"})
+  void furtherAcquiresThatAreOpenWhenTheProcessEndsAreAGap(int ended, Verdict verdict) {
+    try (TestRun run = startCountingHolds()) {
+      StampedLocks locks = locks(run.probe("a"));
+      locks.acquired("k", NOTHING);
+      Held<RuntimeException> second = locks.acquired("k", NOTHING);
+      List.of(locks.acquired("k", NOTHING), second).subList(0, ended).forEach(Held::close);
+      run.probe("a").close();
+      assertThat(Overlaps.verdict(run, "two")).isEqualTo(verdict);
+    }
+  }
+
+  @Test
+  void butANestedRunIsAReentry() {
+    try (TestRun run = startCountingHolds()) {
+      StampedLocks locks = locks(run.probe("a"));
+      locks.run("k", NOTHING, NOTHING, () -> locks.run("k", NOTHING, NOTHING, run::finish));
+      assertThat(Overlaps.verdict(run, "two")).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  private static TestRun startCountingHolds() {
+    return TestRun.start(List.of(new WatchSpec("two", "AT LEAST 2 HOLDS lock[$key]@*", null)));
   }
 
   @ParameterizedTest
@@ -301,13 +323,13 @@ class StampedLocksTest {
   }
 
   @Test
-  void aRedisClientThatWasNotLentStaysOnItsThreadAndStillPaysWhatItOwes() {
-    Set<Thread> callers = ConcurrentHashMap.newKeySet();
+  void aRedisClientThatWasNotLentIsNotRetriedInTheBackgroundAndStillPaysWhatItOwes() {
+    var calls = new AtomicInteger();
     var isAway = new AtomicBoolean(true);
     var store =
         new RedisStamps(
             (script, keys, arguments) -> {
-              callers.add(Thread.currentThread());
+              calls.incrementAndGet();
               if (isAway.get() || Thread.currentThread().isInterrupted()) {
                 throw new IOException("refused");
               }
@@ -321,23 +343,9 @@ class StampedLocksTest {
       a.run("other", NOTHING, NOTHING, Thread.currentThread()::interrupt);
       assertThat(Thread.interrupted()).isTrue();
       takeTurn(new StampedLocks(run.probe("b"), "lock", store));
-      assertThat(callers).containsExactly(Thread.currentThread());
+      assertThat(calls).as("two for each turn, and one for the debt").hasValue(7);
+      assertThat(store.isThreadSafe()).isFalse();
       assertThat(Overlaps.found(run, "lock")).isEmpty();
-    }
-  }
-
-  @Test
-  void aPoolIsLentWithoutBeingAskedForButNeverASingleConnection() throws IOException {
-    try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-        RedisClient pool = RedisClient.create("127.0.0.1", server.getLocalPort());
-        Jedis single = new Jedis("127.0.0.1", server.getLocalPort())) {
-      assertThat(new RedisStamps(pool::eval).isThreadSafe()).isTrue();
-      assertThat(new RedisStamps(single::eval).isThreadSafe()).isFalse();
-      RedisStamps.Eval either =
-          (script, keys, arguments) ->
-              (keys.isEmpty() ? pool : single).eval(script, keys, arguments);
-      assertThat(new RedisStamps(either).isThreadSafe()).isFalse();
-      assertThat(new RedisStamps((script, keys, arguments) -> keys).isThreadSafe()).isFalse();
     }
   }
 

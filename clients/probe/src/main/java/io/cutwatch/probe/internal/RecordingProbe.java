@@ -54,6 +54,8 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   public boolean closed;
   private boolean lostKeyParts;
 
+  private int unsettled;
+
   private boolean changedAfterClose;
   private boolean unborn;
   private @Nullable Supplier<@Nullable String> context;
@@ -331,6 +333,26 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   @Override
+  public final Runnable leaveGapUnlessSettled() {
+    locked(() -> addUnsettled(1));
+    return () -> locked(() -> addUnsettled(-1));
+  }
+
+  private void addUnsettled(int change) {
+    unsettled += change;
+    if (!closed) {
+      sink.setUnrecorded(endsInGap());
+      if (cutShort != 0) { // Another thread may just have set the mark, without the lock.
+        sink.setUnrecorded(true);
+      }
+    }
+  }
+
+  private boolean endsInGap() {
+    return lostKeyParts || unsettled > 0;
+  }
+
+  @Override
   public final long runId() {
     return keys.direct();
   }
@@ -577,7 +599,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
       event(DAMAGE, HistoryFormat.DAMAGE_DOUBT);
       receiveLost = false;
     }
-    sink.setUnrecorded(lostKeyParts);
+    sink.setUnrecorded(endsInGap());
     leaveGap();
     if (dropping) {
       sink.whenRoomReturns(resumer);

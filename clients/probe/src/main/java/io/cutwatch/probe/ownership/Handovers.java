@@ -26,6 +26,9 @@ public final class Handovers {
   /** The longest that a program may wait for one read or write. */
   public static final Duration PATIENCE = Duration.ofMillis(500);
 
+  /** A system property by which Cutwatch's own tests replace that, in milliseconds. */
+  public static final String TEST_PATIENCE = "cutwatch.test.patienceMs";
+
   private static final System.Logger LOG = System.getLogger("io.cutwatch.ownership");
 
   private static final AtomicLong LAST_WARNED = new AtomicLong(Long.MIN_VALUE);
@@ -59,6 +62,11 @@ public final class Handovers {
   }
 
   private Handovers() {}
+
+  /** {@link #PATIENCE}, unless a test has replaced it. */
+  public static Duration patience() {
+    return Duration.ofMillis(Long.getLong(TEST_PATIENCE, PATIENCE.toMillis()));
+  }
 
   /** Call this after an acquire of one or more resources, before their flags rise. */
   public static void accept(Probe probe, Collection<Found> found) {
@@ -108,7 +116,7 @@ public final class Handovers {
    * @return null if the call failed or is still out
    */
   public static <T> @Nullable T await(Future<T> call) {
-    long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
+    long deadlineNs = System.nanoTime() + patience().toNanos();
     boolean interrupted = false;
     try {
       while (true) {
@@ -122,7 +130,7 @@ public final class Handovers {
       warn(String.valueOf(e.getCause()));
       return null;
     } catch (TimeoutException e) {
-      warn("no answer in " + PATIENCE.toMillis() + " ms");
+      warn("no answer in " + patience().toMillis() + " ms");
       return null;
     } finally {
       if (interrupted) {

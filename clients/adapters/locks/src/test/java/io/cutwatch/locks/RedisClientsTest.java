@@ -1,0 +1,114 @@
+package io.cutwatch.locks;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutwatch.harness.Patience;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.ClientSetInfoConfig;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.JedisPool;
+import redis.clients.jedis.JedisPooled;
+
+/** Clients with no timeout, of which the wrapper is told nothing, before a silent server. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("deprecation") // Programs still use these pools.
+class RedisClientsTest {
+  private static final JedisClientConfig ENDLESS =
+      DefaultJedisClientConfig.builder()
+          .timeoutMillis(0)
+          .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
+          .build();
+
+  @AutoClose private final ServerSocket server;
+  private final HostAndPort address;
+
+  RedisClientsTest() throws IOException {
+    server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    address = new HostAndPort("127.0.0.1", server.getLocalPort());
+  }
+
+  @Test
+  void aPoolThatTheProgramHasEmptiedIsNoDeadlock() throws Exception {
+    try (var pool = new JedisPool(address, ENDLESS);
+        Jedis programs = pool.getResource()) {
+      pool.setMaxTotal(1);
+      List<JedisPool> hidden = List.of(pool);
+      assertGivesUp(
+          (script, keys, arguments) -> {
+            try (Jedis jedis = hidden.get(0).getResource()) {
+              return jedis.eval(script, keys, arguments);
+            }
+          });
+      assertThat(programs.isBroken()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsAnUnknownOne(boolean heedsInterrupts) throws Exception {
+    var connections = new Semaphore(0);
+    assertGivesUp(
+        (script, keys, arguments) -> {
+          if (heedsInterrupts) {
+            connections.acquire();
+          } else {
+            connections.acquireUninterruptibly();
+          }
+          return List.of();
+        });
+    connections.release();
+  }
+
+  @Test
+  void aReadOnAPooledConnectionIsLeftBehind() throws Exception {
+    try (var pool = new JedisPooled(address, ENDLESS)) {
+      List<JedisPooled> hidden = List.of(pool);
+      assertGivesUp((script, keys, arguments) -> hidden.get(0).eval(script, keys, arguments));
+    }
+  }
+
+  @Test
+  void aReadOnASingleConnectionIsAwaited() throws Exception {
+    try (var single = new Jedis(address, ENDLESS);
+        Socket accepted = server.accept()) {
+      var call = new FutureTask<>(() -> exchange(single::eval));
+      Patience.real(
+          () -> {
+            new Thread(call).start();
+            assertThatThrownBy(() -> call.get(2, TimeUnit.SECONDS))
+                .isInstanceOf(TimeoutException.class);
+          });
+      accepted.getOutputStream().write("*0\r\n".getBytes(US_ASCII));
+      call.get();
+      assertThat(single.isBroken()).isFalse();
+    }
+  }
+
+  private static void assertGivesUp(RedisStamps.Eval client) throws Exception {
+    Patience.real(() -> assertThat(exchange(client)).isNull());
+  }
+
+  private static @Nullable List<String> exchange(RedisStamps.Eval client) {
+    return new StoreCalls(new RedisStamps(client)).exchange(new UUID(0, 0), "claim", List.of());
+  }
+}
