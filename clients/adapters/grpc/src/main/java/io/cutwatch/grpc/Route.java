@@ -3,6 +3,7 @@ package io.cutwatch.grpc;
 import io.cutwatch.probe.Probe;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /**
@@ -47,7 +48,10 @@ final class Route {
 
   /** A name may stand for several servers, of which the channel has tried some in vain. */
   private boolean isOnlyChoice(Attributes connection) {
-    return !(connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress)
-        || host.matches("localhost|[0-9.]+|\\[.*]");
+    return !(connection.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress server)
+        || host.matches("[0-9.]+|\\[.*]")
+        // That is the first of the addresses that this name may have.
+        || (host.equals("localhost")
+            && InetAddress.getLoopbackAddress().equals(server.getAddress()));
   }
 }

@@ -80,7 +80,8 @@ public final class KafkaStamps {
     if (stamp != null) {
       return stamp.value();
     }
-    return record.headers().lastHeader(NO_ROOM) == null ? null : lostStamp();
+    boolean hadNoRoom = record.headers().lastHeader(NO_ROOM) != null || SizeLimits.wasFull(record);
+    return hadNoRoom ? lostStamp() : null;
   }
 
   /** No stamp is one byte long, so this is a doubt for whoever accepts it. */

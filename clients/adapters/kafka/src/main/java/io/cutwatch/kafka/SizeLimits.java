@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigDef;
@@ -27,6 +29,8 @@ final class SizeLimits {
 
   private static final int UNKNOWN = -1;
 
+  private static final SizeLimits DEFAULTS = new SizeLimits(Map.of());
+
   private final long[] limits;
 
   SizeLimits(Map<String, ?> settings) {
@@ -48,12 +52,7 @@ final class SizeLimits {
   long roomIn(ProducerRecord<?, ?> record) {
     int key = lengthOf(record.key());
     int value = lengthOf(record.value());
-    long least = OVERHEAD_BYTES + fieldBytes(Math.max(0, key)) + fieldBytes(Math.max(0, value));
-    Header[] headers = record.headers().toArray();
-    least += varintBytes(headers.length);
-    for (Header header : headers) {
-      least += headerBytes(header.key(), lengthOf(header.value()));
-    }
+    long least = sizeOf(key, value, record.headers().toArray());
     long room = Long.MAX_VALUE;
     for (long limit : limits) {
       room = limit < least ? room : Math.min(room, limit - least);
@@ -63,6 +62,24 @@ final class SizeLimits {
     return isExact
         ? room
         : Math.max(room - UNKNOWN_BYTES, Math.min(room, headerBytes(KafkaStamps.NO_ROOM, 0)));
+  }
+
+  /** Whether a producer with the default limits had no room in it even for the shortest mark. */
+  static boolean wasFull(ConsumerRecord<?, ?> record) {
+    long size =
+        sizeOf(
+            record.serializedKeySize(), record.serializedValueSize(), record.headers().toArray());
+    long marked = size + headerBytes(KafkaStamps.NO_ROOM, 0);
+    return Arrays.stream(DEFAULTS.limits).anyMatch(limit -> size <= limit && limit < marked);
+  }
+
+  private static long sizeOf(int key, int value, Header[] headers) {
+    long size = OVERHEAD_BYTES + fieldBytes(Math.max(0, key)) + fieldBytes(Math.max(0, value));
+    size += varintBytes(headers.length);
+    for (Header header : headers) {
+      size += headerBytes(header.key(), lengthOf(header.value()));
+    }
+    return size;
   }
 
   static long headerBytes(String name, int valueBytes) {

@@ -82,9 +82,14 @@ class KafkaStampsTest {
   }
 
   @Test
-  @ExpectedToFail
   void aRecordWithNoRoomEvenForAMarkIsADoubt() throws Exception {
     assertOutcome(handover -> sendNearTheLimit(handover, 87), Verdict.INCOMPLETE, 0);
+  }
+
+  @Test
+  @ExpectedToFail
+  void soIsOneUnderAnotherLimitThanTheDefault() throws Exception {
+    assertOutcome(handover -> sendNearTheLimit(handover, 87, 1 << 19), Verdict.INCOMPLETE, 0);
   }
 
   @Test
@@ -98,11 +103,15 @@ class KafkaStampsTest {
   }
 
   private void sendNearTheLimit(Handover handover, int below) throws Exception {
+    sendNearTheLimit(handover, below, 1 << 20);
+  }
+
+  private void sendNearTheLimit(Handover handover, int below, int limit) throws Exception {
     TopicPartition partition = broker.newPartition();
-    try (var producer = broker.producer(handover.giver(), Map.of());
+    try (var producer = broker.producer(handover.giver(), Map.of("max.request.size", limit));
         var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
       handover.release();
-      producer.send(new ProducerRecord<>(partition.topic(), "x".repeat((1 << 20) - below))).get();
+      producer.send(new ProducerRecord<>(partition.topic(), "x".repeat(limit - below))).get();
       takeAt(0, consumer, handover);
     }
   }
