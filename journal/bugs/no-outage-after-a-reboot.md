@@ -12,4 +12,6 @@ No history records a reboot. So `verify` goes by another history with the same s
 
 **Cost.** A second commit for each history that a reboot cut short. A rebooted host's clock is checked even if nothing runs there again.
 
-**Test.** `NamesakeOutagesTest.aProcessThatARebootKilledHidesNoLaterOutage` and the three after it.
+**Test.** `NamesakeOutagesTest.aProcessThatARebootKilledHidesNoLaterOutage` and those after it.
+
+**Open.** The tester of this fix, a model, showed that the outage is still only a gap if no process of that name opens after the new boot, and none raises the flag. `norOneWhoseSuccessorOpenedBeforeTheNewBoot` is expected to fail. To try: give the lost history an interval that starts at its death, as an ended one has.

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** For an outage, a name has a flag while any living process of that name has it. */
 class NamesakeOutagesTest {
@@ -165,6 +166,17 @@ class NamesakeOutagesTest {
     run.sight(50 * SECOND, successor, child, other, driver);
 
     assertThat(startsOfOutages()).containsExactly(8 * SECOND + 10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a process that opens after the new boot stands for the name",
+      withExceptions = AssertionError.class)
+  void norOneWhoseSuccessorOpenedBeforeTheNewBoot() {
+    ScriptedProbe successor = reboot(20 * SECOND);
+    run.sight(50 * SECOND, successor, other, driver);
+
+    assertThat(run.detections).hasSize(1);
   }
 
   @Test

@@ -109,6 +109,7 @@ class OutagesTest {
     run.sight(KILLED + 31 * SECOND, primary, standby, client);
     assertThat(run.detections).isEmpty();
     assertThat(run.checker.wantsRollCall()).isTrue();
+    assertThat(run.checker.latestWallMicros()).isEqualTo(KILLED + 31 * SECOND);
 
     run.checker.rollIsNow(new RollCall(2, List.of("fourth"), KILLED, Map.of()));
     run.settle();
@@ -163,6 +164,18 @@ class OutagesTest {
     assertThat(run.detections).as("a namesake may lead there").isEmpty();
 
     assertGapAfter(new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned"));
+  }
+
+  @Test
+  void soDoesOneOnWhichItMayHaveLedBeforeItCameBack() {
+    primary.setWall(KILLED + 31 * SECOND);
+    primary.restart();
+    lead(primary, KILLED + 31 * SECOND);
+    var abandoned = new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned");
+    lose(abandoned);
+    run.sight(KILLED + 40 * SECOND, primary, standby, client);
+
+    assertGapAfter(abandoned);
   }
 
   /** The first is the primary's own history, and the second one that never arrived. */
