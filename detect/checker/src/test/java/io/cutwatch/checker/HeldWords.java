@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
+import org.agrona.collections.Int2IntHashMap;
 import org.junit.platform.commons.support.HierarchyTraversalMode;
 import org.junit.platform.commons.support.ReflectionSupport;
 
@@ -36,6 +37,12 @@ final class HeldWords {
   /** The arrays of ints instead. */
   static long intsOf(ScriptedRun run) {
     return weigh(run, held -> held instanceof int[] ints ? (long) Integer.BYTES * ints.length : 0);
+  }
+
+  /** The tables of maps from ints to ints instead. */
+  static long intMapsOf(ScriptedRun run) {
+    return weigh(
+        run, held -> held instanceof Int2IntHashMap map ? 2L * Integer.BYTES * map.capacity() : 0);
   }
 
   private static long weigh(ScriptedRun run, ToLongFunction<Object> weight) {

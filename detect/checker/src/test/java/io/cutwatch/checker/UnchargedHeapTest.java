@@ -26,6 +26,41 @@ class UnchargedHeapTest {
     assertFlagsFit(process -> "job-" + process + "-");
   }
 
+  /** A charge that is too high gives up a run that fits. */
+  @Test
+  void namesThatAreOnlyDeclaredAreChargedAboutWhatTheyHold() {
+    ScriptedRun few = declaring(1, false);
+    ScriptedRun many = declaring(200, false);
+    long held = arrayBytes(many) - arrayBytes(few);
+
+    assertThat(many.checker.declaredBytes() - few.checker.declaredBytes())
+        .isBetween(held, held * 3 / 2);
+  }
+
+  @Test
+  void firstRaisesAreChargedOnTop() {
+    long bytesOfOne = 32;
+
+    assertThat(declaring(200, true).checker.declaredBytes())
+        .isGreaterThan(
+            declaring(200, false).checker.declaredBytes() + PROCESSES * 200 * bytesOfOne);
+  }
+
+  private static long arrayBytes(ScriptedRun run) {
+    return HeldWords.bytesOf(run) + HeldWords.intsOf(run) + HeldWords.intMapsOf(run);
+  }
+
+  private static ScriptedRun declaring(int names, boolean raised) {
+    var run = new ScriptedRun(MEMORY_BYTES, "up@p0 AND up@p1");
+    for (int i = 0; i < PROCESSES; i++) {
+      ScriptedProbe process = run.open("p" + i);
+      IntStream.range(0, names).forEach(name -> process.probe().flag("f" + name).set(raised));
+      run.ship(process);
+    }
+    run.settle();
+    return run;
+  }
+
   @Test
   void aHundredKeyedWatchesStayWithinTheCharge() {
     assertKeyedWatchesFit(100);

@@ -93,7 +93,11 @@ final class Declarations {
 
   /** Returns whether it is the history's first change of its kind. */
   boolean countChange(int number, boolean keyed, boolean raised) {
-    return flags().countChange(number, keyed, raised);
+    boolean first = flags().countChange(number, keyed, raised);
+    if (first && raised) {
+      band.flagBytes += DeclaredFlags.BYTES_PER_FIRST_RAISE;
+    }
+    return first;
   }
 
   long changeCount(int flag, boolean raised) {
@@ -106,8 +110,10 @@ final class Declarations {
   }
 
   void loadFlags(Loader in) {
+    long before = flags().heapBytes();
     flags().load(in);
-    band.flagBytes += flags().heapBytes();
+    band.flagBytes += flags().heapBytes() - before;
+    band.flagBytes += DeclaredFlags.BYTES_PER_FIRST_RAISE * flags().raisedFlags();
   }
 
   /** The flag that a RAISE or LOWER record changes. */

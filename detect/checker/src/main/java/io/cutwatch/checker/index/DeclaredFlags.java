@@ -16,9 +16,11 @@ final class DeclaredFlags {
 
   private static final int UNDECLARED = -1;
 
-  // These include a name's first raises, and the copies that a snapshot makes.
-  private static final long BYTES_PER_NAME = 256;
-  private static final long BYTES_PER_NUMBER = 16;
+  /** A {@link RunIndex.FirstRaise}, and as much again for the copies that a snapshot makes. */
+  static final long BYTES_PER_FIRST_RAISE = 80;
+
+  /** A snapshot packs a number and its counters into about 6 bytes, and has several buffers. */
+  private static final long SNAPSHOT_BYTES_PER_NUMBER = 24;
 
   /** By plain flag. A restart declares a name again, and both numbers then have one place. */
   private final Int2IntHashMap places = new Int2IntHashMap(UNDECLARED);
@@ -33,7 +35,15 @@ final class DeclaredFlags {
   }
 
   long heapBytes() {
-    return BYTES_PER_NAME * places.size() + BYTES_PER_NUMBER * count;
+    long ints = 2L * places.capacity() + placeByNumber.length + flagByPlace.length;
+    return Integer.BYTES * ints
+        + (long) Long.BYTES * changes.length
+        + SNAPSHOT_BYTES_PER_NUMBER * count;
+  }
+
+  /** How many of its flags, plain or keyed, have been raised. */
+  long raisedFlags() {
+    return IntStream.range(0, changes.length / 2).filter(pair -> changes[2 * pair] > 0).count();
   }
 
   void add(int flag) {
