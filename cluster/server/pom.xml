@@ -85,5 +85,11 @@
       <version>4.35.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- With it, cutwatch-wire asks the kernel who is calling. -->
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 </project>

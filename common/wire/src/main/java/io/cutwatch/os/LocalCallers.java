@@ -4,9 +4,11 @@ import io.cutwatch.os.SocketTable.End;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Guards the ports that ask for no credential. They are on loopback, and are for this process's own
- * user and for root. Callers that come together share one reading of the {@link SocketTable}.
+ * user and for root. Where a {@link SocketQuery} cannot be made, callers that come together share
+ * one reading of the {@link SocketTable}.
  */
 public final class LocalCallers {
   public static final String REFUSAL =
@@ -75,9 +78,18 @@ public final class LocalCallers {
   private static void answerAll() {
     List<Caller> callers = Stream.generate(WAITING::poll).takeWhile(Objects::nonNull).toList();
     try {
-      Map<End, Long> owners =
-          SocketTable.owners(callers.stream().map(Caller::end).collect(Collectors.toSet()));
+      List<Caller> left = new ArrayList<>();
       for (Caller caller : callers) {
+        OptionalLong owner = SocketQuery.ownerOf(caller.end());
+        if (owner.isPresent()) {
+          caller.identity().complete(identityOf(owner.getAsLong()));
+        } else {
+          left.add(caller);
+        }
+      }
+      Map<End, Long> owners =
+          SocketTable.owners(left.stream().map(Caller::end).collect(Collectors.toSet()));
+      for (Caller caller : left) {
         answer(caller, owners);
       }
     } catch (IOException | RuntimeException | Error e) {

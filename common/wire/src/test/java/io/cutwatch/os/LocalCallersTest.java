@@ -1,20 +1,33 @@
 package io.cutwatch.os;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cutwatch.os.SocketTable.End;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.StandardProtocolFamily;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalCallersTest {
+  private static final Path IO_COUNTS = Path.of("/proc/self/io");
+  private static final long TABLE_ROW_BYTES = 150;
+
   private ServerSocket listener;
 
   @BeforeEach
@@ -38,6 +51,57 @@ class LocalCallersTest {
       try (Socket accepted = listener.accept()) {
         assertThatCode(() -> LocalCallers.requireTrusted(accepted)).doesNotThrowAnyException();
       }
+    }
+  }
+
+  @Test
+  void otherSocketsAreNotRead() throws IOException {
+    assumeTrue(Files.exists(IO_COUNTS));
+    List<Socket> idle = new ArrayList<>();
+    try {
+      while (idle.size() < 400) {
+        idle.add(new Socket(listener.getInetAddress(), listener.getLocalPort()));
+        idle.add(listener.accept());
+      }
+      // The least, since loading classes and the JVM's other threads read too.
+      long least = Long.MAX_VALUE;
+      for (int accepted = 1; accepted < idle.size(); accepted += 2) {
+        long before = bytesRead();
+        LocalCallers.requireTrusted(idle.get(accepted));
+        least = Math.min(least, bytesRead() - before);
+      }
+
+      assertThat(least).isLessThan(idle.size() * TABLE_ROW_BYTES / 4);
+    } finally {
+      for (Socket socket : idle) {
+        socket.close();
+      }
+    }
+  }
+
+  private static long bytesRead() throws IOException {
+    return Long.parseLong(Files.readAllLines(IO_COUNTS).get(0).replace("rchar: ", ""));
+  }
+
+  /** Asked for a connection that has gone, Linux answers with the listener on its port. */
+  @Test
+  void aListenerOnThePortOfACallerThatHasGoneDoesNotVouchForIt() throws IOException {
+    var server = new InetSocketAddress(listener.getInetAddress(), 1);
+
+    assertThat(LocalCallers.identify(server, listener.getLocalSocketAddress()).join())
+        .isEqualTo(LocalCallers.Identity.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "::1"})
+  void theKernelNamesTheOwnerOfOneSocket(String host) throws IOException {
+    InetAddress address = InetAddress.getByName(host);
+    assumeTrue(NetworkInterface.getByInetAddress(address) != null);
+    try (var server = new ServerSocket(0, 0, address);
+        var caller = new Socket(address, server.getLocalPort())) {
+      var end = new End(caller.getLocalSocketAddress(), caller.getRemoteSocketAddress());
+
+      assertThat(SocketQuery.ownerOf(end)).hasValue(SocketTable.ownUser());
     }
   }
 
