@@ -28,6 +28,7 @@ their file names.
 - [A stamp was one more request, so an upload hung or was refused](grpc-half-close-stamp-is-an-extra-request.md)
 - [An upload of 1,024-byte messages was 20 times slower](grpc-kilobyte-messages-crawl.md)
 - [An envelope took a message over gRPC's limit](grpc-largest-message-refused.md)
+- [gRPC took localhost for one server](grpc-localhost-with-several-addresses.md)
 - [A gRPC request whose stamp was lost gave a false alarm](grpc-lost-request-stamp-false-alarm.md)
 - [A notice spent its call's one-time token](grpc-notice-spends-one-time-token.md)
 - [A server's DEADLINE_EXCEEDED was taken for the client's own](grpc-passed-on-deadline-status-false-alarm.md)
@@ -65,6 +66,7 @@ their file names.
 - [In a run, Kafka refused a record that it takes outside one](kafka-largest-record-refused.md)
 - [A late stamp of a loss was refused, though it was taken before the assignment](kafka-late-lost-stamp-false-alarm.md)
 - [Reading a buffered Kafka record cancelled the stamp of another consumer's](kafka-older-record-cancels-a-newer-one.md)
+- [A Kafka record with no room for a mark was a false alarm](kafka-record-with-no-room-for-a-mark.md)
 - [The owner of a topic that was created again overlaps with the earlier ones](kafka-recreated-topic-false-alarm.md)
 - [Refusing an expelled member's stamp lost those of the owners before it](kafka-refused-stamp-takes-earlier-owners.md)
 - [A revocation that Kafka repeated after an exception had no stamp](kafka-repeated-revoke-false-alarm.md)
@@ -120,6 +122,7 @@ their file names.
 - [Jetty 11 kept a stale stamp after `sendError`](jetty-11-send-error-false-alarm.md)
 - [The filter threw on a committed response of Jetty 12.0.16](jetty-12-ee9-cuts-responses.md)
 - [An asynchronous error that was dispatched kept a stale stamp](jetty-async-send-error-false-alarm.md)
+- [A length from before a forward made a compressed page covered](jetty-gzip-forward-false-alarm.md)
 - [On Jetty, the filter ends a request that a worker would have answered](jetty-throw-after-start-async-ends-request.md)
 - [`printf` lost the response's locale on Jetty](jetty-writer-loses-locale.md)
 - [Under the OpenTelemetry agent, copying a Kafka batch hides an overlap](otel-agent-copied-batch-hides-overlap.md)
@@ -127,8 +130,10 @@ their file names.
 - [The filter changed where `dispatch()` resumes](servlet-async-dispatch-goes-elsewhere.md)
 - [An included file's length passed for the page's](servlet-included-file-makes-page-covered.md)
 - [On Jetty, a write to an ended response threw](servlet-late-write-throws-on-jetty.md)
+- [The filter changed the framing of Jetty's println](servlet-println-changes-framing.md)
 - [The servlet filter dropped up to 8 KiB of a request's body](servlet-reader-loses-body-at-dispatch.md)
 - [A flag that a request's listener lowered was a false alarm](servlet-request-listener-false-alarm.md)
+- [A discarded write counted as the whole body](servlet-reset-then-flush-false-alarm.md)
 - [A response was called covered before its trailers were made](servlet-trailer-supplier-false-alarm.md)
 - [A copied Kafka batch gave a false alarm with no agent](telemetry-copied-batch-false-alarm.md)
 - [A message that was published in a transaction gave a false alarm](telemetry-transaction-false-alarm.md)
@@ -154,6 +159,7 @@ their file names.
 - [A Python call threw while the interpreter was taken apart](python-finalizer-at-exit.md)
 - [On free-threaded Python, calls threw and were lost](python-free-threaded-throws.md)
 - [A signal made the Python probe spin for ever under gevent](python-hangs-under-gevent.md)
+- [A lazy proxy in Python's context broke the probe](python-lazy-context-breaks-probe.md)
 - [A `RecursionError` left a Python hold open](python-recursion-error-leaves-hold-open.md)
 - [The changes of a Python signal handler that exited were lost](python-signal-handler-changes-lost.md)
 - [A Python signal handler that joined a thread hung the service](python-signal-handler-hangs-threads.md)
@@ -178,8 +184,10 @@ their file names.
 - [A line of no event that could not be tried gave `never-held`](log-line-that-cannot-be-tried.md)
 - [Lines of no event caused needless gaps and refusals, and some were missed](log-lines-of-no-event.md)
 - [A missed line with a clock left no gap](log-missed-clock-line-never-held.md)
+- [A log's misspelt pattern gave `never-held`](log-misspelt-pattern-never-held.md)
 - [A pattern that matched no event gave `never-held`](log-pattern-matches-no-event.md)
 - [A message's second line was taken for an echo of the next event](log-second-line-taken-for-echo.md)
+- [`TWICE` went wrong where a log's flag was unknown](log-twice-beside-unknown-text.md)
 - [TWICE missed a repeat in one host's log](log-twice-on-one-host-never-held.md)
 - [A note could pass for a mark in a ShiViz export](note-passes-for-a-shiviz-mark.md)
 - [`--since` with a date hid every match of a log that has none](since-on-dayless-log-never-held.md)
@@ -200,6 +208,7 @@ their file names.
 - [Adapters wait for their stamps while the server is away](adapters-wait-for-their-stamps.md)
 - [The count of a term had processes that the term leaves out](all-counts-off-roster.md)
 - [Thousands of `ALL` watches could not be added to a large roster in time](all-globs-time-out-start.md)
+- [Any user of the machine could control a cluster that had no credential](another-user-controls-cluster.md)
 - [Every port spoke TLS 1.2 too](api-accepts-tls-1.2.md)
 - [An `AT LEAST` cut was not the earliest, and did not say so](at-least-cut-not-earliest-and-names-no-gap.md)
 - [`AT LEAST` ran a node out of heap behind a silent process](at-least-runs-out-of-heap.md)
@@ -212,6 +221,7 @@ their file names.
 - [One host that was 50 ms off stopped all trimming](breach-stopped-trimming.md)
 - [A short breach wedged a count with a limit on the wall clock](breach-wedges-a-count.md)
 - [A replaced store vouched while the only other copy lay behind a hole](bytes-behind-a-hole-vouch.md)
+- [Watches that kept changing stopped trimming](changing-watches-stop-trimming.md)
 - [A checker never heard that unreadable history had come back](checker-never-hears-of-salvaged-bytes.md)
 - [A checker waited for good for history that other nodes had](checker-stuck-after-partition-with-retention.md)
 - [A checker that started at a base had a gap where the running one had a match](checkers-disagree-on-a-trimmed-doubt.md)
@@ -232,7 +242,9 @@ their file names.
 - [`AT LEAST` beside `ALL` reported one instance several times](counted-watch-reports-one-instance-twice.md)
 - [Resting cursors keep blocks that the cache has dropped](cursors-keep-dropped-blocks.md)
 - [A damaged piece of the cache was never replaced](damaged-cache-piece-is-never-replaced.md)
+- [A voter sent its snapshot unchecked](damaged-snapshot-is-sent.md)
 - [A damaged snapshot was copied to a new voter](damaged-snapshot-spreads.md)
+- [A run that fitted the heap was given up as too large](declared-flags-give-up-a-run.md)
 - [Deleting a run made `open` throw in processes that still used its name](delete-crashes-starting-processes.md)
 - [A history whose backlog was deleted stayed late for ever](deleted-backlog-late-for-ever.md)
 - [A deleted run was logged as damage](deleted-run-logged-as-damage.md)
@@ -253,19 +265,25 @@ their file names.
 - [`explain` denied a watch that had just been confirmed](explain-denies-a-confirmed-watch.md)
 - [`explain` failed when the last near miss was a restart](explain-fails-after-restart.md)
 - [`explain` failed on a near miss of a process with no event](explain-fails-before-any-event.md)
+- [`explain` did not seek the later ends of some intervals](explain-omits-later-ends.md)
 - [An export numbered detections otherwise than its cluster](export-while-checking-renumbers.md)
 - [With `CUTWATCH_CREDENTIAL` exported, no local cluster came up](exported-credential-stops-local-clusters.md)
 - [A failed `stat` in the spool was taken for a deletion](failed-stat-is-taken-for-deleted-spools.md)
 - [A confirmed page whose sync failed counts as a copy after a restart](failed-sync-counts-after-a-restart.md)
+- [A job that fails is tried again for ever](failing-job-is-tried-for-ever.md)
 - [Lost history counted as proof of an outage](false-outage-after-host-reboot.md)
+- [Time on an abandoned host was reported as an outage](false-outage-before-a-restart.md)
 - [The finish of a large run with absent processes ran the nodes out of heap](finish-of-large-run-kills-nodes.md)
 - [Changes after close() vanished](flag-changes-after-close-vanish.md)
 - [One bad bit deleted the rest of a store's log](flipped-bit-deletes-the-rest-of-a-log.md)
 - [A subscriber skipped a restored cluster's new detections](follow-skips-detections-after-restore.md)
 - [Detections under `FOR` were seconds late while many keys waited](for-detections-late-behind-waiting-keys.md)
+- [Nodes that were forced together each chose an era](force-chooses-several-eras.md)
 - [One force left two ledgers](force-makes-two-ledgers.md)
+- [A test backed up a voter that had yet to log what it showed](force-plan-test-backup.md)
 - [A backup from just after a force elected itself](forced-log-goes-on-alone.md)
 - [A stamp from outside the run can cost it its verdict](foreign-stamps-cost-a-verdict.md)
+- [Converting a store of format 1 deleted sound records](format-1-log-stops-at-bad-record.md)
 - [Four nodes went on voting after one of five had left](four-voters-after-a-leave.md)
 - [A disk that had once filled was never trimmed again](full-disk-is-never-trimmed.md)
 - [After a reboot, a voter with a full disk kept the other two waiting](full-disk-voter-blocks-the-healthy-two.md)
@@ -279,12 +297,15 @@ their file names.
 - [A count kept a gap after every history was whole](gap-outlives-an-unfinished-history.md)
 - [The manual said that a gauge loses its value at an exit](gauge-keeps-value-after-exit.md)
 - [A GET could delete a run](get-with-method-override-deletes.md)
+- [A Go handler's own context missed a cancellation](go-derived-context-misses-cancellation.md)
 - [In Go, many gauge keys made a flag's holds a gap](go-gauges-crowd-out-flags.md)
 - [The Go probe's warning killed its program](go-warning-kills-program.md)
 - [A founder's old disk elected itself](grown-founder-goes-on-alone.md)
+- [Tests of handovers failed on a busy machine](handover-tests-on-a-busy-machine.md)
 - [Matches of healthy hosts are given up after another host loses records](healthy-hosts-match-missed-after-host-lost.md)
 - [A node's heap grew to gigabytes while it read a backlog](heap-grows-in-a-backlog.md)
 - [A node's heap grows with every process that a run has had](heap-grows-with-ended-processes.md)
+- [History after a hole was never trimmed](history-after-a-hole-never-trimmed.md)
 - [A passing read error deleted every copy](history-deleted-after-passing-read-error.md)
 - [A history that was deleted before its shipper saw it gave `never-held`](history-deleted-unseen-never-held.md)
 - [A node that had copied nothing looked clean](history-lost-after-clean-status.md)
@@ -295,6 +316,7 @@ their file names.
 - [A hole in a backlog was read as records](hole-in-a-backlog-read-as-records.md)
 - [A host's loss of power undid a final verdict](host-power-loss-undoes-final-verdict.md)
 - [A host with no registered shipper can hide a history](host-with-no-shipper.md)
+- [A hundred idle runs left the next run unchecked](idle-runs-starve-other-teams.md)
 - [An interrupted Python call stopped the sightings of its process](interrupted-call-stops-sightings.md)
 - [An error early in a Java call left its flag up, with no gap](java-error-in-lowering-leaves-no-gap.md)
 - [A stack overflow left a hold that nobody could close](java-stack-overflow-leaves-phantom-hold.md)
@@ -302,7 +324,9 @@ their file names.
 - [A test that ended interrupted failed](junit-interrupted-test-fails.md)
 - [A test that no probe joined passed](junit-passes-with-no-probe.md)
 - [WITHIN 0ms failed a correct unit test](junit-same-microsecond-is-an-overlap.md)
+- [A node that had left joined again when its pod restarted](k8s-left-node-rejoins.md)
 - [A rolling drain stopped detection for 19 s](k8s-ready-before-reachable.md)
+- [The shippers' DaemonSet made three wrong assumptions](k8s-shippers.md)
 - [A watch on a flag of another shape passed](keyed-flag-watched-without-key.md)
 - [Keys that waited behind a silent process ran a node out of heap](keyed-holders-behind-silent-process-kill-node.md)
 - [A retention does not bound the disk if keys never repeat](keys-that-never-repeat-fill-the-ledger.md)
@@ -323,6 +347,7 @@ their file names.
 - [A late watch counted FOR across a dip of its gauge](late-gauge-watch-false-alarm.md)
 - [A late HOLDS numbered three holds 1, 1 and 1](late-holds-misnumbered.md)
 - [With a retention, the match of a process that joins late is missed](late-joiners-match-missed-with-retention.md)
+- [A late watch on a keyed gauge had too low a number, unmarked](late-number-of-a-keyed-gauge.md)
 - [An observer that came late to a restore stops the voters at their next restart](late-observer-stops-restored-voters.md)
 - [A request to retire, committed late, vouched for a later run](late-retire-vouches-for-later-run.md)
 - [A late TWICE missed two holds that had overlapped](late-twice-missed-overlapping-holds.md)
@@ -341,6 +366,7 @@ their file names.
 - [A hole that nobody could fill refused every leave](leave-refused-for-ever-by-a-hole.md)
 - [A leave with a dead voter ended the ledger](leave-with-a-dead-voter-ends-the-ledger.md)
 - [Three leaves in a row lost confirmed history](leaves-in-a-row-lose-history.md)
+- [The ledger took a fault of the code for one of the disk](ledger-blames-disk-for-code.md)
 - [Entries were committed that a failed sync never wrote](ledger-lost-after-failed-sync.md)
 - [The list of voters was lost with the log's purge](ledger-lost-after-nearly-full-disks.md)
 - [A follower took entries in a term that it had not stored](ledger-lost-with-two-intact-disks.md)
@@ -359,6 +385,7 @@ their file names.
 - [A serializable database made a correct service incomplete](locks-postgres-serializable.md)
 - [A stalled Redis held up a program with a pool](locks-redis-stall-blocks-program.md)
 - [A re-entry was reported as two holders](locks-reentry-false-alarm.md)
+- [Two grants that were open at the exit ended never-held](locks-two-grants-open-at-exit.md)
 - [Two runs erased each other's stamps](locks-two-runs-erase-each-other.md)
 - [Two versions of the lock wrapper miss each other's stamps](locks-upgrade-false-alarm.md)
 - [A refused shipper and a failed voter did not say why](logs-without-a-cause.md)
@@ -366,18 +393,24 @@ their file names.
 - [A gauge with a name of over 1,016 bytes was never found](long-gauge-name-is-lost.md)
 - [A watch of 20,000 terms on a variable stopped the other watches](long-watch-holds-up-the-others.md)
 - [Tests that had been loosened after they failed](loosened-tests.md)
+- [Changes that reached no matcher went unnoticed](lost-changes-went-unnoticed.md)
 - [The last copy of lost commits was overwritten in silence](lost-commits-overwritten-unsaid.md)
 - [Lost history was blamed on the spelling of a flag](lost-history-blamed-on-spelling.md)
+- [Many flag names kill every node](many-flag-names-kill-every-node.md)
+- [10,000 keyed watches kill every node](many-keyed-watches-kill-every-node.md)
 - [Past 64 combinations of namesakes, a binding is reported once](many-namesakes-are-reported-once.md)
+- [A program's own sockets locked the owner out of a cluster that had no credential](many-sockets-lock-out-the-owner.md)
 - [A match that depends on the last moments of a process is ruled out with no gap](match-within-a-second-of-a-death.md)
 - [`/metrics` waited for a silent node once for each run](metrics-time-out-while-node-silent.md)
 - [The runs that a node checks could outgrow a frame](mirrored-runs-outgrow-frame.md)
 - [The count of missing copies ignored the ledger](missing-copies-ignore-the-ledger.md)
+- [Two instances over namesakes had the same bindings and cut](namesakes-with-the-same-bindings.md)
 - [A re-arming hid the gaps of the arming before it](never-held-after-rearm-hides-strangers-match.md)
 - [A host's new boot vouched for its old boot's clock](new-boot-vouches-for-old-clock.md)
 - [Ninety small runs did not fit in 1 GiB](ninety-runs-do-not-fit.md)
 - [No detection was checked before it was committed](no-detection-was-checked.md)
 - [Candidates that failed to store a vote never stood again](no-leader-after-full-disks-or-no-handles.md)
+- [After a reboot, no outage of that name was ever reported](no-outage-after-a-reboot.md)
 - [A short burst under 600 watches ran nodes out of heap](node-dies-on-many-watches.md)
 - [A backlog of flags that were busy in turn ran nodes out of heap](node-dies-on-staged-backlog.md)
 - [A node could not start on a full disk](node-exits-at-start-on-full-disk.md)
@@ -398,11 +431,14 @@ their file names.
 - [Another cluster's finish mark turned probes off](old-finish-mark-hides-process.md)
 - [With one node down, nodes could not read each other's inventories](one-dead-node-hides-connected-shippers.md)
 - [The keys of a dead holder stopped trimming for good](one-kill-stops-trimming-for-good.md)
+- [A term with the wrong number of key parts matched under `NOT`, or passed after a trim](other-parts-under-not-or-trimmed.md)
 - [An outage watch stopped a run that had 5,000 restarts](outage-after-restarts-wedges.md)
 - [An outage from the start did not say that it overlapped](outage-from-start-lacks-overlap.md)
 - [With only idle hosts left, an outage is late by the run's age](outage-late-by-the-runs-age.md)
 - [A primary's forked child was an outage](outage-recipe-forked-worker-false-alarm.md)
+- [Outputs passed a part of a run for the whole](outputs-hide-how-a-run-ended.md)
 - ["Overlapped on the wall clock" ignored the tolerance](overlap-claim-ignores-the-tolerance.md)
+- [The page disagreed with `report` and `explain`](page-disagrees-with-the-report.md)
 - [The page said "Keeping up" while a shipper could not read a spool](page-green-while-shipper-fails.md)
 - [The page showed what was wrong or stale as current](page-shows-stale-state.md)
 - [The gap for a key's parts came or went with a trim](parts-gap-changes-with-trim.md)
@@ -423,6 +459,7 @@ their file names.
 - [Re-arming more often than the retention stopped all trimming](rearming-stops-all-trimming.md)
 - [Re-arming watches with variables still ran a node out of heap](rearming-variable-watches-kills-node.md)
 - [Two recipes missed their bug once a process had restarted](recipes-blind-after-restart.md)
+- [The lock wrapper deadlocked a service whose pool was in a field](redis-pool-deadlock.md)
 - [The Redisson example did not compile with version 4](redisson-example-lacks-its-return-type.md)
 - [A node whose table had failed saw an empty ledger](refilling-ledger-looks-empty.md)
 - [A new cluster checked an old one's histories](refounded-cluster-checks-old-histories.md)
@@ -433,11 +470,14 @@ their file names.
 - [A shipper that had run under another name reported a restore](renamed-shipper-gives-false-restore-gap.md)
 - [A second `abandon --host` gave up the host's replacement](repeated-abandon-drops-the-replacement.md)
 - [A repeated batch made a voter forget a change of voters](repeated-batch-forgets-voters.md)
+- [A repeated leave or accepted loss had another outcome](repeated-leave-has-another-outcome.md)
 - [A repeated raise hid a match if its key was just getting a log](repeated-raise-at-a-new-hold-log.md)
 - [A repeated raise left a hold open for ever](repeated-raise-leaves-a-hold-open.md)
 - [A lost host's replacement gave a false `never-held`](replaced-host-never-held.md)
 - [A replaced store vouched while what it had lost still had one copy](replaced-store-vouches-before-the-second-copy.md)
 - [A store that was replaced and put back vouched for bytes that it lacked](replaced-store-vouches.md)
+- [The replicas' recipe missed a replica that replaces its own entry](replicas-recipe-misses-one-life.md)
+- [A report called a run whole when no store had its history](report-hides-vanished-history.md)
 - [Two reports of a finished run gave one interval different ends](reports-give-different-ends.md)
 - [A history that was listed during a run was taken to have ended for good](restart-after-listing.md)
 - [After a clock was set back, a restart followed the wrong namesake](restart-continues-the-wrong-history.md)
@@ -448,6 +488,7 @@ their file names.
 - [A restart gave a dead forked worker a new interval](restart-revives-dead-worker.md)
 - [A restart continued the history of a second copy](restart-takes-a-namesakes-history.md)
 - [With no shipper, a restart followed the wrong namesake](restart-while-shipper-away-false-alarm.md)
+- [A node that restarted with no majority listed no other node](restarted-node-lists-no-peers.md)
 - [Nodes that had left confirmed a restarted shipper's history](restarted-shipper-confirms-on-leavers.md)
 - [A restore overwrote the newest backup](restore-drops-the-best-backup.md)
 - [A restore elected no leader](restore-elects-no-leader.md)
@@ -457,8 +498,11 @@ their file names.
 - [After a restore, a store gave a lost run's histories to its namesake](restored-store-feeds-a-namesake-run.md)
 - [After a restore, a run with a retention never settled](restored-trim-hides-a-hole.md)
 - [A shipper could not retire from very many runs](retire-request-outgrows-frame.md)
+- [A named host with no shipper kept a dead node from leaving](retired-host-blocks-leave.md)
 - [A reused request key changed another project's run](reused-key-changes-another-teams-run.md)
 - [An export or a wait outlasted a revocation](revoked-credential-keeps-reading.md)
+- [A revoked shipper's history got in through a node that was cut off](revoked-shipper-through-cut-node.md)
+- [A change was made whose body came after the revocation](revoked-upload-still-changes.md)
 - [A spare host's fast clock answered future roll calls](roll-call-answer-from-the-future.md)
 - [`finish --roster-seen` left out a process whose history was lost](roster-seen-omits-a-rebooted-process.md)
 - [The processes seen became a roster though they could not be all](roster-seen-without-everybody.md)
@@ -497,6 +541,7 @@ their file names.
 - [A stack overflow was logged as a full spool](stack-overflow-logs-full-spool.md)
 - [A note that a start could not replace vouched for an old disk](stale-note-retracts-detections.md)
 - [A late chunk of a snapshot split the ledger](stale-snapshot-splits-the-ledger.md)
+- [A follower whose disk had stalled looked healthy](stalled-follower-looks-ready.md)
 - [A stamp with no room at all gave a false alarm](stamp-that-does-not-fit-false-alarm.md)
 - [The manual's recipe for databases misled in both directions](stamps-in-a-database.md)
 - [A standby that shares its primary's name was a false outage after a trim](standby-false-outage-after-trim.md)
@@ -514,6 +559,7 @@ their file names.
 - [A trim that a restore had taken back returned at the next start](taken-back-trim-returns.md)
 - [Threads that shared a probe slowed each other to a crawl](threads-wait-for-each-other.md)
 - [A checker that falls behind on over three nodes may not catch up](trailing-checker-waits-for-other-nodes.md)
+- [A trim hid a counted outage that began with a life](trim-hides-counted-outage.md)
 - [Once trimmed, a change after a close hid the matches of other processes](trimmed-change-after-close-hides-matches.md)
 - [A false alarm once a gap that had dropped a damaged stamp was trimmed](trimmed-gap-hides-damage.md)
 - [A history whose backlog was truncated stayed late for ever](truncated-backlog-late-for-ever.md)
