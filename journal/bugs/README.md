@@ -459,6 +459,7 @@ their file names.
 - [Re-arming more often than the retention stopped all trimming](rearming-stops-all-trimming.md)
 - [Re-arming watches with variables still ran a node out of heap](rearming-variable-watches-kills-node.md)
 - [Two recipes missed their bug once a process had restarted](recipes-blind-after-restart.md)
+- [The lock wrapper shared a connection that the program had borrowed](redis-borrowed-connection-shared.md)
 - [The lock wrapper deadlocked a service whose pool was in a field](redis-pool-deadlock.md)
 - [The Redisson example did not compile with version 4](redisson-example-lacks-its-return-type.md)
 - [A node whose table had failed saw an empty ledger](refilling-ledger-looks-empty.md)

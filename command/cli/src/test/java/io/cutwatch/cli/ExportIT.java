@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutwatch.launch.FreePorts;
 import io.cutwatch.wire.Address;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,7 @@ class ExportIT {
     runAndExport();
     byte[] whole = Files.readAllBytes(file);
     int header = "cutwatch export 1\n".length() + 10;
+    assertThat(unpacked(whole)).isNotEmpty();
 
     assertRefused(new byte[0], "it is not from `cutwatch export`");
     assertRefused("cutwatch export 2\n".getBytes(UTF_8), "a later Cutwatch");
@@ -136,7 +140,19 @@ class ExportIT {
       assertRefused(Arrays.copyOf(whole, at), "cut short");
       byte[] changed = whole.clone();
       changed[at] ^= 1;
-      assertRefused(changed, "damaged");
+      if (!Arrays.equals(unpacked(changed), unpacked(whole))) {
+        assertRefused(changed, "damaged");
+      }
+    }
+  }
+
+  /** Some bits are padding, or choose between equal earlier texts. Empty if it is damaged. */
+  private static byte[] unpacked(byte[] export) {
+    int start = "cutwatch export 1\n".length();
+    try (var in = new GZIPInputStream(new ByteArrayInputStream(export, start, export.length))) {
+      return in.readAllBytes();
+    } catch (IOException e) {
+      return new byte[0];
     }
   }
 

@@ -50,7 +50,10 @@ class RemoveIT {
     Outcome shown = Outcome.of("cluster", "remove", leaver, "--cluster", cluster).expect(2);
     assertThat(shown.out()).startsWith("run kept, process a: bytes 0 to ");
     assertThat(shown.err()).contains("Nothing was given up");
-    assertThat(gaps(cluster)).isEmpty();
+    // The report may say that no node has the history, but not yet that it is given up.
+    assertThat(gaps(Outcome.of("report", "kept", "--json", "--cluster", cluster)))
+        .allMatch(gap -> gap.get("reason").asText().startsWith("no node has"))
+        .noneMatch(gap -> gap.get("lost").asBoolean());
 
     Outcome accepted =
         Outcome.of("cluster", "remove", leaver, "--accept-loss", "--cluster", cluster).expect(0);
@@ -62,10 +65,11 @@ class RemoveIT {
   }
 
   private static JsonNode gaps(String cluster) throws IOException {
-    return Outcome.of("report", "kept", "--json", "--wait", "90s", "--cluster", cluster)
-        .expect(1)
-        .json()
-        .at("/watches/0/gaps");
+    return gaps(Outcome.of("report", "kept", "--json", "--wait", "90s", "--cluster", cluster));
+  }
+
+  private static JsonNode gaps(Outcome report) throws IOException {
+    return report.expect(1).json().at("/watches/0/gaps");
   }
 
   private Outcome local(Object... words) {

@@ -3,7 +3,6 @@ package io.cutwatch.wire;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.os.LocalCallers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;

@@ -28,7 +28,6 @@ public final class RedisStamps implements StampStore {
   /** Code that gives each call a connection that no other disturbs. No client is a dependency. */
   private static final List<String> POOLS =
       List.of(
-          "redis.clients.jedis.util.Pool",
           "redis.clients.jedis.executors.ClusterCommandExecutor",
           "redis.clients.jedis.executors.DefaultCommandExecutor",
           "redis.clients.jedis.executors.RetryableCommandExecutor",

@@ -63,6 +63,17 @@ class RedisClientsTest {
     }
   }
 
+  @Test
+  void aFailedBorrowDoesNotShowThatEachCallBorrows() throws Exception {
+    var pool = new JedisPool(address, ENDLESS);
+    pool.close();
+    var store = new RedisStamps((script, keys, arguments) -> pool.getResource().eval(script));
+
+    assertThatThrownBy(() -> store.exchange("lock", "claim", List.of()))
+        .hasMessageContaining("pool");
+    assertThat(store.isThreadSafe()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void norIsAnUnknownOne(boolean heedsInterrupts) throws Exception {

@@ -1,8 +1,8 @@
 package io.cutwatch.server.http;
 
 import io.cutwatch.node.waiting.UnavailableException;
-import io.cutwatch.os.LocalCallers;
-import io.cutwatch.os.LocalCallers.Identity;
+import io.cutwatch.wire.LocalCallers;
+import io.cutwatch.wire.LocalCallers.Identity;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;

@@ -3,9 +3,9 @@ package io.cutwatch.server.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.os.Daemons;
-import io.cutwatch.os.LocalCallers;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.LocalCallers;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;

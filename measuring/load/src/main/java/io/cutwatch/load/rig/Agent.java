@@ -3,7 +3,7 @@ package io.cutwatch.load.rig;
 import io.cutwatch.load.rig.AgentWire.Request;
 import io.cutwatch.load.tidewater.Mark;
 import io.cutwatch.model.BadInputException;
-import io.cutwatch.os.LocalCallers;
+import io.cutwatch.wire.LocalCallers;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
 import java.io.EOFException;

@@ -2,7 +2,7 @@ package io.cutwatch.checker.match.elimination;
 
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.index.Watermark;
-import io.cutwatch.checker.match.changes.Balance;
+import io.cutwatch.checker.match.keys.Balance;
 import io.cutwatch.checker.match.retention.DormantMatcher;
 import io.cutwatch.checker.match.retention.TrimBounds;
 import io.cutwatch.checker.scratch.Loader;

@@ -1,6 +1,7 @@
-package io.cutwatch.os;
+package io.cutwatch.wire;
 
-import io.cutwatch.os.SocketTable.End;
+import io.cutwatch.os.Daemons;
+import io.cutwatch.wire.SocketTable.End;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketAddress;

@@ -1,7 +1,8 @@
-package io.cutwatch.checker.match.changes;
+package io.cutwatch.checker.match.keys;
 
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;

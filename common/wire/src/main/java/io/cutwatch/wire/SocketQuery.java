@@ -1,10 +1,10 @@
-package io.cutwatch.os;
+package io.cutwatch.wire;
 
 import com.sun.jna.LastErrorException;
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLong;
-import io.cutwatch.os.SocketTable.End;
+import io.cutwatch.wire.SocketTable.End;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetSocketAddress;

@@ -1,4 +1,4 @@
-package io.cutwatch.os;
+package io.cutwatch.wire;
 
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,11 +1,11 @@
-package io.cutwatch.os;
+package io.cutwatch.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cutwatch.os.SocketTable.End;
+import io.cutwatch.wire.SocketTable.End;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
