@@ -8,6 +8,8 @@ Found by the design review, by a model, from reading and from the flag names tha
 
 **Fix.** `JobFailures` counts exceptions by the watch in whose turn they came. `HeapInquest` weighs the checkers before a node ends, and `Exhaustions` keeps the result on disk. `UncheckedWatches` gives what keeps failing a gap. That gap is never final, so a wrong blame loses no answer. A history whose peers overflow its band is now unreadable from there on, like a corrupt one.
 
+**Still open.** On a real node of 256 MiB, with at least 1,200 keyed watches and 90,000 flag names, the weighing blamed no job in four tries. With no free region, each allocation costs several full collections, so hardly any code runs. A reserve of 2 MiB did not help, nor did a whole region behind a soft reference. Weighing before the heap is full has not been tried.
+
 Marking every job that was open at an exit was considered. It would condemn the runs beside the guilty one.
 
 **Tests.** `FailingJobTest`.

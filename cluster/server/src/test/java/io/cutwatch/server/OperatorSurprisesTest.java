@@ -135,9 +135,6 @@ class OperatorSurprisesTest extends LeaveFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing limits a run's named hosts, and each is a gap of every watch in a report",
-      withExceptions = AssertionError.class)
   void aRunWithFarTooManyNamedHostsIsRefused() {
     TestCluster cluster = cleanCluster(1);
     List<String> hosts = IntStream.range(0, 90_000).mapToObj(i -> "h" + i).toList();
@@ -145,6 +142,11 @@ class OperatorSurprisesTest extends LeaveFixture {
     assertThatThrownBy(() -> cluster.client.startRun(RUN, new RunStart(null, hosts, List.of())))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("hosts");
+
+    cluster.client.startRun(RUN, new RunStart(null, hosts.subList(0, 10_000), List.of()));
+    var oneMore = new RunStart(null, List.of("last"), List.of());
+    assertThatThrownBy(() -> cluster.client.startRun(RUN, oneMore))
+        .hasMessageContaining("at most 10000 hosts");
   }
 
   private TestCluster cleanCluster(int nodes) {

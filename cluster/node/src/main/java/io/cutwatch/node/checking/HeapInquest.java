@@ -19,8 +19,6 @@ public final class HeapInquest {
 
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
-  private static final int MAX_RESERVE_BYTES = 64 << 20;
-  private static final byte[] SPENT = {};
 
   /** One task took the heap by itself, and left nothing behind that could be weighed. */
   static final class GreedyTaskError extends OutOfMemoryError {
@@ -36,9 +34,6 @@ public final class HeapInquest {
 
   /** What wakes each job that has a checker open. */
   private final Set<Runnable> open = new CopyOnWriteArraySet<>();
-
-  @SuppressWarnings("UnusedVariable") // Letting go of it makes room for the inquest itself.
-  private volatile byte[] reserve = SPENT;
 
   private volatile LongSupplier allocated = () -> 0;
   private volatile boolean begun;
@@ -61,7 +56,6 @@ public final class HeapInquest {
 
   /** Call it while there is still heap. */
   public void prepare() {
-    reserve = new byte[(int) Math.min(MAX_RESERVE_BYTES, heapBytes / 128)];
     if (ManagementFactory.getThreadMXBean() instanceof ThreadMXBean threads) {
       allocated = threads::getCurrentThreadAllocatedBytes;
     }
@@ -70,7 +64,6 @@ public final class HeapInquest {
   /** Has each open checker weighed, and waits some seconds for that. None opens afterwards. */
   public void hold() {
     begun = true;
-    reserve = SPENT;
     long startNanos = System.nanoTime();
     try {
       for (Runnable wake : open) {
@@ -97,7 +90,6 @@ public final class HeapInquest {
 
   /** Drops a checker, and returns whether it was to blame. */
   synchronized boolean weigh(long chargedBytes, Runnable drop) {
-    reserve = SPENT;
     long before = liveBytes.getAsLong();
     drop.run();
     return before - liveBytes.getAsLong() - chargedBytes > heapBytes / 8;
@@ -109,7 +101,6 @@ public final class HeapInquest {
     try {
       task.run();
     } catch (OutOfMemoryError full) {
-      reserve = SPENT;
       throw allocated.getAsLong() - before > heapBytes / 4 ? new GreedyTaskError() : full;
     }
   }

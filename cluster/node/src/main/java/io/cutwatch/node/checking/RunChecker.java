@@ -79,7 +79,7 @@ final class RunChecker implements Agent {
   private final HeapInquest inquest;
 
   /** Made beforehand, since a full heap has no room for it. */
-  private final Runnable dropChecker = this::dropChecker;
+  private final Runnable drop = this::dropInAFullHeap;
 
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final AtomicReference<@Nullable CompletableFuture<List<WatchProgress>>> progressWanted =
@@ -448,26 +448,30 @@ final class RunChecker implements Agent {
   }
 
   private void close(State next, long nextNanos) throws IOException {
-    if (session != null) {
-      session.outbox().close();
-    }
+    Outbox outbox = session == null ? null : session.outbox();
     session = null;
     state = next;
     dueNanos = nextNanos;
-    inbox.close();
-    feed.reset();
-    questions.rewind();
-    tellProgress(lastProgress);
-    if (next == State.RESTING || outgrown) {
-      memory.giveBack();
+    try {
+      if (outbox != null) {
+        outbox.close();
+      }
+      inbox.close();
+      feed.reset();
+      questions.rewind();
+      tellProgress(lastProgress);
+      if (next == State.RESTING || outgrown) {
+        memory.giveBack();
+      }
+      outgrown = false;
+    } finally {
+      resumption.close();
     }
-    outgrown = false;
-    resumption.close();
   }
 
   /** The heap is exhausted. {@code greedy} says that this job is already known to be at fault. */
   private void beWeighed(boolean greedy) {
-    boolean heavy = session != null && inquest.weigh(memory.chargedBytes(), dropChecker);
+    boolean heavy = session != null && inquest.weigh(memory.chargedBytes(), drop);
     Run run = heavy || greedy ? run().orElse(null) : null;
     if (run != null) {
       try {
@@ -478,6 +482,15 @@ final class RunChecker implements Agent {
       }
     }
     inquest.closed(wake);
+  }
+
+  /** Closing lets go of the checker even if it runs out of heap, so a second try has room. */
+  private void dropInAFullHeap() {
+    try {
+      dropChecker();
+    } catch (OutOfMemoryError full) {
+      dropChecker();
+    }
   }
 
   private void dropChecker() {

@@ -399,14 +399,17 @@ final class SnapshotResumption implements Resumption {
     Open closing = open;
     open = null;
     needsRequests.reset();
-    if (transfer != null) {
-      transfer.stop();
-    }
-    background.exceptionally(failure -> null).join();
-    background = CompletableFuture.completedFuture(null);
-    transfer = null;
-    if (closing != null) {
-      closing.writer().close();
+    try {
+      if (transfer != null) {
+        transfer.stop();
+      }
+      background.exceptionally(failure -> null).join();
+      background = CompletableFuture.completedFuture(null);
+      transfer = null;
+    } finally {
+      if (closing != null) {
+        closing.writer().close();
+      }
     }
     if (pages != null) {
       pages.close();

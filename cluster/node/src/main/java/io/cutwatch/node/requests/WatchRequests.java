@@ -6,11 +6,16 @@ import io.cutwatch.api.RunFinish;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Refusals;
+import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Projects;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.requests.ExpansionLimit.Room;
 import io.cutwatch.wire.Clock;
+import io.cutwatch.wire.HostId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -20,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** The requests that bring watches, armings or a roster, held to the limits on a node's heap. */
 final class WatchRequests {
   private static final int MAX_TRIES = 10;
+
+  /** Each that never lists its histories is a gap of every watch. */
+  private static final int MAX_HOSTS = 10_000;
 
   private final LedgerView view;
   private final Supplier<LedgerView> caughtUp;
@@ -44,6 +52,7 @@ final class WatchRequests {
   }
 
   void start(UUID request, Command.StartRun start) {
+    checkHosts(start.run(), start.project(), start.hosts());
     commitChecked(
         request,
         () -> {
@@ -55,6 +64,7 @@ final class WatchRequests {
   }
 
   void finish(UUID request, String run, RunFinish finish) {
+    checkHosts(run, Projects.NONE, finish.hosts());
     List<String> roster = Inputs.roster(finish.roster());
     commitChecked(
         request,
@@ -93,6 +103,17 @@ final class WatchRequests {
                 nowMicros,
                 detections,
                 arming)));
+  }
+
+  /** A run can be given further hosts by each request, so those that it awaits count too. */
+  private void checkHosts(String run, String projectIfNew, List<String> named) {
+    String project = view.findRun(run).map(Run::project).orElse(projectIfNew);
+    Set<String> all = new HashSet<>(HostId.names(view.awaitedHosts(run)));
+    boolean grows =
+        all.addAll(named.stream().map(host -> Projects.hostName(project, host)).toList());
+    if (grows && all.size() > MAX_HOSTS) {
+      throw new BadInputException("a run has at most " + MAX_HOSTS + " hosts, not " + all.size());
+    }
   }
 
   /** Checks again if another request came between. A client's repeat comes to the same ids. */

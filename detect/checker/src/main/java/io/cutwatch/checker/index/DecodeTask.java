@@ -307,7 +307,11 @@ final class DecodeTask implements Runnable {
     if (!state.declared.hasRoomForPeer()) {
       flush();
     }
-    state.declared.addPeer(run.numbers().of(record.id()));
+    int peer = run.numbers().of(record.id());
+    if (peer == HistoryNumbers.NONE) {
+      throw new CorruptHistoryException("it has heard from one history too many for a run");
+    }
+    state.declared.addPeer(peer);
   }
 
   private void change(boolean raised, int flag) {

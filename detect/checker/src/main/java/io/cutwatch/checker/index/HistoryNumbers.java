@@ -21,12 +21,22 @@ final class HistoryNumbers {
   /** By a history's hash, the number that was last found. */
   private int[] guesses = new int[1];
 
+  private volatile boolean overflowed;
+
+  /** Whether some history has been refused a number. */
+  boolean hasOverflowed() {
+    return overflowed;
+  }
+
   /** Its settled number, or {@link #NONE}. */
   int find(long history) {
     return (int) settled.get(history);
   }
 
-  /** Gives it a number if it has none. Tasks may call this at once. */
+  /**
+   * Gives it a number if it has none, or returns {@link #NONE} if none is left. Tasks may call this
+   * at once.
+   */
   int of(long history) {
     int number = find(history);
     return number != NONE ? number : ofFresh(history);
@@ -36,8 +46,8 @@ final class HistoryNumbers {
     if (!fresh.containsKey(history)) {
       int number = settled.size() + fresh.size();
       if (number == PackedPoint.MAX_TIMELINES) {
-        throw new IllegalStateException(
-            "a run can have " + PackedPoint.MAX_TIMELINES + " histories");
+        overflowed = true;
+        return NONE;
       }
       fresh.put(history, number);
       freshHistories.addLong(history);
@@ -56,7 +66,7 @@ final class HistoryNumbers {
     for (int i = 0; i < count; i++) {
       if (histories[numbers[i]] != wanted[i] || settled.isEmpty()) {
         numbers[i] = of(wanted[i]);
-        guesses[slotOf(wanted[i])] = numbers[i] < settled.size() ? numbers[i] : 0;
+        guesses[slotOf(wanted[i])] = numbers[i] < settled.size() ? Math.max(0, numbers[i]) : 0;
       }
     }
     return numbers;

@@ -99,8 +99,18 @@ final class Intake {
   }
 
   void offer(Pieces pieces) {
-    var page = QueuedPage.of(pieces, run.numbers().ofEach(pieces.histories(), pieces.count()));
+    int[] numbers = run.numbers().ofEach(pieces.histories(), pieces.count());
     run.addNamedTimelines();
+    if (run.hasTooManyHistories()) {
+      // A page cannot leave out a piece, so the others are read from the store.
+      for (int i = 0; i < pieces.count(); i++) {
+        long length = pieces.offsets()[i] + pieces.lengths()[i];
+        run.grew(pieces.histories()[i], length, pieces.aliveMicros()[i]);
+      }
+      run.changed();
+      return;
+    }
+    var page = QueuedPage.of(pieces, numbers);
     boolean queued = page.count() > 0 && admit(page);
     for (int i = 0; i < page.count(); i++) {
       int timeline = page.timelines()[i];

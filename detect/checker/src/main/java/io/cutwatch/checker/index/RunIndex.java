@@ -35,6 +35,9 @@ public final class RunIndex {
   /** When a process first raised a flag. */
   public record FirstRaise(Timeline timeline, int flag, long time) {}
 
+  public static final String TOO_MANY_HISTORIES =
+      "the run has more than " + PackedPoint.MAX_TIMELINES + " histories";
+
   private static final int HISTORIES_PER_STRIDE = 640;
 
   /** With less for its logs, or for pending changes, even one watch would mostly scan. */
@@ -158,7 +161,9 @@ public final class RunIndex {
 
   /** So many bytes of a history are confirmed. They are read from the source. */
   public void grew(long history, long confirmedLength, long aliveMicros) {
-    intake.grew(history, confirmedLength, aliveMicros);
+    if (admits(history)) {
+      intake.grew(history, confirmedLength, aliveMicros);
+    }
   }
 
   /** These bytes are confirmed. It reads from the source only any before them that it lacks. */
@@ -265,10 +270,28 @@ public final class RunIndex {
   /** Tasks may ask only for one that exists. */
   public Timeline timeline(long history) {
     int number = numbers.of(history);
+    if (number == HistoryNumbers.NONE) {
+      throw new IllegalStateException(TOO_MANY_HISTORIES);
+    }
     if (number >= timelines.size()) {
       addNamedTimelines();
     }
     return byNumber[number];
+  }
+
+  /** False for a history beyond the most that a run can have. It is never read. */
+  private boolean admits(long history) {
+    boolean known = numbers.hasOverflowed();
+    boolean admitted = numbers.of(history) != HistoryNumbers.NONE;
+    if (!admitted && !known) {
+      changed();
+    }
+    return admitted;
+  }
+
+  /** Those left out are as unknown as the histories of a lost host, and are treated alike. */
+  public boolean hasTooManyHistories() {
+    return numbers.hasOverflowed();
   }
 
   public boolean hasTimeline(long history) {
@@ -399,11 +422,13 @@ public final class RunIndex {
         facts.losses().stream()
             .anyMatch(loss -> loss.history() == null && loss.process().equals(Gap.WHOLE_RUN));
     for (RunFacts.Listed listed : facts.listed()) {
-      timeline(listed.history()).readProgress().list(listed.length(), listed.aliveMicros());
+      if (admits(listed.history())) {
+        timeline(listed.history()).readProgress().list(listed.length(), listed.aliveMicros());
+      }
     }
     for (RunFacts.Loss loss : facts.losses()) {
       Long history = loss.history();
-      if (history != null) {
+      if (history != null && admits(history)) {
         timeline(history).readProgress().lose(loss.cause());
       }
     }
@@ -412,7 +437,7 @@ public final class RunIndex {
 
   public void setStored(Map<Long, Long> lengths) {
     stored = lengths;
-    lengths.keySet().forEach(this::timeline);
+    lengths.keySet().stream().filter(this::admits).forEach(this::timeline);
     changed();
   }
 
@@ -446,12 +471,12 @@ public final class RunIndex {
   }
 
   public boolean hasLostAHost() {
-    return lostAHost;
+    return lostAHost || hasTooManyHistories();
   }
 
   /** Whether some history is missing that no host has said to be lost. */
   boolean mayLackRestarts() {
-    return lostAHost
+    return hasLostAHost()
         || frontier.behind().stream()
             .anyMatch(number -> numbered(number).readProgress().lossCause() == null);
   }

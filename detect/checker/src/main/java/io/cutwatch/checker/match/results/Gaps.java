@@ -32,7 +32,7 @@ public final class Gaps {
     Gaps found = new Gaps();
     RunFacts facts = run.facts();
     found.addRunGaps(facts);
-    found.addLosses(facts);
+    found.addLosses(run);
     Set<String> present = new HashSet<>();
     facts.losses().stream()
         .filter(loss -> loss.history() == null)
@@ -71,7 +71,7 @@ public final class Gaps {
   /** The histories of which no record has arrived, as far as they may be of such a process. */
   public static List<Gap> unseen(RunIndex run, Predicate<String> wanted) {
     Gaps found = new Gaps();
-    found.addLosses(run.facts());
+    found.addLosses(run);
     run.all().stream()
         .filter(timeline -> !timeline.isOpened())
         .forEach(timeline -> found.addTail(timeline, run.facts().finished()));
@@ -99,7 +99,11 @@ public final class Gaps {
   }
 
   /** Those that name no history. It also notes the names of the others. */
-  private void addLosses(RunFacts facts) {
+  private void addLosses(RunIndex run) {
+    if (run.hasTooManyHistories()) {
+      gaps.add(new Gap(Gap.WHOLE_RUN, RunIndex.TOO_MANY_HISTORIES, true, null, null, null));
+    }
+    RunFacts facts = run.facts();
     facts.listed().forEach(listed -> listedNames.put(listed.history(), listed.process()));
     for (RunFacts.Loss loss : facts.losses()) {
       if (loss.history() == null) {
