@@ -48,6 +48,13 @@ final class ShardTask implements Runnable {
     volatile boolean asleep;
     final WatchChecker share;
     boolean naps;
+
+    /** The share has asked for a turn, which it does when something has come for it. */
+    volatile boolean called = true;
+
+    /** The {@link ShardTask#news} at its last turn. */
+    long newsSeen;
+
     long levelAtRecords;
     long effortSinceLevel;
     long matchesSinceLevel;
@@ -56,7 +63,16 @@ final class ShardTask implements Runnable {
     boolean late = run.recordsRead() > RECORDS_BEFORE_LATE * run.stride();
 
     Turn(Scratch scratch, Function<Shard, WatchChecker> maker) {
-      share = maker.apply(new Shard(run, scratch, effort, handoffs, this::wake, null));
+      share = maker.apply(new Shard(run, scratch, effort, handoffs, this::call, null));
+    }
+
+    void call() {
+      called = true;
+      wake();
+    }
+
+    boolean isDue() {
+      return called || newsSeen != news;
     }
 
     void wake() {
@@ -83,6 +99,10 @@ final class ShardTask implements Runnable {
   private final Queue<Turn> level = new ArrayDeque<>();
   private final Queue<Turn> behind = new ArrayDeque<>();
 
+  /** Rises when the run has changed, or a share has had more to do than one turn. */
+  private long news;
+
+  private long runVersion;
   private long outlineVersion;
   private int nextRoused;
   private long rousedNanos;
@@ -132,6 +152,8 @@ final class ShardTask implements Runnable {
       turnEffort = Math.max(MIN_TURN_EFFORT, TURN_EFFORT_PER_RECORD * newRecords);
     }
     long stop = effort.total() + TURNS_PER_STEP * turnEffort;
+    news += runVersion == run.version() ? 0 : 1;
+    runVersion = run.version();
     rouse();
     for (Turn turn; (turn = woken.poll()) != null; level.add(turn)) {
       turn.levelAtRecords = recordsAtLastStep - newRecords;
@@ -145,7 +167,11 @@ final class ShardTask implements Runnable {
     for (boolean room = true; leftBehind-- > 0 && room; room = effort.total() < stop) {
       take(behind.remove());
     }
-    busy = left > 0 || !behind.isEmpty() || !woken.isEmpty();
+    // The idle turns of many shares may never all fit one step, and are no backlog.
+    busy =
+        (left > 0 && level.stream().limit(left).anyMatch(Turn::isDue))
+            || !behind.isEmpty()
+            || !woken.isEmpty();
     holdsReading =
         busy
             && !run.watermark().hasLate()
@@ -173,9 +199,12 @@ final class ShardTask implements Runnable {
     long before = effort.total();
     long matchesBefore = effort.matches();
     turnsTaken++;
+    turn.called = false;
+    turn.newsSeen = news;
     inTurn = turn.share;
     boolean more = turn.share.step(nowNanos, turnEffort);
     inTurn = null;
+    news += more ? 1 : 0;
     turn.matchesSinceLevel += effort.matches() - matchesBefore;
     turn.effortSinceLevel += effort.total() - before;
     if (!more && turn.share.maySleep()) {
