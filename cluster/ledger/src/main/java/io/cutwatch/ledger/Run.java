@@ -43,6 +43,11 @@ public record Run(
     return findWatch(watch).orElseThrow(() -> Refusals.noSuchWatch(name, watch));
   }
 
+  /** The id of its newest watch, or 0 if it has none. */
+  public long lastWatchId() {
+    return watches.stream().mapToLong(RunWatch::id).max().orElse(0);
+  }
+
   /** Whether more of its history may yet be trimmed. */
   public boolean isTrimming() {
     return retention != null && !facts.finished();

@@ -1,7 +1,6 @@
 package io.cutwatch.node.checking;
 
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.os.CheckedFile;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -53,7 +52,7 @@ public final class Exhaustions {
     if (counted) {
       return;
     }
-    long lastId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
+    long lastId = run.lastWatchId();
     var next = new Mark(count(run, heapBytes) + 1, heapBytes, run.watches().size(), lastId);
     if (file != null) {
       ByteBuffer bytes = ByteBuffer.allocate(4 * Long.BYTES);

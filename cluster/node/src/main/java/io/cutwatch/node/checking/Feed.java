@@ -101,15 +101,18 @@ final class Feed {
   void rests(long nowNanos) {
     boolean sighted = quietNanos(nowNanos) < LEAST_PAUSE_NANOS;
     long pauseNanos = Math.max(LEAST_PAUSE_NANOS, (nowNanos - newsNanos) / 4);
-    turnNanos =
-        sighted ? nowNanos + Math.min(pauseNanos, mostPauseNanos()) : nowNanos - DEFERENCE_NANOS;
+    long mostNanos = hasTimedWatch() ? MOST_TIMED_PAUSE_NANOS : MOST_PAUSE_NANOS;
+    turnNanos = sighted ? nowNanos + Math.min(pauseNanos, mostNanos) : nowNanos - DEFERENCE_NANOS;
   }
 
-  private long mostPauseNanos() {
-    boolean timed =
-        inbox.watches().stream()
-            .anyMatch(watch -> ConditionParser.parse(watch.spec().condition()).forMicros() != null);
-    return timed ? MOST_TIMED_PAUSE_NANOS : MOST_PAUSE_NANOS;
+  /** Whether a checker that has rested may have something to report. */
+  boolean isPressing() {
+    return inbox.hasNews() || hasTimedWatch();
+  }
+
+  private boolean hasTimedWatch() {
+    return inbox.watches().stream()
+        .anyMatch(watch -> ConditionParser.parse(watch.spec().condition()).forMicros() != null);
   }
 
   /** How long a checker that rests may go on doing so before it asks again. */

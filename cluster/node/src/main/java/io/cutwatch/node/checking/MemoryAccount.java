@@ -1,5 +1,6 @@
 package io.cutwatch.node.checking;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -8,7 +9,8 @@ import java.util.Set;
 
 /**
  * Divides a fixed amount of memory among the open checkers of a node. Each has a floor, and a part
- * of the rest by its {@link CacheWeight}. A checker that is not admitted waits. Thread-safe.
+ * of the rest by its {@link CacheWeight}. A checker that is not admitted waits, and may then insist
+ * on a turn. Thread-safe.
  */
 public final class MemoryAccount {
   /** With less, a checker would do little but read its scratch file. */
@@ -28,8 +30,6 @@ public final class MemoryAccount {
   /** {@link #OVERHEAD_BYTES} cover the matchers of so many watches. */
   private static final int FREE_MATCHERS = 32;
 
-  private static final long NOT_WAITING = Long.MAX_VALUE;
-
   final long heapBytes;
   final HeapInquest inquest;
   private final long totalBytes;
@@ -43,7 +43,8 @@ public final class MemoryAccount {
   /** Runs that grow once they are admitted may pass the total, but not this. */
   private final long ceilingBytes;
 
-  private long termsLeft;
+  private final FairPool termPool = new FairPool();
+  private final FairPool matcherPool = new FairPool();
   private final Set<Grant> admitted = new LinkedHashSet<>();
   private final Set<Grant> waiting = new LinkedHashSet<>();
   private final Set<Grant> borrowers = new LinkedHashSet<>();
@@ -59,7 +60,9 @@ public final class MemoryAccount {
     this.totalBytes = totalBytes;
     largestRunBytes = heapBytes / 2;
     ceilingBytes = heapBytes / 16 * 9;
-    termsLeft = heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
+    long terms = heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
+    termPool.resize(terms, terms);
+    divide();
   }
 
   /** For a JVM that is a node, and nothing else. The collector needs the rest. */
@@ -85,30 +88,44 @@ public final class MemoryAccount {
     return admitted.stream().mapToLong(Grant::floorBytes).sum();
   }
 
-  /** Matchers take from the caches, but leave an eighth, so that further runs can be admitted. */
-  private long matcherRoom() {
-    return totalBytes / 8 * 7 - admittedFloorBytes();
-  }
-
-  private void wakeThoseWithRoom() {
-    admitted.stream().filter(Grant::couldHaveMoreTerms).forEach(other -> other.changed.run());
-  }
-
-  /** Admits those that fit, in the order in which they asked, and then shares out the rest. */
+  /** Matchers take from the caches, but leave them an eighth. The floors leave matchers as much. */
   private void divide() {
+    admit();
     long leftBytes = totalBytes - admittedFloorBytes();
-    for (var queue = waiting.iterator(); queue.hasNext(); ) {
-      Grant next = queue.next();
-      if (next.floorBytes() <= leftBytes || admitted.isEmpty()) {
-        leftBytes -= next.floorBytes();
-        admitted.add(next);
-        queue.remove();
-      }
-    }
+    long eighth = totalBytes / 8;
+    matcherPool.resize(Math.max(eighth, leftBytes - eighth), Math.max(eighth, leftBytes));
+    leftBytes -= admitted.stream().mapToLong(grant -> grant.matchers.held()).sum();
     long perWeight =
         Math.max(0, leftBytes) / Math.max(1, admitted.stream().mapToLong(Grant::weight).sum());
     for (Grant grant : admitted) {
       grant.offer(LEAST_BYTES + grant.weight() * Math.min(MOST_PER_PROCESS_BYTES, perWeight));
+    }
+    wakeThoseToReview();
+  }
+
+  private void wakeThoseToReview() {
+    admitted.stream().filter(Grant::shouldReserveAgain).forEach(grant -> grant.changed.run());
+  }
+
+  /**
+   * Admits those that fit, in the order in which they asked, but none ahead of one that insists.
+   */
+  private void admit() {
+    long leftBytes = totalBytes - admittedFloorBytes();
+    long lackingBytes = 0;
+    for (Grant next : waiting.stream().sorted(Comparator.comparing(g -> !g.insists)).toList()) {
+      if (next.floorBytes() <= leftBytes || admitted.isEmpty()) {
+        leftBytes -= next.floorBytes();
+        admitted.add(next);
+        waiting.remove(next);
+      } else if (next.insists) {
+        lackingBytes = next.floorBytes() - leftBytes;
+        break;
+      }
+    }
+    for (Grant longestIn : admitted) {
+      longestIn.askToGiveWay(lackingBytes > 0);
+      lackingBytes -= longestIn.floorBytes();
     }
   }
 
@@ -117,7 +134,7 @@ public final class MemoryAccount {
    * can take turns, so they share only half of the rest.
    */
   private void lend() {
-    long left = termsLeft;
+    long left = termPool.free();
     for (Grant grant : borrowers) {
       left -= grant.needsAll ? grant.lendUpTo(left) : 0;
     }
@@ -138,15 +155,10 @@ public final class MemoryAccount {
     private int processes;
     private int busyProcesses;
     private long declaredBytes;
-    private long matcherBytes;
-    private long terms;
-
-    /** As {@link #awaitedTerms}, for a watch whose matcher had no room. */
-    private long awaitedMatcherBytes = NOT_WAITING;
-
-    /** With so many terms free, a watch that had to wait would fit. */
-    private long awaitedTerms = NOT_WAITING;
-
+    private final FairPool.Part terms = termPool.new Part();
+    private final FairPool.Part matchers = matcherPool.new Part();
+    private boolean insists;
+    private volatile boolean shouldGiveWay;
     private long wantedTerms;
     private boolean needsAll;
     private volatile long lentTerms;
@@ -164,7 +176,8 @@ public final class MemoryAccount {
     /** All the heap that its checker may hold. */
     long chargedBytes() {
       synchronized (MemoryAccount.this) {
-        return bytes + floorBytes() + (terms + lentTerms) * WatchSizes.HEAP_BYTES_PER_TERM / 4;
+        long termBytes = (terms.held() + lentTerms) * WatchSizes.HEAP_BYTES_PER_TERM / 4;
+        return bytes + floorBytes() + matchers.held() + termBytes;
       }
     }
 
@@ -176,9 +189,32 @@ public final class MemoryAccount {
         busyProcesses = cacheWeight;
         if (isTooLarge()) {
           waiting.remove(this);
+          divide();
         } else if ((!admitted.contains(this) && waiting.add(this)) || grew) {
           divide();
         }
+      }
+    }
+
+    /** It has waited long enough: those that have been in longest are to make room. */
+    void insist() {
+      synchronized (MemoryAccount.this) {
+        if (!insists && waiting.contains(this)) {
+          insists = true;
+          divide();
+        }
+      }
+    }
+
+    /** Whether another checker insists on this one's memory. */
+    boolean shouldGiveWay() {
+      return shouldGiveWay;
+    }
+
+    private void askToGiveWay(boolean asked) {
+      if (asked != shouldGiveWay) {
+        shouldGiveWay = asked;
+        changed.run();
       }
     }
 
@@ -210,45 +246,42 @@ public final class MemoryAccount {
      * other.
      */
     BitSet reserveTerms(long... sizes) {
-      return reserve(sizes, new long[sizes.length]);
+      return reserve(sizes, new long[sizes.length], sizes.length);
     }
 
-    /** The same for watches that also need so many bytes for their matchers. */
-    BitSet reserve(long[] sizes, long[] matchers) {
+    /**
+     * The same for watches that also need so many bytes for their matchers. Only the first {@code
+     * needed} may take memory from other runs.
+     */
+    BitSet reserve(long[] sizes, long[] matcherSizes, int needed) {
       synchronized (MemoryAccount.this) {
-        long before = terms;
-        long bytesBefore = matcherBytes;
-        termsLeft += terms;
-        terms = 0;
-        matcherBytes = 0;
-        long room = matcherRoom();
-        awaitedMatcherBytes = NOT_WAITING;
-        long leastLacking = NOT_WAITING;
+        long mostTerms = terms.ask(Arrays.copyOf(sizes, needed));
+        long mostBytes =
+            matchers.ask(
+                Arrays.stream(matcherSizes, 0, needed)
+                    .filter(size -> size > 0)
+                    .skip(FREE_MATCHERS)
+                    .toArray());
+        long termSum = 0;
+        long byteSum = 0;
         var fitting = new BitSet();
         for (int i = 0, count = 0; i < sizes.length; i++) {
-          long matcher = count < FREE_MATCHERS ? 0 : matchers[i];
-          if (sizes[i] > termsLeft) {
-            leastLacking = Math.min(leastLacking, sizes[i] - termsLeft);
-          } else if (matcherBytes + matcher > Math.max(room, bytesBefore)) {
-            awaitedMatcherBytes = Math.min(awaitedMatcherBytes, matcher);
+          long matcher = count < FREE_MATCHERS ? 0 : matcherSizes[i];
+          if (termSum + sizes[i] > mostTerms) {
+            terms.await(termSum + sizes[i]);
+          } else if (byteSum + matcher > mostBytes) {
+            matchers.await(byteSum + matcher);
           } else {
             fitting.set(i);
-            count += matchers[i] > 0 ? 1 : 0;
-            terms += sizes[i];
-            termsLeft -= sizes[i];
-            matcherBytes += matcher;
+            count += matcherSizes[i] > 0 ? 1 : 0;
+            termSum += sizes[i];
+            byteSum += matcher;
           }
         }
-        awaitedTerms = leastLacking == NOT_WAITING ? NOT_WAITING : termsLeft + leastLacking;
-        if (matcherBytes != bytesBefore) {
-          divide();
-        }
-        if (terms < before || matcherBytes < bytesBefore) {
-          wakeThoseWithRoom();
-        }
-        if (terms != before) {
-          lend();
-        }
+        terms.hold(termSum);
+        matchers.hold(byteSum);
+        divide();
+        lend();
         return fitting;
       }
     }
@@ -281,24 +314,25 @@ public final class MemoryAccount {
       return lentTerms;
     }
 
-    /** Whether other checkers have given back enough terms for a watch that waits. */
-    boolean couldHaveMoreTerms() {
+    /** Whether a watch that waits would now fit, or it holds what another run is owed. */
+    boolean shouldReserveAgain() {
       synchronized (MemoryAccount.this) {
-        return termsLeft >= awaitedTerms
-            || (awaitedMatcherBytes != NOT_WAITING && matcherRoom() >= awaitedMatcherBytes);
+        return terms.couldHaveMore()
+            || matchers.couldHaveMore()
+            || terms.hasTooMuch()
+            || matchers.hasTooMuch();
       }
     }
 
     void giveBack() {
       synchronized (MemoryAccount.this) {
-        boolean known = admitted.remove(this) || waiting.remove(this);
+        admitted.remove(this);
+        waiting.remove(this);
         bytes = 0;
+        insists = false;
+        shouldGiveWay = false;
         borrowTerms(0, false);
         reserveTerms();
-        if (known) {
-          divide();
-          wakeThoseWithRoom();
-        }
       }
     }
 
@@ -311,7 +345,7 @@ public final class MemoryAccount {
     }
 
     private long floorBytes() {
-      return LEAST_BYTES + OVERHEAD_BYTES + runBytes() + matcherBytes;
+      return LEAST_BYTES + OVERHEAD_BYTES + runBytes();
     }
 
     private long runBytes() {
@@ -319,7 +353,7 @@ public final class MemoryAccount {
     }
 
     private boolean hasWaitingWatch() {
-      return awaitedTerms != NOT_WAITING || awaitedMatcherBytes != NOT_WAITING;
+      return terms.waits() || matchers.waits();
     }
 
     private long weight() {

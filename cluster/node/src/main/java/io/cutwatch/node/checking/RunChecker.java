@@ -66,6 +66,7 @@ final class RunChecker implements Agent {
   private final Runnable wake;
   private final Resumption resumption;
   private final MemoryAccount.Grant memory;
+  private final MemoryTurns turns;
   private final WatchAdmission admission;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
@@ -102,7 +103,12 @@ final class RunChecker implements Agent {
   /** 0 until a checker has been level. */
   private int mostAlive;
 
-  private boolean outgrown;
+  /** It is to close, and queue for memory again. */
+  private boolean displaced;
+
+  /** It had done all its work when it last closed. */
+  private boolean rested;
+
   private boolean transferBroke;
 
   /** While opening, when it may try. While leaving, when it gives up on the ledger. */
@@ -117,6 +123,7 @@ final class RunChecker implements Agent {
     feed = new Feed(inbox, wake);
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
+    turns = new MemoryTurns(memory);
     unchecked = new UncheckedWatches(job, context.ledger());
     exhaustions = context.saved().exhaustionsOf(job);
     inquest = context.memory().inquest;
@@ -238,10 +245,13 @@ final class RunChecker implements Agent {
 
   private long open(long nowNanos) throws IOException {
     if (stopping) {
-      memory.giveBack();
+      turns.giveBack();
       state = State.ENDED;
       ended.complete(null);
       return UNTIL_WOKEN;
+    }
+    if (turns.isOver(true, nowNanos)) {
+      turns.giveBack();
     }
     if (nowNanos - dueNanos < 0) {
       return dueNanos - nowNanos;
@@ -249,7 +259,7 @@ final class RunChecker implements Agent {
     barred =
         run().filter(run -> exhaustions.areTooMany(run, context.memory().heapBytes)).isPresent();
     if (barred) {
-      memory.giveBack();
+      turns.giveBack();
       return giveUp(
           "it has twice exhausted the heap: remove a watch, or raise CUTWATCH_NODE_HEAP", nowNanos);
     }
@@ -258,7 +268,7 @@ final class RunChecker implements Agent {
       processes = Math.max(processes, storedHistories());
       askForMemory();
       if (memory.isOverdrawn()) {
-        memory.giveBack();
+        turns.giveBack();
       }
     }
     memoryBytes = askForMemory();
@@ -275,8 +285,9 @@ final class RunChecker implements Agent {
     }
     if (memoryBytes == 0) {
       problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
-      return UNTIL_WOKEN;
+      return turns.waits(() -> !rested || feed.isPressing() || questions.hasAny(), nowNanos);
     }
+    turns.admitted(nowNanos);
     var outbox = new Outbox(context.ledger(), job.run(), () -> first, stopwatch::found, wake);
     outbox.fitInto(memoryBytes);
     var source = pace.countReads(HistoryUnreadable.thrownBy(context.histories(), job.run()));
@@ -317,7 +328,11 @@ final class RunChecker implements Agent {
     }
     feed.deliver(open, !first && !open.isFinished(), nowNanos);
     fitMemory(open);
-    if (outgrown) {
+    displaced |=
+        turns.isOver(open.isLevel(), nowNanos)
+            && context.saved().saves()
+            && !resumption.isBorrowing();
+    if (displaced) {
       return beginToLeave(open, nowNanos);
     }
     boolean more = open.step(questions, nowNanos);
@@ -382,7 +397,7 @@ final class RunChecker implements Agent {
   private void fitMemory(CheckSession open) {
     long granted = memory.bytes();
     int before = processes;
-    boolean readmit = memory.couldHaveMoreTerms();
+    boolean readmit = memory.shouldReserveAgain();
     boolean declaredMore = open.checker().declaredBytes() > declaredBytes + DECLARED_STEP_BYTES;
     if (declaredMore) {
       declaredBytes = open.checker().declaredBytes();
@@ -391,7 +406,7 @@ final class RunChecker implements Agent {
     if (open.checker().histories() > processes || declaredMore || granted == 0) {
       processes = open.checker().histories();
       granted = askForMemory();
-      outgrown = memory.isOverdrawn();
+      displaced = memory.isOverdrawn();
       readmit |= rosterSize == 0 && Integer.highestOneBit(processes) > before;
     }
     if (readmit) {
@@ -432,7 +447,7 @@ final class RunChecker implements Agent {
     open.outbox().pump(nowNanos);
     if (resumption.leave(nowNanos) || (nowNanos - dueNanos >= 0 && !open.outbox().isEmpty())) {
       boolean unread = feed.holdsInput();
-      close(unread || outgrown ? State.OPENING : State.RESTING, nowNanos);
+      close(unread || displaced ? State.OPENING : State.RESTING, nowNanos);
       inquest.closed(wake);
       return 0;
     }
@@ -451,6 +466,7 @@ final class RunChecker implements Agent {
     Outbox outbox = session == null ? null : session.outbox();
     session = null;
     state = next;
+    rested = next == State.RESTING;
     dueNanos = nextNanos;
     try {
       if (outbox != null) {
@@ -460,10 +476,10 @@ final class RunChecker implements Agent {
       feed.reset();
       questions.rewind();
       tellProgress(lastProgress);
-      if (next == State.RESTING || outgrown) {
-        memory.giveBack();
+      if (next == State.RESTING || displaced) {
+        turns.giveBack();
       }
-      outgrown = false;
+      displaced = false;
     } finally {
       resumption.close();
     }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which of a job's watches have heap. A request for too many is refused, but a run that is stored
  * may have more: an earlier release took it, or the heap was larger then. Those that do not fit
- * wait until others have concluded or been removed. Ended armings get only what no watch needs. For
- * the checker's thread alone.
+ * wait until others have concluded or been removed, and so do those that another run is owed the
+ * heap of. Ended armings get only what no watch needs. For the checker's thread alone.
  */
 final class WatchAdmission {
   private final Job job;
@@ -76,7 +76,8 @@ final class WatchAdmission {
     BitSet fitting =
         memory.reserve(
             watches.stream().mapToLong(watch -> sizeOf(watch).armed()).toArray(),
-            watches.stream().mapToLong(watch -> sizeOf(watch).matcherBytes()).toArray());
+            watches.stream().mapToLong(watch -> sizeOf(watch).matcherBytes()).toArray(),
+            (int) watches.stream().filter(JobPlacement::needsChecking).count());
     admitted.clear();
     waiting = 0;
     for (int i = 0; i < watches.size(); i++) {

@@ -74,8 +74,7 @@ final class ExpansionLimit {
 
   /** Watches that come without a roster are sized along with it, so it must see them all. */
   private static Command.NoRosterYet premiseOf(Run run, boolean bringsRoster) {
-    long lastWatchId = run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
-    return new Command.NoRosterYet(run.name(), bringsRoster ? lastWatchId : Long.MAX_VALUE);
+    return new Command.NoRosterYet(run.name(), bringsRoster ? run.lastWatchId() : Long.MAX_VALUE);
   }
 
   /**

@@ -4,7 +4,6 @@ import io.cutwatch.ledger.Ledger;
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
 import io.cutwatch.ledger.Run;
-import io.cutwatch.ledger.RunWatch;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +32,6 @@ final class Claims {
 
   Claims(Ledger ledger) {
     this.ledger = ledger;
-  }
-
-  static long lastWatchId(Run run) {
-    return run.watches().stream().mapToLong(RunWatch::id).max().orElse(0);
   }
 
   /** The last id of those watches. The bases' dates and the time are by the steady clock. */
@@ -69,7 +64,8 @@ final class Claims {
       nextLookMicros = nowMicros + graceMicros / LOOKS_PER_GRACE;
       looks.add(
           new Look(
-              nowMicros, ledger.barrier().thenApply(level -> lastWatchId(ledger.view().run(run)))));
+              nowMicros,
+              ledger.barrier().thenApply(level -> ledger.view().run(run).lastWatchId())));
     }
   }
 

@@ -74,7 +74,7 @@ final class Compaction {
     this.run = run;
     wallMicros = parts.scheduler()::wallMicros;
     cutMicros = nowMicros;
-    lastWatchId = Math.min(lastClaimant, Claims.lastWatchId(run));
+    lastWatchId = Math.min(lastClaimant, run.lastWatchId());
     parent = retention.startFor(run.watches(), lastWatchId);
     newest = retention.newest();
     forgetting = Forgetting.after(retention.retainMillis());

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.node.checking.MemoryAccount.Grant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryAccountTest {
@@ -73,7 +79,7 @@ class MemoryAccountTest {
     assertThat(huge.reserveTerms(TERMS + 1, 5).stream()).containsExactly(1);
 
     assertThat(ask(10).reserveTerms(TERMS - 5).stream()).containsExactly(0);
-    assertThat(huge.couldHaveMoreTerms()).isFalse();
+    assertThat(huge.shouldReserveAgain()).isFalse();
   }
 
   @Test
@@ -84,15 +90,102 @@ class MemoryAccountTest {
     ending.reserveTerms(TERMS * 6 / 10);
     assertThat(first.reserveTerms(TERMS * 8 / 10).stream()).isEmpty();
     assertThat(second.reserveTerms(TERMS * 7 / 10).stream()).isEmpty();
-    assertThat(List.of(first, second)).noneMatch(Grant::couldHaveMoreTerms);
+    assertThat(List.of(first, second)).noneMatch(Grant::shouldReserveAgain);
 
     ending.giveBack();
-    assertThat(List.of(first, second)).allMatch(Grant::couldHaveMoreTerms);
+    assertThat(List.of(first, second)).allMatch(Grant::shouldReserveAgain);
     assertThat(second.reserveTerms(TERMS * 7 / 10).stream()).containsExactly(0);
-    assertThat(first.couldHaveMoreTerms()).isFalse();
+    assertThat(first.shouldReserveAgain()).isFalse();
 
     second.giveBack();
-    assertThat(first.couldHaveMoreTerms()).isTrue();
+    assertThat(first.shouldReserveAgain()).isTrue();
+  }
+
+  @Test
+  void aRunWithAllTheTermsGivesAnotherWhatItNeedsUpToHalf() {
+    long[] many = LongStream.generate(() -> TERMS / 64).limit(100).toArray();
+    long[] few = Arrays.copyOf(many, 10);
+    Grant first = ask(10);
+    Grant second = ask(10);
+    assertThat(first.reserveTerms(many).cardinality()).isEqualTo(64);
+
+    assertThat(second.reserveTerms(few).cardinality()).as("none is free yet").isZero();
+    assertThat(first.shouldReserveAgain()).isTrue();
+    assertThat(first.reserveTerms(many).cardinality()).isEqualTo(54);
+    assertThat(second.shouldReserveAgain()).isTrue();
+    assertThat(second.reserveTerms(few).cardinality()).isEqualTo(10);
+
+    second.reserveTerms(many);
+    assertThat(first.reserveTerms(many).cardinality()).isEqualTo(32);
+    assertThat(second.reserveTerms(many).cardinality()).isEqualTo(32);
+    assertThat(List.of(first, second)).noneMatch(Grant::shouldReserveAgain);
+  }
+
+  @Test
+  void matchersGiveWayToTheProcessesOfTheirOwnRunAndOfAnother() {
+    long[] matchers = LongStream.generate(() -> 1 << 20).limit(1_000).toArray();
+    Grant watchful = ask(10);
+    watchful.reserve(new long[1_000], matchers, 1_000);
+
+    watchful.declare(TOTAL_BYTES / 4);
+    Grant other = ask(40_000);
+    assertThat(other.bytes()).isPositive();
+    assertThat(watchful.shouldReserveAgain()).isTrue();
+    watchful.reserve(new long[1_000], matchers, 1_000);
+
+    assertThat(watchful.chargedBytes() + other.chargedBytes()).isLessThan(TOTAL_BYTES * 33 / 32);
+  }
+
+  @Test
+  void runsThatAnswerEachRequestComeToRestWithinThePools() {
+    var random = new Random(1);
+    Map<Grant, long[][]> open = new LinkedHashMap<>();
+    Map<Grant, BitSet> fitting = new HashMap<>();
+    for (int step = 0; step < 500; step++) {
+      if (open.size() == 6) {
+        Grant ending = List.copyOf(open.keySet()).get(random.nextInt(6));
+        ending.giveBack();
+        open.remove(ending);
+      }
+      int count = 1 << random.nextInt(9);
+      long[][] sizes = {
+        random.longs(count, 0, 2L << random.nextInt(17)).toArray(),
+        random.longs(count, 0, 2L << random.nextInt(25)).toArray()
+      };
+      Grant fresh = ask(1 << random.nextInt(14));
+      open.put(fresh, sizes);
+      fitting.put(fresh, fresh.reserve(sizes[0], sizes[1], count));
+      for (int round = 0; open.keySet().stream().anyMatch(Grant::shouldReserveAgain); round++) {
+        assertThat(round).isLessThan(10);
+        open.forEach(
+            (grant, own) -> {
+              if (grant.shouldReserveAgain()) {
+                fitting.put(grant, grant.reserve(own[0], own[1], own[0].length));
+              }
+            });
+      }
+      long terms = 0;
+      for (var each : open.entrySet()) {
+        terms += fitting.get(each.getKey()).stream().mapToLong(i -> each.getValue()[0][i]).sum();
+      }
+      assertThat(terms).isLessThanOrEqualTo(TERMS);
+    }
+  }
+
+  @Test
+  void aRunThatInsistsDisplacesOnlyThoseThatItMustAndIsNotOvertaken() {
+    List<Grant> earlier = List.of(ask(40_000), ask(40_000), ask(40_000));
+    Grant large = ask(60_000);
+    assertThat(earlier).noneMatch(Grant::shouldGiveWay);
+
+    large.insist();
+    assertThat(earlier).map(Grant::shouldGiveWay).containsExactly(true, true, false);
+    earlier.get(0).giveBack();
+    earlier.get(0).ask(40_000, 40_000);
+    assertThat(earlier.get(0).bytes()).isZero();
+    earlier.get(1).giveBack();
+
+    assertThat(large.bytes()).isPositive();
   }
 
   private Grant ask(int processes) {

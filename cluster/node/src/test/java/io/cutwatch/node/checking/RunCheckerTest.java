@@ -331,22 +331,67 @@ class RunCheckerTest {
   @Test
   void keyedWatchesOnFewProcessesWaitForMemoryAndLeaveRoomForAnotherRun() {
     memory = new MemoryAccount(64 << 20);
-    List<WatchSpec> watches =
-        IntStream.range(0, 2_000)
-            .mapToObj(
-                i -> new WatchSpec("w" + i, "f%1$s[$k]@$a AND f%1$s[$k]@$b".formatted(i), null))
-            .toList();
-    ledger
-        .real
-        .submit(new Command.StartRun("keys", List.of("a", "b"), List.of(), watches, 0))
-        .join();
-    RunChecker keys = open("keys", true);
+    RunChecker keys = openWithKeyedWatches("keys", 2_000);
     time.settle();
     assertThat(keys.health().problem()).contains("of its watches wait for memory");
 
     write("r", open("r", true));
     time.settle();
     assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
+  }
+
+  @Test
+  void aRunWithTooManyWatchesGivesALaterOneItsFairPart() {
+    memory = new MemoryAccount(64 << 20);
+    RunChecker big = openWithKeyedWatches("big", 2_000);
+    time.settle();
+
+    RunChecker small = openWithKeyedWatches("small", 100);
+    time.pass(Duration.ofSeconds(1));
+
+    assertThat(small.health().problem()).isNull();
+    var progress = small.progress(Duration.ofMinutes(1));
+    time.settle();
+    assertThat(progress.join()).hasSize(100);
+    assertThat(big.health().problem()).contains("of its watches wait for memory");
+  }
+
+  @Test
+  void busyRunsThatDoNotFitTogetherTakeTurns() {
+    memory = new MemoryAccount(4 << 20);
+    start("other");
+    RunChecker busy = open("r", true);
+    RunChecker other = open("other", true);
+    ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
+    write("other", other);
+
+    for (int second = 0, shipped = 0; second < 300; second++) {
+      script.probe().flag("busy").set(second % 2 == 0);
+      script.probe().flag("up").set(second >= 200);
+      byte[] bytes = script.bytes();
+      histories.append("r", 1, "a", ByteBuffer.wrap(bytes, shipped, bytes.length - shipped), 0);
+      shipped = bytes.length;
+      busy.historyGrew(1, shipped, 0);
+      time.pass(Duration.ofSeconds(1));
+      while (!ledger.held.isEmpty()) {
+        ledger.commitNext();
+      }
+      if (second == 199) {
+        assertThat(ledger.view().run("other").detections()).isOne();
+      }
+    }
+
+    assertThat(ledger.view().run("r").detections()).isOne();
+  }
+
+  private RunChecker openWithKeyedWatches(String run, int count) {
+    List<WatchSpec> watches =
+        IntStream.range(0, count)
+            .mapToObj(
+                i -> new WatchSpec("w" + i, "f%1$s[$k]@$a AND f%1$s[$k]@$b".formatted(i), null))
+            .toList();
+    ledger.real.submit(new Command.StartRun(run, List.of("a", "b"), List.of(), watches, 0)).join();
+    return open(run, true);
   }
 
   private void addIdleHistories(RunChecker told, int count) {

@@ -1,0 +1,14 @@
+# One run keeps the memory that another needs
+
+Found by the tester of the operator's tools, a model. It came with the charge for matchers. The twins were found by reading.
+
+**How it showed.** On 256 MiB, a live run had 3,000 keyed watches. A later run with 100 got only 32 of its detections, and the rest waited for its finish.
+
+**Cause.** The account gave memory to whoever asked first, and never took it back. So did it for terms, and for whole runs: one that did not fit waited as long as the others were busy.
+Matchers also kept their memory while their own run's processes and flag names grew, so the two together could pass the heap.
+
+**Fix.** `FairPool` owes each run an equal part of the terms and of the matchers' memory, and a run that has more lets watches go. Matchers give way to processes and names. Busy runs that do not fit together take turns, by `MemoryTurns`.
+
+**Cost.** A watch that was let go is checked again from the base. Runs that take turns are each closed for 30 s or more at a time.
+
+**Tests.** `RunCheckerTest.aRunWithTooManyWatchesGivesALaterOneItsFairPart` and `busyRunsThatDoNotFitTogetherTakeTurns`, and `MemoryAccountTest`.
