@@ -26,7 +26,7 @@ class CheckLogTest {
           """
           raise: tok, lower: dropped => f@a AND f@b => 3
           while: tok => f@a AND f@b => 3
-          raise: took, lower: droped => done@a AND NOT f@a => 3
+          raise: took, lower: freed => done@a AND NOT f@a => 3
           raise: took, lower: dropped => done@a AND NOT f@a => 1
           raise: FATAL|$. => f@$p => 0
           raise: took|$. => f@a AND f@b => 1
@@ -37,17 +37,64 @@ class CheckLogTest {
   void aPatternThatMatchesNothingPassesOnlyIfItSaysThatItMay(String rule, String when, int status)
       throws IOException {
     String log = "a {'a':1}|took|a {'a':2}|dropped|a {'a':3}|done|b {'b':1}|took|";
-    Outcome outcome =
-        Outcome.of(
-                "check",
-                file("run.log", log.replace('\'', '"').replace('|', '\n')),
-                "--flags=" + file("flags.yaml", "done: {raise: done}\nf: {" + rule + "}"),
-                "--watches=" + file("watches.yaml", "w: " + when))
-            .expect(status);
+    Outcome outcome = checkWith(log, rule, "w: " + when).expect(status);
 
     if (status == 3) {
       assertThat(outcome.err()).contains("flags.yaml:2: the pattern", "|$.");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          raise: took, lower: droped => f@a AND f@b => 2
+          raise: took, lower: Dropped => f@a AND f@b => 2
+          raise: took, lower: 'dorpped (teh|that) lokc' => f@a AND f@b => 2
+          raise: toko, lower: dropped => done@b AND NOT f@b => 2
+          raise: took, lower: dropped => f@a AND f@b => 0
+          raise: took, lower: dropped => done@b AND NOT f@b => 0
+          raise: took, lower: droped|$. => f@a AND f@b => 1
+          raise: took, lower: resigned => f@a AND f@b => 1
+          """)
+  void aMisspeltPatternIsNoFalseAlarm(String rule, String when, int status) throws IOException {
+    String log = "a {'a':1}|took|a {'a':2}|dropped that lock|b {'a':2,'b':1}|took, done|";
+    Outcome outcome = checkWith(log, rule, "w: " + when).expect(status);
+
+    if (status == 2) {
+      assertThat(outcome.err()).contains("flags.yaml:2: the pattern", "seems misspelt", "|$.");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          raise: handoff => done@a AND NOT f@a => detected => f@a AND f@b
+          raise: handoff => done@a AND done@b => never-held => f@a AND f@b
+          raise: took, lower: freed => done@a AND done@b => never-held => done@a AND NOT f@a
+          raise: took, lower: freed => f@a AND f@b => never-held => done@a AND NOT f@a
+          """)
+  void aPatternThatMatchesNothingCostsOnlyTheWatchThatItCouldHide(
+      String rule, String when, String verdict, String hidden) throws IOException {
+    String log = "a {'a':1}|took|a {'a':2}|done|b {'b':1}|idle|";
+    var watches =
+        checkWith(log, rule, "first: " + when + "\nsecond: " + hidden).json().get("watches");
+
+    assertThat(watches.at("/0/verdict").asText()).isEqualTo(verdict);
+    assertThat(watches.at("/1/verdict").asText()).isEqualTo("incomplete");
+    assertThat(watches.at("/1/gaps/0/reason").asText()).startsWith("no event matches the pattern");
+  }
+
+  private Outcome checkWith(String log, String rule, String watches) throws IOException {
+    return Outcome.of(
+        "check",
+        file("run.log", log.replace('\'', '"').replace('|', '\n')),
+        "--json",
+        "--flags=" + file("flags.yaml", "done: {raise: done}\nf: {" + rule + "}"),
+        "--watches=" + file("watches.yaml", watches));
   }
 
   @Test

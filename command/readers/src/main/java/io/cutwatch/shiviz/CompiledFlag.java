@@ -2,6 +2,7 @@ package io.cutwatch.shiviz;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
+import io.cutwatch.watch.UnmatchedPattern;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -52,18 +53,22 @@ final class CompiledFlag {
     return triggers().flatMap(trigger -> trigger.checkMatched().stream()).toList();
   }
 
-  boolean mayMissRaisings() {
-    return raise.mayBeMisspelt();
-  }
-
-  boolean mayMissLowerings() {
-    return lower != null && lower.mayBeMisspelt();
+  /** See {@link UnmatchedPattern}. A flag that never rose needs no lowering. */
+  Stream<String> markers() {
+    if (raise.mayBeMisspelt()) {
+      return Stream.of(UnmatchedPattern.RAISE.marker(rule.name()));
+    }
+    return lower != null && lower.mayBeMisspelt() && raise.hasMatched()
+        ? Stream.of(UnmatchedPattern.LOWER.marker(rule.name()))
+        : Stream.empty();
   }
 
   /** An event of a host that is not watched still shows that a pattern is spelt right. */
   void trySpelling(Regex.Match event, String host) {
     try {
-      triggers().filter(Trigger::mayBeMisspelt).forEach(trigger -> trigger.match(event, host));
+      triggers()
+          .filter(trigger -> !trigger.hasMatched())
+          .forEach(trigger -> trigger.match(event, host));
     } catch (BadInputException e) {
       // No watch depends on this event, so it is no reason to refuse the log.
     }

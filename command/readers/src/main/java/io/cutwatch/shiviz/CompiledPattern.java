@@ -20,11 +20,15 @@ final class CompiledPattern {
   /** Nothing follows the end of a text, so this changes no match. It says that none is needed. */
   private static final String OR_NEVER = "|$.";
 
+  private static final String ADVICE =
+      "; correct it or, if that is as it should be, end it with '" + OR_NEVER + "'";
+
   private final RegexEngine engine;
   private final FlagRule.Pattern pattern;
   private final Regex regex;
   private final Map<String, Regex> withHosts = new HashMap<>();
   private final PatternSlips.@Nullable Correction correction;
+  private final Respelling respelling;
   private final boolean isAscii;
   private final boolean hasEscapeThatNfcReplaces;
   private boolean matched;
@@ -39,6 +43,7 @@ final class CompiledPattern {
     hasEscapeThatNfcReplaces =
         !Normalizer.isNormalized(PatternSlips.unescaped(pattern.source()), NFC);
     correction = validCorrection(engine, pattern);
+    respelling = new Respelling(pattern.source());
     isAscii = pattern.source().chars().allMatch(c -> c < 0x80);
   }
 
@@ -100,7 +105,23 @@ final class CompiledPattern {
       slip =
           correction.cause() + "; '" + correction.source() + "' would match " + Names.excerpt(text);
     }
+    if (!matched && slip == null && !mayMatchNothing()) {
+      slip = misspellingOf(text, host);
+    }
     return matches;
+  }
+
+  private @Nullable String misspellingOf(String text, String host) {
+    for (String source : respelling.after(text)) {
+      try {
+        if (withHost(source, host).find(text, 0) != null) {
+          return "it seems misspelt; '" + source + "' would match " + Names.excerpt(text) + ADVICE;
+        }
+      } catch (BadInputException e) {
+        // A pattern that the user did not write is no reason to refuse the log.
+      }
+    }
+    return null;
   }
 
   /** As {@code [\\u2100-\\u214f]} finds the ohm sign, which NFC turns into a letter. */
@@ -165,10 +186,7 @@ final class CompiledPattern {
   }
 
   String perhapsMisspelt() {
-    return matchesNothing()
-        + "; correct it or, if that is as it should be, end it with '"
-        + OR_NEVER
-        + "'";
+    return matchesNothing() + ADVICE;
   }
 
   /** Refuses a pattern that only a slip has kept from matching. */

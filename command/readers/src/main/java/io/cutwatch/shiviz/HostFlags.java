@@ -54,14 +54,6 @@ final class HostFlags {
     return negatedAndUnknown.isEmpty();
   }
 
-  /** Whether a misspelt {@code lower} may have kept a term with NOT from holding. */
-  boolean mayHaveMissedALowering() {
-    return trueFlags.entrySet().stream()
-        .filter(flag -> flag.getKey().mayMissLowerings())
-        .flatMap(flag -> flag.getValue().stream())
-        .anyMatch(name -> negated.stream().anyMatch(term -> term.isAbout(name)));
-  }
-
   /** Takes every flag as unknown, and returns the changes that make them all false. */
   Set<Change> forget() {
     Set<Change> changes = new LinkedHashSet<>();

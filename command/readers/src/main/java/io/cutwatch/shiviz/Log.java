@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -83,26 +82,11 @@ public record Log(
     }
     order.forEach(playback::play);
     return new Log(
-        playback.finish(perhapsMisspelt(flags, watches)),
+        playback.finish(flags.stream().flatMap(CompiledFlag::markers).toList()),
         reader.events().size(),
         Stream.concat(causality.gaps().stream(), playback.gaps().stream()).toList(),
         unmatched,
         reader.hasDaylessTimes());
-  }
-
-  /** Under NOT alone, a flag that wrongly stays false hides no match. */
-  private static Set<String> perhapsMisspelt(List<CompiledFlag> flags, List<Watch> watches) {
-    Set<String> needed =
-        watches.stream()
-            .flatMap(watch -> watch.condition().terms().stream())
-            .filter(term -> !term.negated())
-            .map(Term::flag)
-            .collect(Collectors.toSet());
-    return flags.stream()
-        .filter(CompiledFlag::mayMissRaisings)
-        .map(flag -> flag.rule().name())
-        .filter(needed::contains)
-        .collect(Collectors.toSet());
   }
 
   /** Refuses a watch that could only ever be reported as never held. */

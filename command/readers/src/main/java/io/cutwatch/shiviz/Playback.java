@@ -81,15 +81,12 @@ final class Playback {
   }
 
   /** Nothing in a log says that a history is whole, so each is taken to be. */
-  Trace finish(Set<String> undeclaredFlags) {
+  Trace finish(List<String> markers) {
     for (int i = 0; i < hosts.size(); i++) {
       script.at(i, hosts.get(i).line, hosts.get(i).micros);
-      if (hosts.get(i).flags.mayHaveMissedALowering()) {
-        beginGap(hosts.get(i));
-      }
       script.end();
     }
-    return script.build(undeclaredFlags);
+    return script.build(markers);
   }
 
   private void change(Host host, Event event, Effects effects) {

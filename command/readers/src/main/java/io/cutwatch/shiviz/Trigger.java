@@ -85,6 +85,10 @@ final class Trigger {
     return suspect().map(CompiledPattern::perhapsMisspelt).stream().toList();
   }
 
+  boolean hasMatched() {
+    return patterns.stream().allMatch(CompiledPattern::hasMatched);
+  }
+
   boolean mayBeMisspelt() {
     return suspect().isPresent();
   }

@@ -4,7 +4,6 @@ import io.cutwatch.watch.FlagName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a trace for a reader of another format, which gives the steps in a possible order. */
@@ -77,16 +76,10 @@ public final class Script {
     add(Op.END, 0, null);
   }
 
-  /** A watch on one of these flags, which no step may have set, ends incomplete. */
-  public Trace build(Set<String> undeclaredFlags) {
+  /** {@code markers} are flags to declare that no step sets. */
+  public Trace build(List<String> markers) {
     return new Trace(
-        file,
-        roster,
-        List.copyOf(flags.keySet()),
-        messageCount,
-        steps,
-        new Kinds(),
-        undeclaredFlags);
+        file, roster, List.copyOf(flags.keySet()), messageCount, steps, new Kinds(), markers);
   }
 
   private void add(Op op, int subject, @Nullable String note) {

@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntConsumer;
 
 /** A trace that has been read to its end and could have happened. {@link TracePlayer} plays it. */
@@ -21,7 +20,7 @@ public final class Trace {
   private final int messageCount;
   private final Steps steps;
   private final Kinds kinds;
-  private final Set<String> undeclaredFlags;
+  private final List<String> markers;
 
   Trace(
       String file,
@@ -30,8 +29,8 @@ public final class Trace {
       int messageCount,
       Steps steps,
       Kinds kinds,
-      Set<String> undeclaredFlags) {
-    this.undeclaredFlags = undeclaredFlags;
+      List<String> markers) {
+    this.markers = markers;
     this.kinds = kinds;
     this.file = file;
     this.roster = roster;
@@ -88,8 +87,8 @@ public final class Trace {
     watches.forEach(watch -> new NeededTimes(this, watch).checkForSince());
   }
 
-  boolean declares(String flag) {
-    return !undeclaredFlags.contains(flag);
+  List<String> markers() {
+    return markers;
   }
 
   String file() {

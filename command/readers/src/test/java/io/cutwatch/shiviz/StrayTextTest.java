@@ -163,7 +163,7 @@ class StrayTextTest {
     Checked checked = check("admin console|a {'a':1}|GET /index|b {'b':1}|up|", "raise: /admin/");
     assertThat(checked.gaps)
         .extracting(Gap::reason)
-        .containsExactly("no process has declared the flag f");
+        .containsExactly("no event matches the pattern that would raise f");
   }
 
   @ParameterizedTest

@@ -66,7 +66,11 @@ final class GapAdvice {
           rule(
               "no process has declared the flag .*",
               "Check the flag's spelling in the watch, or declare it as the process starts, with"
-                  + " `probe.flag(NAME)`. For a log, check the pattern that standard error names."),
+                  + " `probe.flag(NAME)`."),
+          rule(
+              "no event matches the pattern that would .*",
+              "Correct the pattern that standard error names. If the log rightly has no such event,"
+                  + " end the pattern with `|$.`."),
           rule(
               "the roster has no process for .*",
               "Correct the process's name in the watch, and add the watch again."),
@@ -88,7 +92,7 @@ final class GapAdvice {
           rule(
               "the log lacks events",
               "Check the whole log of every host, with a pattern that matches each event. End each whole file with a line break."
-                  + " Standard error names the line, or a flag's pattern that matched no event."),
+                  + " Standard error names the line."),
           rule(
               Gap.OF_A_DOUBT + ".*|" + Gap.FURTHER_DOUBTS.reason(),
               "Send the message with its stamp, whole. If an adapter called `acceptLost()`, see"

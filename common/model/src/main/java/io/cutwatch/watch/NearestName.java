@@ -37,6 +37,12 @@ public final class NearestName {
     return nearest == null ? "" : " (did you mean " + Names.spell(nearest) + "?)";
   }
 
+  /** Ignores case. */
+  public static boolean isOneEditFrom(String one, String other) {
+    return Math.abs(one.length() - other.length()) <= 1
+        && edits(one.toLowerCase(Locale.ROOT), other.toLowerCase(Locale.ROOT)) == 1;
+  }
+
   /** Insertions, deletions, substitutions and swaps of neighbours that turn a into b. */
   private static int edits(String a, String b) {
     int[] twoBack = new int[b.length() + 1];

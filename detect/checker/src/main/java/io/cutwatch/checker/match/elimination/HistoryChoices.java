@@ -12,6 +12,7 @@ import io.cutwatch.watch.Condition;
 import io.cutwatch.watch.Glob;
 import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Term;
+import io.cutwatch.watch.UnmatchedPattern;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -186,6 +187,13 @@ public final class HistoryChoices {
   public List<Gap> gaps(RunGaps runGaps) {
     List<Gap> all = new ArrayList<>(ofNames(runGaps));
     impossibleCount().ifPresent(reason -> all.add(Gap.late(Gap.WHOLE_RUN, reason)));
+    for (Term term : condition.terms()) {
+      UnmatchedPattern pattern = UnmatchedPattern.neededBy(term);
+      Gap gap = Gap.late(Gap.WHOLE_RUN, pattern.gapReason(term.flag()));
+      if (run.flagNames().isDeclared(pattern.marker(term.flag()), false) && !all.contains(gap)) {
+        all.add(gap);
+      }
+    }
     return all;
   }
 

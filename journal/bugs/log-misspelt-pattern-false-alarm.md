@@ -1,0 +1,19 @@
+# A log's misspelt pattern gave a false alarm
+
+Found by the tester of logs, a model.
+
+**How it showed.** With `lower: droped`, two holders that took turns were reported. So was `NOT f` with a misspelt `raise`.
+
+**Cause.** A pattern that matched nothing was taken at its word wherever it could not hide a match.
+
+**Fix.** Until a pattern has matched, each event is searched for words that differ from the pattern's in case or by one
+letter. If the pattern would match with those, and never does match, the log is refused, with the event.
+
+**What stays.** A pattern that names the wrong word altogether, such as `released` for `dropped`, still defines its flag.
+That log cannot be told from one in which no lock is released, or none is taken, and those are the bugs that such watches
+are for. A gap there would take away true detections that 0.4.0 gave, as
+[it once did](log-second-watch-hides-detection.md).
+
+**Cost.** A right pattern that matches nothing is refused beside a word like one of its own, until it ends in `|$.`.
+
+**Test.** `CheckLogTest.aMisspeltPatternIsNoFalseAlarm`.
