@@ -26,7 +26,7 @@ Its successor sees a sound store. Three things narrow that, and each has a test 
 - After an outage for all, the next acquire would beat that write. So a process doubts what it reads for 10 s after a failure of its own.
 
 What is left is a successor on another host that saw no failure. Its records are those of an execution in which the other never had the lock.
-The exact cure is a doubt at the sender: "the end of this interval was signalled with no stamp". That is a new record and a new hazard in the checker, the bases, the oracle and `verify`. It was not built.
+The cure is [a doubt at the sender](bugs/signal-that-only-its-sender-knows-of.md): "the end of this interval was signalled with no stamp".
 Not raising the flag, and leaving a gap in the history, would also raise no false alarm. But it hides overlaps in real time, and one slow call would cost a run its verdict.
 
 ## An empty store

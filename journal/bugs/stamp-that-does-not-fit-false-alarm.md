@@ -14,6 +14,8 @@ A checker cannot act on the sender's record, which may arrive after it has repor
 No fix is possible. Take two executions in which `b` gets an empty stamp and then leads, after `a` has led, and a third host is cut off. In one the message is an outsider's, and the match is real.
 In the other a process of that host had heard of `a`'s end, and lost its stamp. The cluster has the same records in both. To wait for every host before each such detection would let one dead host stop them all.
 
+**Narrowed since** by [a doubt at the sender](signal-that-only-its-sender-knows-of.md), which helps whenever the checker has that record in time.
+
 **Cost.** A message with no stamp takes one system call.
 
 **Tests.** `UnrecordedChangesTest`, whose `onAnotherHostItPassesForAnOutsidersAndItsSenderHasTheGap` has the limit, and `PythonProbeTest.anEmptyStampIsDamageOnceAProcessOfItsSpoolHasLostOne`.

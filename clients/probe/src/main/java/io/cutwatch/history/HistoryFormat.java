@@ -44,6 +44,7 @@ package io.cutwatch.history;
  *
  * RAISED_TWICE  flag      count                                           no
  * VALUE         signed    a whole RAISE or RAISE_KEY                      yes
+ * SIGNAL        SIGNAL_   0                                               no
  *
  * mark: the argument is a MARK_ kind. A seal adds 4 times the microseconds from its wall, when the
  *       process was last seen alive, until it was found dead.
@@ -112,7 +113,10 @@ public final class HistoryFormat {
   /** Sets a gauge, or begins or ends a hold. A decoder gives the type of the raise in it. */
   public static final int VALUE = 18;
 
-  static final int LAST_TYPE = VALUE;
+  /** A signal leaves with no stamp, so whatever has ended by then may precede any later start. */
+  public static final int SIGNAL = 19;
+
+  static final int LAST_TYPE = SIGNAL;
 
   private static final String GAUGE_SUFFIX = " (gauge)";
 
@@ -132,6 +136,12 @@ public final class HistoryFormat {
 
   /** A doubt: a signal had arrived by the record's wall time, and its stamp is missing. */
   public static final int DAMAGE_DOUBT = 1;
+
+  /** The signal leaves after this record and the reader's wall time. */
+  public static final int SIGNAL_NOW = 0;
+
+  /** One may leave at any time until the next SIGNAL, or the end of this life. */
+  public static final int SIGNAL_AHEAD = 1;
 
   public static final int GAP_NO_SPACE = 0;
 

@@ -69,7 +69,7 @@ public interface Probe extends AutoCloseable {
   /**
    * Appends the stamp to a buffer. If it does not fit (see {@link #maxStampBytes}), a single byte
    * is written instead, which the receiver records as a gap. If not even that fits, this process's
-   * history gets the gap.
+   * history gets the gap, and a {@linkplain #sendLost doubt}.
    */
   void stamp(ByteBuffer into);
 
@@ -111,6 +111,20 @@ public interface Probe extends AutoCloseable {
    * starts with a doubt.
    */
   void acceptLostFromNowOn();
+
+  /**
+   * For adapters: records a doubt at the sender. Call it before a signal leaves with no stamp, if
+   * its receiver cannot tell. A match of what has ended here with a later start becomes a gap.
+   */
+  default void sendLost() {}
+
+  /**
+   * For adapters that know of a {@link #sendLost} beforehand. It covers what ends meanwhile even if
+   * this host's history is late, or the process is killed. Run the result, once, in its place.
+   */
+  default Runnable announceSendLost() {
+    return () -> {};
+  }
 
   /** For adapters: records a gap, where a change of a flag may have gone unrecorded. */
   default void recordGap() {}

@@ -124,6 +124,11 @@ final class DecodedHistory {
       long value = signed();
       return next(varint()).replaceFirst("^raise", "set") + " " + value;
     }
+    if (extendedType == 3) {
+      String signal = varint() == 0 ? "signal" : "signal ahead";
+      assertThat(varint()).isZero();
+      return signal;
+    }
     assertThat(extendedType).isOne();
     long flag = varint();
     assertThat(varint()).isOne();

@@ -37,6 +37,15 @@ public record Gap(
     return new Gap(process, OF_A_DOUBT + match, true, history, micros, micros);
   }
 
+  static final String OF_AN_UNSENT_STAMP =
+      "a stamp that it could not send may have ruled out the match of ";
+
+  /** The process sent a signal with no stamp after this time, and this match depends on that. */
+  public static Gap ofUnsentStamp(
+      String process, String history, @Nullable Long micros, String match) {
+    return new Gap(process, OF_AN_UNSENT_STAMP + match, true, history, micros, micros);
+  }
+
   static final String OF_A_KEY = "an order needs a whole number of 64 bits in ";
 
   /** Stands for such keys beyond those that gaps name. */
@@ -67,9 +76,9 @@ public record Gap(
     return new Gap(process, reason, true, null, null, toMicros);
   }
 
-  /** Whether {@link #ofDoubt} made it. */
+  /** Whether {@link #ofDoubt} or {@link #ofUnsentStamp} made it. */
   public boolean hasADoubt() {
-    return reason.startsWith(OF_A_DOUBT);
+    return reason.startsWith(OF_A_DOUBT) || reason.startsWith(OF_AN_UNSENT_STAMP);
   }
 
   /** For a match that the hosts' clocks leave open, in this breach or else by their tolerance. */

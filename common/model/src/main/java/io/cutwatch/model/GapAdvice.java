@@ -94,7 +94,7 @@ final class GapAdvice {
               "Check the whole log of every host, with a pattern that matches each event. End each whole file with a line break."
                   + " Standard error names the line."),
           rule(
-              Gap.OF_A_DOUBT + ".*|" + Gap.FURTHER_DOUBTS.reason(),
+              Gap.OF_AN_UNSENT_STAMP + ".*|" + Gap.OF_A_DOUBT + ".*|" + Gap.FURTHER_DOUBTS.reason(),
               "Send the message with its stamp, whole. If an adapter called `acceptLost()`, see"
                   + " \"Doubts\" on its page in docs/adapters: a gRPC stream between hosts may"
                   + " need `Envelopes.ALWAYS`. Or add `WITHIN 0ms`, to ask only about overlaps in"

@@ -58,6 +58,8 @@ public final class StampingInterceptor<K, V> implements ProducerInterceptor<K, V
       }
     } else if (room >= SizeLimits.headerBytes(KafkaStamps.NO_ROOM, 0)) {
       headers.add(KafkaStamps.NO_ROOM, new byte[0]);
+    } else {
+      probe.sendLost();
     }
     return stamped;
   }

@@ -86,10 +86,10 @@ class KafkaStampsTest {
     assertOutcome(handover -> sendNearTheLimit(handover, 87), Verdict.INCOMPLETE, 0);
   }
 
+  /** Only its sender can tell, so the consumer counts it as unstamped. */
   @Test
-  @ExpectedToFail
   void soIsOneUnderAnotherLimitThanTheDefault() throws Exception {
-    assertOutcome(handover -> sendNearTheLimit(handover, 87, 1 << 19), Verdict.INCOMPLETE, 0);
+    assertOutcome(handover -> sendNearTheLimit(handover, 87, 1 << 19), Verdict.INCOMPLETE, 1);
   }
 
   @Test

@@ -11,11 +11,13 @@ import java.util.UUID;
 /**
  * One holder's dealings with the store. Most locks do not count their handovers, so a holder leaves
  * a <em>claim</em> as it reads, and replaces that by its stamp. A successor that finds a claim
- * knows that a stamp is missing.
+ * knows that a stamp is missing. A holder that cannot leave its claim records that doubt itself.
  *
  * @param covered the entries that this holder's stamp replaces
+ * @param beforeRelease records the release as a signal with no stamp, if no claim tells of it
  */
-record Turn(Probe probe, StoreCalls store, UUID lock, List<String> covered) {
+record Turn(
+    Probe probe, StoreCalls store, UUID lock, List<String> covered, Runnable beforeRelease) {
   private static final String CLAIM = "claim:";
 
   /** The name of every turn: a stamp is for whoever finds no claim beside it. */
@@ -43,12 +45,14 @@ record Turn(Probe probe, StoreCalls store, UUID lock, List<String> covered) {
     Handovers.accept(probe, List.of(new Found(others, followsDirectly ? NEXT : null, false)));
     List<String> covered = new ArrayList<>(others);
     covered.add(claim);
-    return new Turn(probe, store, lock, covered);
+    Runnable beforeRelease = stored == null ? probe.announceSendLost() : () -> {};
+    return new Turn(probe, store, lock, covered, beforeRelease);
   }
 
   /** Call this after the flag has fallen, before the release. */
   void end() {
     String entry = Handovers.entry(probe, NEXT);
     store.write(lock, entry, covered.stream().filter(old -> !old.equals(entry)).toList());
+    beforeRelease.run();
   }
 }

@@ -34,7 +34,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rule of a handover, over a store that fails as each test says. The test is the lock. */
 @Timeout(120)
@@ -164,7 +163,6 @@ class StampedLocksTest {
   }
 
   @Test
-  @ExpectedToFail
   void soIsOneThatLeftNothingInAnOutageThatNobodyElseSaw() {
     var isAway = new AtomicBoolean(true);
     try (TestRun run = start()) {
@@ -350,7 +348,6 @@ class StampedLocksTest {
   }
 
   @Test
-  @ExpectedToFail
   void aStampThatAnUnknownClientOwesIsNoFalseAlarmWhileItsProgramIdles() {
     var isAway = new AtomicBoolean();
     var store =

@@ -79,6 +79,10 @@ final class Encoder {
     return varint(flag).varint(1);
   }
 
+  Encoder signal(int kind) {
+    return varint(HistoryFormat.extendedHead(HistoryFormat.SIGNAL)).varint(kind).varint(0);
+  }
+
   /** The key is the text, or the number if that is null. */
   Encoder key(long number, @Nullable String text) {
     if (text != null) {

@@ -188,6 +188,14 @@ abstract class HistoryWriter extends Tail {
     sink.commit();
   }
 
+  /** Returns false in a gap. */
+  boolean writeSignal(int kind) {
+    record.clear().signal(kind);
+    boolean written = append();
+    sink.commit();
+    return written;
+  }
+
   /** Only a seal has a {@code deadByMicros} that is later than the present wall time. */
   void mark(int kind, long deadByMicros) {
     long now = now();

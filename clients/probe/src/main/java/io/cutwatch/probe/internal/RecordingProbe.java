@@ -63,6 +63,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   private volatile boolean hearsUnseen;
 
+  private final LostSends lostSends = new LostSends(this);
   private final BooleanSupplier resumer = this::resume;
   private final List<DeclaredFlag> declared = new ArrayList<>();
   private final Map<String, DeclaredFlag> flagsByName = new HashMap<>();
@@ -81,7 +82,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** Call it without the lock, since it may run the application's code. */
   final @Nullable String storableNote(@Nullable String note) {
-    String whole = context == null ? note : withContext(note, context);
+    String whole = context == null ? note : Texts.withContext(note, context);
     return whole == null ? null : Texts.storable(whole);
   }
 
@@ -105,17 +106,6 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     if (!closed) {
       sink.setUnrecorded(true);
     }
-  }
-
-  private static @Nullable String withContext(
-      @Nullable String note, Supplier<@Nullable String> context) {
-    String added;
-    try {
-      added = context.get();
-    } catch (RuntimeException e) { // The change itself must not be lost.
-      added = "no context: " + e.getClass().getName();
-    }
-    return added == null || added.isEmpty() ? note : note == null ? added : added + ": " + note;
   }
 
   /** Makes a probe that goes on from {@code state}. Next, open, restart or end its history. */
@@ -328,6 +318,17 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
   }
 
   @Override
+  public final void sendLost() {
+    locked(lostSends::send);
+  }
+
+  @Override
+  public final Runnable announceSendLost() {
+    locked(lostSends::announce);
+    return () -> locked(lostSends::sendAnnounced);
+  }
+
+  @Override
   public final void recordGap() {
     locked(() -> noteGap(GAP_UNRECORDED));
   }
@@ -431,7 +432,11 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
 
   /** If not even one byte fits, the receiver cannot tell the message from an outsider's. */
   final void putUnreadable(@Nullable ByteBuffer into) {
-    if (!Stamps.putUnreadable(into) && !lostAStamp) {
+    if (Stamps.putUnreadable(into)) {
+      return;
+    }
+    sendLost();
+    if (!lostAStamp) {
       sink.markStampLost();
       lostAStamp = true;
       locked(() -> noteGap(HistoryFormat.GAP_STAMP_LOST));
@@ -634,6 +639,7 @@ public abstract class RecordingProbe extends LockedWriter implements Probe {
     declared.forEach(this::declare);
     if (!closed) {
       sink.overdraw(true);
+      lostSends.write();
       raiseTrueFlags();
       sink.overdraw(false);
     }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
 import java.util.HexFormat;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the application's text into the form that a history holds: NFC, of bounded length. */
@@ -59,6 +60,17 @@ public final class Texts {
     }
     String joined = String.join(",", parts);
     return joined.getBytes(UTF_8).length <= MAX_KEY_BYTES ? joined : null;
+  }
+
+  /** Puts what the application says of its context before a note. */
+  static @Nullable String withContext(@Nullable String note, Supplier<@Nullable String> context) {
+    String added;
+    try {
+      added = context.get();
+    } catch (RuntimeException e) { // The change itself must not be lost.
+      added = "no context: " + e.getClass().getName();
+    }
+    return added == null || added.isEmpty() ? note : note == null ? added : added + ": " + note;
   }
 
   static boolean isAscii(String text) {

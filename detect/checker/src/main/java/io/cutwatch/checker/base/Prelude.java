@@ -17,6 +17,7 @@ import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
 import static io.cutwatch.history.HistoryFormat.RAISE_KEY;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
+import static io.cutwatch.history.HistoryFormat.SIGNAL;
 import static io.cutwatch.history.HistoryFormat.SKIP;
 import static io.cutwatch.history.HistoryFormat.TAINT;
 import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
@@ -46,7 +47,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It keeps each flag's last rise and, where a watch may ask since when the flag has been down,
  * its last fall; the {@link KeptValues} of gauges; the last word of each process that has ended;
  * the receives that brought news of {@link LossesHeard}; and the rare records of deaths, restarts
- * and gaps, and a doubt or two. A SKIP with no GAP before it leads from each to the next.
+ * and gaps, a doubt or two, and the last SIGNAL. A SKIP with no GAP before it leads from each to
+ * the next.
  *
  * <p>Once tainted, it keeps the last word of every peer. That may show that an end follows a doubt,
  * and a checker that ran through the cut remembers who heard it.
@@ -148,6 +150,7 @@ final class Prelude {
   private boolean inHole;
   private boolean tainted;
   private @Nullable Kept lastDoubt;
+  private @Nullable Kept lastSignal;
   private long endMark = MARK_ALIVE;
   private long unstamped;
   private final Map<Long, Long> raisedTwiceByFlag = new TreeMap<>();
@@ -188,6 +191,7 @@ final class Prelude {
       case NOTE -> note = record.text();
       case RAISE, LOWER, RAISE_KEY, LOWER_KEY -> change(type);
       case DAMAGE -> doubt();
+      case SIGNAL -> lastSignal = keep(type);
       case GAP, RESUME, RESTART -> split(type);
       case SKIP -> {
         if (inHole) {
@@ -312,7 +316,7 @@ final class Prelude {
   }
 
   private static boolean isEvent(int type) {
-    return type != SKIP && type != TAINT && type != HEARD && type != MARK;
+    return type != SKIP && type != TAINT && type != HEARD && type != MARK && type != SIGNAL;
   }
 
   String process() {
@@ -335,6 +339,9 @@ final class Prelude {
     all.addAll(lastWords.values());
     if (lastDoubt != null) {
       all.add(lastDoubt);
+    }
+    if (lastSignal != null) {
+      all.add(lastSignal);
     }
     all.sort(Comparator.comparingLong(Kept::offset));
     all.forEach(this::write);
@@ -371,7 +378,9 @@ final class Prelude {
     if (kept.value() != null) {
       out.number(HistoryFormat.extendedHead(HistoryFormat.VALUE)).signed(kept.value());
     }
-    if (kept.type() != SKIP) {
+    if (kept.type() == SIGNAL) {
+      out.number(HistoryFormat.extendedHead(SIGNAL)).number(kept.argument()).number(0);
+    } else if (kept.type() != SKIP) {
       head(kept.type(), kept.argument());
     }
     if (events > 0 || kept.type() == MARK) {

@@ -14,6 +14,7 @@ import static io.cutwatch.history.HistoryFormat.RAISE;
 import static io.cutwatch.history.HistoryFormat.RAISED_TWICE;
 import static io.cutwatch.history.HistoryFormat.RESTART;
 import static io.cutwatch.history.HistoryFormat.RESUME;
+import static io.cutwatch.history.HistoryFormat.SIGNAL;
 import static io.cutwatch.history.HistoryFormat.SKIP;
 import static io.cutwatch.history.HistoryFormat.TAINT;
 import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timeline extends IndexedRecords {
   private final Breaks breaks;
+  private final Signals signals;
 
   private String process = "";
   private Provenance provenance = Provenance.named("");
@@ -64,6 +66,7 @@ public final class Timeline extends IndexedRecords {
   Timeline(RunIndex run, long history, int number) {
     super(run, history, number);
     breaks = new Breaks(run.noMarks());
+    signals = new Signals(run.noMarks(), breaks);
     omitted = run.base().omittedChanges(history);
   }
 
@@ -98,6 +101,7 @@ public final class Timeline extends IndexedRecords {
           }
         }
       }
+      case SIGNAL -> signals.add(record.time(), record.wall(), record.argument());
       case UNSTAMPED -> unstamped += record.argument();
       case RAISED_TWICE -> raisedTwice.add(declared.flag(RAISE, record.argument()), record.count());
       default -> throw new IllegalArgumentException("no record has type " + type);
@@ -316,6 +320,10 @@ public final class Timeline extends IndexedRecords {
     return breaks;
   }
 
+  public Signals signals() {
+    return signals;
+  }
+
   /** The last moment at which what the event at this time ends may have held. */
   public long endsBy(long eventTime) {
     return Math.max(lastAliveBefore(eventTime), breaks.deadBy(eventTime));
@@ -350,7 +358,9 @@ public final class Timeline extends IndexedRecords {
   @Override
   void freeTrimmed() {
     super.freeTrimmed();
-    breaks.freeDoubtsBefore(run.base().cutoff(history()).time());
+    long trimmed = run.base().cutoff(history()).time();
+    breaks.freeDoubtsBefore(trimmed);
+    signals.freeBefore(trimmed);
   }
 
   @Override
@@ -368,6 +378,7 @@ public final class Timeline extends IndexedRecords {
     out.put(omitted, omitted.length);
     raisedTwice.save(out);
     breaks.save(out);
+    signals.save(out);
   }
 
   @Override
@@ -385,6 +396,7 @@ public final class Timeline extends IndexedRecords {
     IntStream.range(0, declared.flagCount()).forEach(this::fileOmitted);
     raisedTwice.load(in);
     breaks.load(in);
+    signals.load(in);
     run.frontier().noteStamps(this);
   }
 }

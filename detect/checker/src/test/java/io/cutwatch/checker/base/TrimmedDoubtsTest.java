@@ -52,6 +52,25 @@ class TrimmedDoubtsTest extends ScriptedBases {
     assertThat(checker.progress("w").gaps()).noneMatch(Gap::hasADoubt);
   }
 
+  @Test
+  void aSignalThatWasAnnouncedBeforeTheBaseStillCounts() {
+    for (int i = 0; i < 1_000; i++) {
+      at(a).announceSendLost().run();
+    }
+    at(a).announceSendLost();
+    blink(a, "busy", 1);
+    blink(server, "busy", 1);
+    Base base = resumeAtABase();
+    hold(a);
+    hold(b);
+    catchUp();
+
+    assertThat(base.cutoff(a.id()).position()).isPositive();
+    assertThat(base.prelude(a.id())).hasSizeLessThan(100);
+    assertThat(detections).isEmpty();
+    assertThat(checker.progress("w").gaps()).anyMatch(Gap::hasADoubt);
+  }
+
   /** No time passes, so only the trimmed receives put the doubt before the ends. */
   @Test
   void soDoesOneThatOnlyTheStampsPutAfterThem() {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,18 +68,30 @@ public final class DoubtGaps {
 
   /** The heads would match, but the doubt may put this one's end before another's start. */
   void passOver(Intervals head, List<? extends Intervals> parts, TimedPoint doubt) {
-    SweepPosition lastStart = lastStartOf(parts);
-    if (horizon.isBefore(lastStart)) {
+    if (mayName(parts)) {
+      count(parts, () -> gapAt(doubt, describe(head, parts), Gap::ofDoubt));
+    } else {
       noteFollowers(parts, doubt);
-      return;
     }
+  }
+
+  /** The same for a signal that the head's own process sent with no stamp. */
+  void passOverSent(Intervals head, List<? extends Intervals> parts) {
+    if (mayName(parts)) {
+      TimedPoint sent = TimedPoint.ofEvent(head.timeline(), head.end());
+      count(parts, () -> gapAt(sent, describe(head, parts), Gap::ofUnsentStamp));
+    }
+  }
+
+  private void count(List<? extends Intervals> parts, Supplier<Gap> gap) {
+    SweepPosition lastStart = lastStartOf(parts);
     var instance = new Instance(literalsOf(parts).toList());
     if (watch.isDetected(instance) || watch.wasDetected(instance)) {
       return; // Only a match before the reported one is a gap, and that detection names it.
     }
     horizon.count(lastStart, instance.idHigh() + hashOfStarts(parts));
     if (isFirst(instance.idHigh(), lastStart)) {
-      name(new Named(lastStart, instance.idHigh(), flagsOf(parts), gapOf(head, parts, doubt)));
+      name(new Named(lastStart, instance.idHigh(), flagsOf(parts), gap.get()));
     }
     keepTheFirst();
   }
@@ -234,7 +247,7 @@ public final class DoubtGaps {
   }
 
   /** Names the head first, and of a wide cut only a few more: those that started last. */
-  private Gap gapOf(Intervals head, List<? extends Intervals> parts, TimedPoint doubt) {
+  private String describe(Intervals head, List<? extends Intervals> parts) {
     Comparator<Intervals> latestFirst =
         Comparator.<Intervals>comparingLong(part -> -part.start())
             .thenComparing(Intervals::timeline, LeastBinding.BY_NAME);
@@ -246,14 +259,17 @@ public final class DoubtGaps {
             .map(this::describe)
             .collect(Collectors.joining(", "));
     int more = parts.size() - MAX_INTERVALS_NAMED;
-    String match = describe(head) + " with " + others + (more > 0 ? " and " + more + " more" : "");
-    return gapAt(doubt, match);
+    return describe(head) + " with " + others + (more > 0 ? " and " + more + " more" : "");
   }
 
-  private static Gap gapAt(TimedPoint doubt, String match) {
-    Timeline receiver = doubt.timeline();
-    String history = HistoryIds.format(receiver.history());
-    return Gap.ofDoubt(receiver.process(), history, Gaps.wall(doubt.latestWall()), match);
+  private interface Wording {
+    Gap of(String process, String history, @Nullable Long micros, String match);
+  }
+
+  private static Gap gapAt(TimedPoint doubt, String match, Wording wording) {
+    Timeline doubter = doubt.timeline();
+    String history = HistoryIds.format(doubter.history());
+    return wording.of(doubter.process(), history, Gaps.wall(doubt.latestWall()), match);
   }
 
   private String describe(Intervals head) {

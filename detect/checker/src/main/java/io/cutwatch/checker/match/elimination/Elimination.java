@@ -68,7 +68,11 @@ public final class Elimination {
     limits = watch.limits();
     starts = new Starts(watch.handoffs());
     ofOrder =
-        List.of(new MissingRecords(watch), new TrimmedLosses(watch), new MissingStamps(watch));
+        List.of(
+            new MissingRecords(watch),
+            new TrimmedLosses(watch),
+            new MissingStamps(watch),
+            new UnsentStamps(watch));
     hazards.add(new Lifetimes(watch));
     hazards.addAll(ofOrder);
     if (limits.seesDeaths()) {

@@ -1,12 +1,9 @@
 package io.cutwatch.checker.match.elimination;
 
-import static io.cutwatch.history.HistoryFormat.NO_WALL;
-
 import io.cutwatch.checker.causality.Answer;
 import io.cutwatch.checker.causality.HiddenCauses;
 import io.cutwatch.checker.causality.RealTime;
 import io.cutwatch.checker.causality.TimedPoint;
-import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.pattern.LeastBinding;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +36,9 @@ final class MissingStamps implements Hazard {
     List<Obstacle> found = new ArrayList<>();
     for (Intervals head : parts) {
       Answer answer =
-          head.mayEnd() && !isLiveOutage(head) ? hidden.mayInclude(lastKnown(head)) : Answer.NO;
+          head.mayEnd() && !isLiveOutage(watch, head)
+              ? hidden.mayInclude(lastKnown(head))
+              : Answer.NO;
       if (answer == Answer.LOST
           && hidden.culprit() != null
           && !head.isOpen()
@@ -57,7 +56,7 @@ final class MissingStamps implements Hazard {
   }
 
   /** It matches only if its name stayed down until after every start, in real time. */
-  private boolean isLiveOutage(Intervals head) {
+  static boolean isLiveOutage(WatchContext watch, Intervals head) {
     return head.isOpen() && !head.timeline().isScripted() && watch.outages().outlastsItsLife(head);
   }
 
@@ -75,15 +74,9 @@ final class MissingStamps implements Hazard {
 
   /** An open head may yet be seen to outlast the doubt. */
   private Obstacle obstacleOf(TimedPoint doubt, Intervals head, List<? extends Intervals> parts) {
-    Timeline own = head.timeline();
     if (!head.isOpen()) {
       return Obstacle.ofDoubt(head, doubt, () -> watch.doubtGaps().passOver(head, parts, doubt));
     }
-    if (own.isSpent()) {
-      return Obstacle.ofMissingRecords(head, Answer.LOST, null);
-    }
-    long needed = own.hasEnded() ? NO_WALL : realTime.firstWallAfter(doubt, own);
-    boolean unseen = needed != NO_WALL && needed > own.lastAliveWall();
-    return Obstacle.late(head, own, unseen ? new Reading(own, needed) : null);
+    return Obstacle.untilSeenAt(head, realTime.firstWallAfter(doubt, head.timeline()));
   }
 }

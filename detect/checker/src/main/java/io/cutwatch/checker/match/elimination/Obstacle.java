@@ -35,6 +35,16 @@ public record Obstacle(
     return new Obstacle(head, Answer.LATE, awaited, sighting, null, null);
   }
 
+  /** For an open head that matches once its process is seen alive at this wall time, if known. */
+  static Obstacle untilSeenAt(Intervals head, long wall) {
+    Timeline own = head.timeline();
+    if (own.isSpent()) {
+      return ofMissingRecords(head, Answer.LOST, null);
+    }
+    boolean unseen = !own.hasEnded() && wall != NO_WALL && wall > own.lastAliveWall();
+    return late(head, own, unseen ? new Reading(own, wall) : null);
+  }
+
   static Obstacle undecidable(Intervals head, Runnable gap) {
     return new Obstacle(head, Answer.LOST, null, null, gap, null);
   }
