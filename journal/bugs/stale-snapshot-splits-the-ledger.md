@@ -10,4 +10,4 @@ Found by the tester of the leads, a model.
 
 **Cost.** None.
 
-**Test.** `LateMessagesTest`.
+**Test.** `LateMessagesTest`. `RandomAdmissionTest` also delivers a deposed leader's messages late, among its other faults. That step came after the fix, and has not been seen to fail.

@@ -20,8 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Real ledgers grow from one node, and go through joins, leaves, outages and restores. A seed fixes
- * the faults, but not the timing. No fault here may cost a commit, or need a user but to restore.
+ * Real ledgers grow from one node, and go through joins, leaves, outages, restores and late
+ * messages. A seed fixes the faults, but not the timing. No fault here may cost a commit, or need a
+ * user but to restore.
  */
 @Tag("slow")
 class RandomAdmissionTest extends ClusterFixture {
@@ -49,16 +50,19 @@ class RandomAdmissionTest extends ClusterFixture {
   @MethodSource("seeds")
   void thereIsOneLedgerWithEveryCommitAndInTheEndALeader(long seed) throws IOException {
     random = new Random(new Random(seed).nextLong());
+    cluster.relayCalls();
     cluster.found(1);
     backUp(0);
     join();
     join();
     outage(0, DiskFault.OLD);
+    deliverLate();
     for (int step = 0; step < STEPS; step++) {
-      switch (random.nextInt(6)) {
+      switch (random.nextInt(8)) {
         case 0 -> join();
         case 1 -> leave();
         case 2 -> restoreRollingBackup();
+        case 3, 4 -> deliverLate();
         default -> outage(any(members), any(List.of(DiskFault.values())));
       }
     }
@@ -103,6 +107,30 @@ class RandomAdmissionTest extends ClusterFixture {
       start(node);
       assertThoseThatAnswerAreComplete();
     }
+    heal();
+  }
+
+  /**
+   * The leader logs entries that reach nobody. The others replace it and go on, and only then get
+   * what it sent. Meanwhile they may purge their logs, and it may restart.
+   */
+  private void deliverLate() throws IOException {
+    Integer deposed = cluster.leader(any(members));
+    List<Integer> others = members.stream().filter(node -> !node.equals(deposed)).toList();
+    var release = new CompletableFuture<Void>();
+    cluster.holdCalls(deposed, /* bothWays= */ random.nextBoolean(), release);
+    cluster.proposeInVain(deposed, 1 + random.nextInt(8));
+    cluster.record(any(others), 1 + random.nextInt(3));
+    if (random.nextBoolean()) {
+      cluster.outgrowTheLog(others.stream().filter(this::hasIdentity).mapToInt(n -> n).toArray());
+      cluster.record(any(others), 1);
+    }
+    if (random.nextBoolean()) {
+      stop(deposed);
+      start(deposed);
+    }
+    release.complete(null);
+    assertThoseThatAnswerAreComplete();
     heal();
   }
 

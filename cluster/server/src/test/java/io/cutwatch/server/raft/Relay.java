@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 
@@ -23,6 +24,7 @@ public final class Relay implements AutoCloseable {
   private final Queue<Closeable> open = new ConcurrentLinkedQueue<>();
   private volatile boolean silent;
   private volatile Duration delay = Duration.ZERO;
+  private volatile CompletableFuture<Void> passage = CompletableFuture.completedFuture(null);
   private volatile List<String> triggers = List.of();
 
   Relay(Address target) {
@@ -51,6 +53,11 @@ public final class Relay implements AutoCloseable {
   /** From now on, bytes take so much longer, each way. */
   void delay(Duration extra) {
     delay = extra;
+  }
+
+  /** From now on, bytes wait for this. They then arrive even if their sender has hung up. */
+  void holdUntil(CompletableFuture<Void> release) {
+    passage = release;
   }
 
   /** From now on, bytes vanish. */
@@ -101,6 +108,7 @@ public final class Relay implements AutoCloseable {
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         triggered |= hasTrigger(buffer, count);
         LockSupport.parkNanos(delay.toNanos());
+        passage.join();
         if (!silent && !triggered) {
           to.getOutputStream().write(buffer, 0, count);
         }
@@ -112,6 +120,7 @@ public final class Relay implements AutoCloseable {
 
   @Override
   public void close() {
+    passage.complete(null);
     try {
       for (Closeable socket : open) {
         socket.close();

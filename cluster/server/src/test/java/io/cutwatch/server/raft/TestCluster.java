@@ -165,6 +165,16 @@ final class TestCluster implements AutoCloseable {
     relay(address(from), address(to)).silence();
   }
 
+  /** Holds back this node's requests and their replies. If both ways, those to it as well. */
+  void holdCalls(int node, boolean bothWays, CompletableFuture<Void> release) {
+    for (Address other : addresses) {
+      relay(address(node), other).holdUntil(release);
+      if (bothWays) {
+        relay(other, address(node)).holdUntil(release);
+      }
+    }
+  }
+
   /** Puts a node so far from all others, for the ledger's own requests. */
   void roundTrip(int node, Duration time) {
     for (Address other : addresses) {
@@ -273,6 +283,13 @@ final class TestCluster implements AutoCloseable {
         Findings.record(
             node(via), RUN, WATCH_ID, Findings.range(WATCH, recorded, recorded + count)));
     recorded += count;
+  }
+
+  /** Offers entries that leave no trace in the state, and does not wait for them. */
+  void proposeInVain(int via, int count) {
+    for (int left = count; left > 0; left--) {
+      var unused = node(via).submit(new Command.RecordDetections(RUN, -1, List.of()));
+    }
   }
 
   /** Commits bulk that leaves no trace in the state, until these voters purge their logs. */
