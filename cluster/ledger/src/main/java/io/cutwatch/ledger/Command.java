@@ -387,8 +387,16 @@ public sealed interface Command {
   /**
    * Concludes one share of a watch. Submit it only once the share's detections are committed. It is
    * dropped if the watch is gone or the facts have changed.
+   *
+   * @param ofVersion8 false in earlier logs, where it counted even if its checker had yet to hear
+   *     of the arming's end
    */
-  record Conclude(String run, long watchId, Conclusion conclusion) implements Repeatable {}
+  record Conclude(String run, long watchId, Conclusion conclusion, boolean ofVersion8)
+      implements Repeatable {
+    public Conclude(String run, long watchId, Conclusion conclusion) {
+      this(run, watchId, conclusion, true);
+    }
+  }
 
   /** Made by {@link ConclusionBatches}. If one is refused, those before it stand. */
   record ConcludeAll(String run, List<Conclude> conclusions) implements Repeatable {}

@@ -110,7 +110,7 @@ public final class LedgerState implements LedgerView {
       for (DetectionTable.Part part : parts) {
         if (!part.fresh.isEmpty()) {
           part.run.countDetections(part.fresh.size(), part.largestBytes);
-          part.watch.countDetections(part.fresh.size(), part.known);
+          part.watch.countDetections(part.fresh, part.known);
           grown.add(part.run.name);
         }
       }
@@ -280,7 +280,7 @@ public final class LedgerState implements LedgerView {
     }
     var conclude = (Command.Conclude) command;
     if (!catalog.deletedRuns.contains(conclude.run())) {
-      catalog.run(conclude.run()).conclude(conclude.watchId(), conclude.conclusion());
+      catalog.run(conclude.run()).conclude(conclude);
     }
     return conclude.run();
   }

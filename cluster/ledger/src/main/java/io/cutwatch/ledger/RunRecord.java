@@ -251,7 +251,9 @@ final class RunRecord {
     return finishedMicros == null ? all : all.withoutHeirs();
   }
 
-  void conclude(long watchId, Conclusion part) {
+  void conclude(Command.Conclude command) {
+    long watchId = command.watchId();
+    Conclusion part = command.conclusion();
     if (part.share() < 0 || part.share() >= part.shares()) {
       throw new BadInputException("there is no share " + part.share() + " of " + part.shares());
     }
@@ -263,7 +265,10 @@ final class RunRecord {
     // "Never held" is the one answer that must not rest on a checker's word alone.
     boolean whole = roster != null && facts().unconfirmedHosts().isEmpty();
     if (whole || !part.gaps().isEmpty()) {
-      watch.arming(watchId).conclude(keptGaps.share(part), spread());
+      WatchRecord arming = watch.arming(watchId);
+      if (!command.ofVersion8() || !arming.hasEndedUnknownTo(part)) {
+        arming.conclude(keptGaps.share(part), spread());
+      }
     } else {
       throw new BadInputException("a conclusion lacks the gaps of run \"" + name + '"');
     }

@@ -14,7 +14,7 @@ import io.cutwatch.model.GapList;
 import io.cutwatch.model.Share;
 import io.cutwatch.model.Spread;
 import io.cutwatch.model.WatchSpec;
-import io.cutwatch.watch.KnownBindings;
+import io.cutwatch.watch.EarlierKnown;
 import io.cutwatch.wire.DetectionCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -171,7 +171,7 @@ final class WatchRecord {
       return found.known();
     }
     if (known == null) {
-      known = KnownBindings.of(spec);
+      known = EarlierKnown.of(spec);
     }
     return known.test(decode(found));
   }
@@ -184,12 +184,18 @@ final class WatchRecord {
     }
   }
 
-  /** If one checker found what another had missed, there may be more that both did. */
-  void countDetections(long fresh, long freshKnown) {
-    if (detections == 0 && conclusion != null && toWatch().verdict() == Verdict.NEVER_HELD) {
+  /**
+   * If one checker found what another had missed, there may be more that both did. Entries before
+   * version 8 gave no gap for that.
+   */
+  void countDetections(List<Encoded> fresh, long freshKnown) {
+    if (detections == 0
+        && fresh.get(0).known() != null
+        && conclusion != null
+        && toWatch().verdict() == Verdict.NEVER_HELD) {
       conclusion = conclusion.withGaps(List.of(CONTRADICTED));
     }
-    detections += fresh;
+    detections += fresh.size();
     knownDetections += freshKnown;
   }
 
@@ -203,10 +209,13 @@ final class WatchRecord {
     earlier.forEach(WatchRecord::reopen);
   }
 
+  boolean hasEndedUnknownTo(Conclusion part) {
+    return untilMicros != null && !part.watch().equals(toArming().key());
+  }
+
   /** A checker may conclude with a gap that is merely late, and conclude again without it. */
   void conclude(Conclusion part, Spread spread) {
-    boolean unawareOfEnd = untilMicros != null && !part.watch().equals(toArming().key());
-    if (unawareOfEnd || (conclusion != null && conclusion.isFinal())) {
+    if (conclusion != null && conclusion.isFinal()) {
       return;
     }
     Map<Integer, Conclusion> parts =

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.ledger.Command.RecordDetections.Encoded;
 import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Detection;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.watch.KnownBindings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,46 @@ class EntryOutcomesTest {
     assertThat(watch().knownDetections()).isEqualTo(1);
   }
 
+  /** Another node may have its snapshot from after the entry. */
+  @Test
+  void itIsKnownByTheRuleOfThatRelease() {
+    var spec =
+        new WatchSpec("two", "f@$p AND f@$other AND $p IN prod-*", null)
+            .expecting(null, List.of(Map.of("other", "prod-*")));
+    apply(new Command.AddWatches(RUN, List.of(spec)));
+    Detection made = Findings.of("two", 1, 2, true);
+    var bindings = Map.of("p", "prod-1", "other", "test-1");
+    var found = new Detection("two", "i", bindings, made.cut(), null, true, List.of());
+    assertThat(KnownBindings.of(spec).test(found)).isFalse();
+
+    apply(new Command.RecordDetections(RUN, 2, List.of(undecided(found))));
+
+    assertThat(state.run(RUN).watch("two").knownDetections()).isEqualTo(1);
+  }
+
+  @Test
+  void itAddsNoGapAfterNeverHeld() {
+    apply(FINISH);
+    apply(new Command.Conclude(RUN, 1, withoutGaps()));
+
+    add(undecided(Findings.of("w", 1, 2, true)));
+
+    assertThat(watch().conclusion().gaps()).isEmpty();
+  }
+
+  @Test
+  void anEarlierReleasesConclusionCountsThoughItsCheckerHadNotHeardOfARearming() {
+    apply(new Command.RearmWatch(RUN, "w", 5, 5L));
+    apply(FINISH);
+    apply(new Command.Conclude(RUN, 2, withoutGaps()));
+
+    apply(new Command.Conclude(RUN, 1, withoutGaps()));
+    assertThat(watch().conclusion()).isNull();
+
+    apply(new Command.Conclude(RUN, 1, withoutGaps(), /* ofVersion8= */ false));
+    assertThat(watch().conclusion()).isNotNull();
+  }
+
   @Test
   void vettedWatchesAreNotParsedAgain() {
     assertThat(apply(new Command.Vetted(adding("of another grammar"), Long.MAX_VALUE))).isEmpty();
@@ -74,6 +116,14 @@ class EntryOutcomesTest {
     assertThat(apply(new Command.Vetted(adding("h@a"), Long.MAX_VALUE)))
         .contains(Refusals.OVERTAKEN);
     assertThat(apply(new Command.Vetted(adding("h@a"), null))).isEmpty();
+  }
+
+  private Conclusion withoutGaps() {
+    return new Conclusion("w", state.factsVersion(RUN), List.of(), List.of());
+  }
+
+  private static Encoded undecided(Detection found) {
+    return new Encoded(found.instance(), Encoded.of(found).bytes());
   }
 
   private static Command adding(String condition) {

@@ -17,10 +17,10 @@ public final class KnownBindings {
   private static final int MAX_ENTRIES = 1_000;
 
   private final Condition condition;
-  private final List<String> variables;
+  final List<String> variables;
 
   /** Each has a glob for some of the variables. */
-  private final List<Map<String, Glob>> entries;
+  final List<Map<String, Glob>> entries;
 
   /** Refuses a list that names a variable which the condition lacks. */
   public KnownBindings(Condition condition, @Nullable List<Map<String, String>> known) {
