@@ -288,7 +288,7 @@ final class TestCluster implements AutoCloseable {
   /** Offers entries that leave no trace in the state, and does not wait for them. */
   void proposeInVain(int via, int count) {
     for (int left = count; left > 0; left--) {
-      var unused = node(via).submit(new Command.RecordDetections(RUN, -1, List.of()));
+      node(via).submit(new Command.RecordDetections(RUN, -1, List.of()));
     }
   }
 
