@@ -10,4 +10,11 @@ Found by the tester of the operator's tools, a model.
 would notice, and for namesakes with different terms. An overlap on the wall clock that the detection knew of is kept,
 which has no test.
 
-**Test.** `LaterEndsTest`.
+A dead process's outage was left as it was detected. It now ends where a later check would end it: at the restart, or on
+the wall clock at a namesake's raise.
+
+**Cost.** An explanation of an outage also reads the process's namesakes, within the same 100,000 events. Past those, or
+if one of them is lost, it gives only the time that the detection knew.
+
+**Tests.** `LaterEndsTest`, `OutagesTest.anExplanationEndsADeadProcesssIntervalAtItsRestart` and
+`orWhenAnotherProcessOfItsNameLeads`.

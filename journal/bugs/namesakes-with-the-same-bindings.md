@@ -10,6 +10,6 @@ Found by a tester, a model.
 
 **Cost.** A program that reads those bindings sees the longer form.
 
-**Still open.** Nothing shows which of two namesakes in one cut met a term that names the process, or whose variable is also a key.
+**A second form.** A term that names the process has no variable, and a variable that is also a key must keep the plain name. The bindings now have a further entry for those, `@a` or `@$p`, whose value is `name#history`. `verify` does not use it, and accepts any reading that holds.
 
-**Tests.** `SharedNameTest` and `OpenLimitsTest.namesakesInEachOthersPlaceHaveOtherBindings`. `soDoesATermThatNamesThem` is expected to fail.
+**Tests.** `SharedNameTest` and `OpenLimitsTest.namesakesInEachOthersPlaceHaveOtherBindings`. `soDoesATermThatNamesThem` and `soDoesAVariableThatIsAlsoAKey` have the second form.

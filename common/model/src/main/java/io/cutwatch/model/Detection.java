@@ -26,6 +26,12 @@ public record Detection(
     @Nullable Boolean allAlive,
     @Nullable Boolean exitsCounted,
     List<Gap> afterGaps) {
+  /**
+   * Begins a name in the bindings that is no variable's. The rest is what follows {@code @} in some
+   * terms, and the value says which of several namesakes in the cut met those.
+   */
+  public static final String WHICH_NAMESAKE = "@";
+
   /** For a watch without WHILE ALIVE. */
   public Detection(
       String watch,

@@ -40,7 +40,7 @@ final class DetectionLayout {
     Detection detection = reported.detection();
     String bindings =
         detection.bindings().entrySet().stream()
-            .map(binding -> "$" + binding.getKey() + " = " + Names.spell(binding.getValue()))
+            .map(binding -> spellBound(binding.getKey()) + " = " + Names.spell(binding.getValue()))
             .collect(joining(", "));
     page.heading(
         "Detection "
@@ -95,6 +95,10 @@ final class DetectionLayout {
     String number = (entry.intervalIsBound() ? "at least " : "") + entry.interval();
     CutEntry.Hold hold = entry.hold();
     return hold == null ? number : "hold " + number + " of " + hold.flag();
+  }
+
+  private static String spellBound(String name) {
+    return name.startsWith(Detection.WHICH_NAMESAKE) ? name : "$" + name;
   }
 
   private static String start(CutEntry entry) {

@@ -48,13 +48,20 @@ class OpenLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a variable shows which namesake it stands for",
-      withExceptions = AssertionError.class)
   void soDoesATermThatNamesThem() {
     assertThat(betweenNamesakes("up@$p AND up@$q AND busy@a"))
         .map(found -> List.of(found.bindings(), found.cut()))
         .doesNotHaveDuplicates();
+    assertThat(betweenNamesakes("up@$p AND up@$q AND busy@a"))
+        .map(found -> found.bindings().get("@a"))
+        .containsExactlyInAnyOrder("a#000000000001", "a#000000000002");
+  }
+
+  @Test
+  void soDoesAVariableThatIsAlsoAKey() {
+    assertThat(betweenNamesakes("up[$p]@$p AND busy[$q]@$q"))
+        .map(found -> found.bindings().get("@$p"))
+        .containsExactlyInAnyOrder("a#000000000001", "a#000000000002");
   }
 
   private static List<Detection> betweenNamesakes(String condition) {
@@ -63,6 +70,8 @@ class OpenLimitsTest {
     for (ScriptedProbe each : both) {
       each.probe().flag("busy").set(true);
       each.probe().flag("up").set(true);
+      each.probe().keyedFlag("busy").set("a", true);
+      each.probe().keyedFlag("up").set("a", true);
     }
     run.conclude(both);
     return run.detections;

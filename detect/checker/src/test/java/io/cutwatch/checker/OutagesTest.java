@@ -12,6 +12,7 @@ import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -73,6 +74,45 @@ class OutagesTest {
     assertThat(run.checker.progress())
         .allSatisfy(each -> assertThat(each.gaps()).noneMatch(Gap::lost));
     assertThat(run.detections).hasSize((2 + earlier) * CONDITIONS.size());
+  }
+
+  @Test
+  void anExplanationEndsADeadProcesssIntervalAtItsRestart() {
+    run.sight(KILLED + 31 * SECOND, primary, standby, client);
+    primary.setWall(KILLED + 40 * SECOND);
+    primary.restart();
+    lead(primary, KILLED + 41 * SECOND);
+    run.sight(KILLED + 50 * SECOND, primary, standby, client);
+
+    assertThat(explainedEntriesOf("db-1"))
+        .hasSameSizeAs(CONDITIONS)
+        .allMatch(entry -> !entry.open() && entry.endMicros() == KILLED + 40 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"db-1", "db-2"})
+  void orWhenAnotherProcessOfItsNameLeads(String name) {
+    run.sight(KILLED + 31 * SECOND, primary, standby, client);
+    ScriptedProbe namesake = run.openLive(name, "fourth", KILLED + 40 * SECOND);
+    lead(namesake, KILLED + 41 * SECOND);
+    run.sight(KILLED + 50 * SECOND, primary, standby, client, namesake);
+
+    assertThat(explainedEntriesOf(name))
+        .hasSameSizeAs(CONDITIONS)
+        .allMatch(entry -> entry.endMicros() == KILLED + 41 * SECOND);
+  }
+
+  private List<CutEntry> explainedEntriesOf(String process) {
+    List<CutEntry> entries = new ArrayList<>();
+    for (int i = 0; i < CONDITIONS.size(); i++) {
+      Detection found = run.detections.get(i);
+      var inquiry = run.checker.explain(found, found.watch(), List.of());
+      while (inquiry.step()) {
+        run.settle();
+      }
+      entries.addAll(inquiry.answer().detection().cut());
+    }
+    return entries.stream().filter(entry -> entry.process().equals(process)).toList();
   }
 
   @Test

@@ -225,6 +225,10 @@ final class CheckSession {
     return checker.explain(watch);
   }
 
+  boolean isLoss(HistoryUnreadable failure) {
+    return failure.isLoss(context.ledger().view(), job.run());
+  }
+
   /** After a step that left nothing to do: it has no backlog. */
   boolean isLevel() {
     return run != null && !outbox.isFlooded() && checker.isLevel();

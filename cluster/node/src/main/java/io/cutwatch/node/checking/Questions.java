@@ -25,6 +25,7 @@ final class Questions {
     final Function<CheckSession, @Nullable Inquiry> begin;
     final CompletableFuture<Insight> answer = new CompletableFuture<>();
     @Nullable Inquiry inquiry;
+    boolean metALoss;
 
     Asked(Function<CheckSession, @Nullable Inquiry> begin) {
       this.begin = begin;
@@ -94,6 +95,11 @@ final class Questions {
     } catch (CancellationException stopped) {
       throw stopped;
     } catch (RuntimeException e) {
+      if (!asked.metALoss && e instanceof HistoryUnreadable unread && session.isLoss(unread)) {
+        // The checker is from before the loss. The one that replaces it reads only what is left.
+        asked.metALoss = true;
+        throw e;
+      }
       asked.answer.completeExceptionally(e);
       // An inquiry changes no answer, so the checker goes on unless its own scratch file has
       // failed.

@@ -7,6 +7,7 @@ import io.cutwatch.checker.index.RunIndex;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.elimination.KeptInterval;
 import io.cutwatch.checker.match.results.Proof;
+import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Excerpt;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,7 @@ public final class CutInquiry extends Inquiry {
     for (CutEntry entry : detection.cut()) {
       Timeline timeline = opened.get(HistoryIds.parse(entry.history()));
       if (timeline == null || timeline.positionAt(timeline.known()) < lastEventShown(entry)) {
+        refuseIfLost(entry);
         return false;
       }
       tasks.add(() -> repeat(new EndSearch(entry, timeline)::advance));
@@ -96,6 +99,18 @@ public final class CutInquiry extends Inquiry {
     once(this::plan);
     started = true;
     return true;
+  }
+
+  private void refuseIfLost(CutEntry entry) {
+    long history = HistoryIds.parse(entry.history());
+    if (run.all().stream()
+        .anyMatch(
+            each -> each.history() == history && each.lossCause() != null && each.isSpent())) {
+      throw new BadInputException(
+          "the history of "
+              + entry.process()
+              + " has been lost since that detection; its report still has its intervals and clocks");
+    }
   }
 
   /** The until of an endless hold may lie in lost history. */
@@ -117,6 +132,7 @@ public final class CutInquiry extends Inquiry {
     private final Part part;
     private final @Nullable HoldEnd holdEnd;
     private final Comparisons comparisons;
+    private final @Nullable NamesakeRaise namesakeRaise;
     private long eventsLeft = EVENTS_SEARCHED_FOR_ENDS / detection.cut().size() + 1;
     private @Nullable EventCursor cursor;
 
@@ -134,34 +150,39 @@ public final class CutInquiry extends Inquiry {
         part = Part.ofNamesake(condition, detection, timeline.process(), run.roster());
       }
       comparisons = new Comparisons(part, timeline, run.flagNames());
+      Long known = entry.endMicros();
+      namesakeRaise =
+          isOutage() && known != null
+              ? new NamesakeRaise(run, timeline, part, known, eventsLeft)
+              : null;
     }
 
     boolean advance() {
-      if (entry.open() && entry.exited() && isOutage()) {
-        // It went on after its process had ended.
-        return add(entry, KeptInterval.OPEN);
-      }
       if (!entry.open() || (part.terms().isEmpty() && holdEnd == null)) {
         return add(entry, entry.open() ? KeptInterval.OPEN : timeline.timeAfter(entry.until() - 1));
+      }
+      effort().spend(8L * EVENTS_PER_TURN);
+      if (namesakeRaise != null
+          && IntStream.range(0, EVENTS_PER_TURN).allMatch(any -> namesakeRaise.advance())) {
+        return true;
       }
       if (cursor == null) {
         cursor = new EventCursor(timeline, entry.until() - 1);
       }
-      effort().spend(8L * EVENTS_PER_TURN);
       for (int i = 0; i < EVENTS_PER_TURN; i++, cursor.skip()) {
         if (!cursor.hasNext()) {
           long until = timeline.positionAt(timeline.known()) + 1;
-          return add(
-              changed(until, true, timeline.hasEnded(), timeline.lastAliveWall()),
-              KeptInterval.OPEN);
+          boolean outlasts = timeline.hasEnded() && raisedMicros() != NamesakeRaise.NONE;
+          long wall = outlasts ? raisedMicros() : timeline.lastAliveWall();
+          return add(changed(until, true, timeline.hasEnded(), wall), KeptInterval.OPEN);
         }
         long time = cursor.time();
         Comparisons.Effect effect = comparisons.take(cursor);
         if (effect == Comparisons.Effect.ENDS || isEndedBy(cursor)) {
           boolean exited = timeline.breaks().isRestart(time);
-          return add(
-              changed(timeline.positionAt(time), false, exited, timeline.lastAliveBefore(time)),
-              time);
+          // An outage goes on while its process is down.
+          long wall = exited && isOutage() ? timeline.wallAt(time) : timeline.lastAliveBefore(time);
+          return add(changed(timeline.positionAt(time), false, exited, wall), time);
         }
         if (effect == Comparisons.Effect.UNKNOWN || part.mayBeEndedBy(cursor, run.flagNames())) {
           return add(entry, KeptInterval.OPEN);
@@ -172,6 +193,10 @@ public final class CutInquiry extends Inquiry {
         }
       }
       return true;
+    }
+
+    private long raisedMicros() {
+      return namesakeRaise == null ? NamesakeRaise.NONE : namesakeRaise.micros();
     }
 
     private boolean isEndedBy(EventCursor event) {
@@ -207,7 +232,8 @@ public final class CutInquiry extends Inquiry {
     private CutEntry changed(long until, boolean open, boolean exited, long endWall) {
       // The detection may know more: a process was alive at whatever it heard of.
       Long known = entry.endMicros();
-      long latest = known != null && (open || exited) ? Math.max(known, endWall) : endWall;
+      long wall = Math.min(endWall, raisedMicros());
+      long latest = known != null && (open || exited) ? Math.max(known, wall) : wall;
       return with(entry, until, entry.clock(), open, exited, Events.micros(latest));
     }
 

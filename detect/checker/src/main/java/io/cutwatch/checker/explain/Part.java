@@ -146,6 +146,10 @@ record Part(List<Term> terms, List<Term> unsure) {
     return false;
   }
 
+  boolean hasComparisons() {
+    return terms.stream().anyMatch(term -> term.comparison() != null);
+  }
+
   List<String> spelled() {
     return terms.stream().map(Term::toString).toList();
   }

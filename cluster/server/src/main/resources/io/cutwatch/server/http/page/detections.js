@@ -106,7 +106,7 @@ function show({ matches, top, rest, incident }, total, here) {
 function row({ headline, removed, key_variables }, here) {
   const { sequence, processes, width } = headline;
   const keys = Object.entries(headline.bindings)
-    .filter(([name]) => removed || key_variables.includes(name))
+    .filter(([name]) => (removed && !name.startsWith("@")) || key_variables.includes(name))
     .map(([name, value]) => `$${name} = ${value === value.trim() ? value : JSON.stringify(value)}`);
   const mark = removed ? "removed" : headline.known && "known";
   const others = width > processes.length ? ` and ${number(width - processes.length)} more` : "";

@@ -3,10 +3,12 @@ package io.cutwatch.checker.match.pattern;
 import io.cutwatch.checker.derived.PairedGauge;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.model.CutEntry;
+import io.cutwatch.model.Detection;
 import io.cutwatch.watch.KeyParts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,17 +83,43 @@ public final class LeastBinding {
     List<Timeline> others = implied.stream().map(Literal::process).toList();
     Binding least = Objects.requireNonNullElse(find(pattern, instance, spelling, others), known);
     Map<String, String> values = new LinkedHashMap<>();
+    Map<String, String> namesakes = new LinkedHashMap<>();
     for (String variable : pattern.variables()) {
       Timeline process = pattern.isProcess(values.size()) ? least.process(values.size()) : null;
-      boolean labelled =
-          process != null && differsFromANamesake(process, instance) && !pattern.isKey(variable);
+      String label = process == null ? null : labelIfNeeded(process, instance);
+      boolean isKey = pattern.isKey(variable);
       values.put(
           variable,
-          process != null && labelled
-              ? CutEntry.label(process.process(), process.history())
-              : Objects.requireNonNull(least.text(values.size())));
+          label != null && !isKey ? label : Objects.requireNonNull(least.text(values.size())));
+      if (label != null && isKey) {
+        namesakes.put(Detection.WHICH_NAMESAKE + "$" + variable, label);
+      }
     }
+    if (values.isEmpty() || !hasNamesakes(instance)) {
+      return values;
+    }
+    for (Atom atom : pattern.atoms()) {
+      Timeline named = atom.flag() == Atom.EXISTS ? null : atom.process();
+      String label = named == null ? null : labelIfNeeded(named, instance);
+      if (named != null && label != null) {
+        namesakes.put(Detection.WHICH_NAMESAKE + named.process(), label);
+      }
+    }
+    values.putAll(namesakes);
     return values;
+  }
+
+  private static boolean hasNamesakes(Instance instance) {
+    Map<String, Timeline> byName = new HashMap<>();
+    return instance.literals().stream()
+        .map(Literal::process)
+        .anyMatch(each -> byName.computeIfAbsent(each.process(), any -> each) != each);
+  }
+
+  private static @Nullable String labelIfNeeded(Timeline process, Instance instance) {
+    return differsFromANamesake(process, instance)
+        ? CutEntry.label(process.process(), process.history())
+        : null;
   }
 
   /** If so, the two in each other's place are another instance. */
