@@ -25,3 +25,14 @@ The audit gained a mark for scenarios that are [expected to fail](../../docs/aud
 | Python's test of an interrupted close ignored the header's first 64 bytes | It compares every byte, and demands the unrecorded mark |
 | `GrpcVerdictsTest` no longer released before the last request and took at a lost half-close (`755ff095`) | **Open.** That case ended `never-held` until a lost half-close became a gap, and is now `incomplete`. `anEarlierReleaseIsOrderedBeforeAHalfCloseAfterAGracefulShutdown` is the old form, and is expected to fail. Another test demands exactly that gap |
 | `DrainingServerTest` stopped counting notices at a limit, and put three cases in one test that fails at the first (`7aae924f`) | The count is back. `chunksOfANewSizeGiveNoWrongAnswer` plays each of the three |
+
+## Loosened between 0.3.0 and 0.4.0
+
+| what had been loosened | what became of it |
+| --- | --- |
+| If a cut had any bound, the oracle let an open `TWICE` hold claim any `until` (`b5f06fec`) | It may now pass its process's last event only as far as a bound on that very process needs |
+| `MissingHistoryTest` and `DamageTest` skipped every watch that compares two processes | Without the excuse they fail, because such a match waits until its processes have been seen after its last start. `Runs.needsASighting` excuses just that |
+| `UnheardLives` excuses outages before the finish, and never asks whether a host is unheard (`6d15a57f`) | Those recordings are traces, where any process may yet appear, so the excuse is right there. `LiveOutagesTest` now demands every outage of a live run before the finish |
+| `DeletedUnseenTest` dropped a 0.3.0 probe's history that no shipper saw (`1fbd6b45`) | Kept. The run's directory is made and deleted while the shipper is away, which leaves the disk as if the process had never run. A gap for that would be a gap for every restart of a shipper |
+| `HostIdentityTest` dropped a host that never had a shipper (`632a88c4`) | Kept, since such a host leaves no record in the cluster. [The guarantees](../../docs/guarantees.md) list it |
+| `NodeProcess` gives a node two minutes to listen (`cf29d357`) | Kept. Counting from `main` would still time the loading of classes on a busy machine |

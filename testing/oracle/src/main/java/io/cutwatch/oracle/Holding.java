@@ -158,12 +158,12 @@ public final class Holding {
             pick ->
                 cut.stream().anyMatch(entry -> names(entry, needs.get(pick.need), pick.interval)));
     require(extend(named, match, 0, 0, any -> true) && match.size() == cut.size(), "no match", cut);
-    boolean hasBound = cut.stream().anyMatch(entry -> entry.claim.clockIsBound());
     for (Pick pick : match) {
       Term term = needs.get(pick.need).term;
-      // A hold that never ends lasts beyond any bound, even one above its process's last event.
-      boolean outlasts = hasBound && term != null && term.count() == Term.Count.TWICE;
-      long until = outlasts ? Long.MAX_VALUE : pick.interval.until();
+      long until =
+          term != null && term.count() == Term.Count.TWICE
+              ? Math.max(pick.interval.until(), highestBound(cut, pick.interval.process()) + 1)
+              : pick.interval.until();
       cut.stream()
           .filter(entry -> names(entry, needs.get(pick.need), pick.interval))
           .forEach(entry -> confirm(entry, pick.interval, until, cut));
@@ -177,6 +177,15 @@ public final class Holding {
     List<Pick> earlier = new ArrayList<>();
     boolean isPreceded = extend(noLater, earlier, 0, 0, other -> !other.equals(match));
     require(!isPreceded, "it is preceded by " + earlier, cut);
+  }
+
+  /** A hold that never ends outlasts a bound, even one above its process's last event. */
+  private static long highestBound(List<Entry> cut, String process) {
+    return cut.stream()
+        .filter(entry -> entry.claim.clockIsBound())
+        .mapToLong(entry -> entry.claim.clock().getOrDefault(process, 0L))
+        .max()
+        .orElse(0);
   }
 
   private void confirm(Entry entry, Interval truth, long until, List<Entry> cut) {

@@ -201,7 +201,8 @@ class DamageTest {
                     .filter(
                         match ->
                             nothingIsToCome
-                                || !(watch.comparesProcesses() || UnheardLives.mayChange(match))))
+                                || !(Runs.needsASighting(recording, watch, match)
+                                    || UnheardLives.mayChange(match))))
             .as("missed matches of %s that no fault touches", watch.name())
             .isEmpty();
       }

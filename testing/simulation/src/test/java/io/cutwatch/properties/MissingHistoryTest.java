@@ -168,7 +168,7 @@ class MissingHistoryTest {
                 Collection<Interval> cut = match.cut().values();
                 long dangling = visible.latestDanglingStamp(cut);
                 if (cut.stream().allMatch(interval -> visible.lastsUntil(interval, dangling))
-                    && !answer.watch().comparesProcesses()
+                    && !Runs.needsASighting(recording, answer.watch(), match)
                     && !Runs.needsMoreOfALife(scenario, answer, match)
                     && !UnheardLives.mayChange(match)) {
                   assertThat(missed).as("missed by %s", watch).doesNotContain(match.instance());
@@ -265,7 +265,7 @@ class MissingHistoryTest {
     }
     List<Tuple> tails = new ArrayList<>();
     for (CutEntry entry : found.cut()) {
-      long end = lastWallOf(recording.history(HistoryIds.parse(entry.history())));
+      long end = Runs.lastWallOf(recording.history(HistoryIds.parse(entry.history())));
       if (found.cut().stream().map(CutEntry::startMicros).anyMatch(at -> at != null && end <= at)) {
         tails.add(tuple(entry.history(), end, null));
       }
@@ -285,15 +285,5 @@ class MissingHistoryTest {
             found.allAlive(),
             found.exitsCounted(),
             List.of()));
-  }
-
-  private static long lastWallOf(History history) {
-    HistoryDecoder decoder = new HistoryDecoder();
-    decoder.feed(history.bytes(), 0, history.bytes().length);
-    long wall = 0;
-    while (decoder.next() != HistoryDecoder.INCOMPLETE) {
-      wall = decoder.wall();
-    }
-    return wall;
   }
 }

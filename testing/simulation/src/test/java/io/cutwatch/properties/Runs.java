@@ -2,6 +2,7 @@ package io.cutwatch.properties;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -115,17 +116,41 @@ final class Runs {
   /** Under WHILE ALIVE, history that is still to come may show a death before a start. */
   static boolean needsMoreOfALife(Scenario scenario, Answer answer, Match match) {
     Collection<Interval> cut = match.cut().values();
-    long latestStart =
-        cut.stream()
-            .map(Interval::startMicros)
-            .filter(Objects::nonNull)
-            .max(Long::compare)
-            .orElse(Long.MIN_VALUE);
+    long latestStart = latestStart(match);
     return answer.watch().whileAlive()
         && cut.stream()
             .filter(interval -> scenario.unfinished().contains(interval.process()))
             .map(Interval::life)
             .anyMatch(life -> !life.over() && life.aliveMicros() < latestStart);
+  }
+
+  /**
+   * A comparison between processes reports the match whose last start is first, so it waits for one
+   * that has not been seen since that start.
+   */
+  static boolean needsASighting(Recording recording, Watch watch, Match match) {
+    return watch.comparesProcesses()
+        && recording.histories().stream()
+            .filter(history -> match.cut().containsKey(history.process()))
+            .anyMatch(history -> lastWallOf(history) < latestStart(match));
+  }
+
+  private static long latestStart(Match match) {
+    return match.cut().values().stream()
+        .map(Interval::startMicros)
+        .filter(Objects::nonNull)
+        .max(Long::compare)
+        .orElse(Long.MIN_VALUE);
+  }
+
+  static long lastWallOf(History history) {
+    HistoryDecoder decoder = new HistoryDecoder();
+    decoder.feed(history.bytes(), 0, history.bytes().length);
+    long wall = 0;
+    while (decoder.next() != HistoryDecoder.INCOMPLETE) {
+      wall = decoder.wall();
+    }
+    return wall;
   }
 
   /** Until every history has been heard from, one may yet show that a name was not down. */
