@@ -46,7 +46,7 @@ public final class Forcing {
             .orElseThrow(() -> new UnavailableException("it has yet to read its ledger"));
     Set<Address> voters = new LinkedHashSet<>(self.voters().addresses());
     voters.remove(self.address());
-    Set<Address> possible = voters.isEmpty() ? knownPeers.possibleVoters() : Set.of();
+    Set<Address> possible = voters.size() <= 1 ? knownPeers.possibleVotersAndPeers() : Set.of();
     KnownPeers.Survey survey =
         survey(
             Stream.of(voters, possible, knownPeers.contacts())

@@ -3,6 +3,7 @@ package io.cutwatch.server.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.LedgerOutlook;
+import io.cutwatch.os.Directories;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
@@ -13,8 +14,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A disk on which a node is the only voter comes back, and the cluster may have grown since. */
+/** A disk of a cluster of one or two voters comes back, and the cluster may have grown since. */
 @Tag("slow")
 class OnlyVoterTest extends ClusterFixture {
   @Test
@@ -126,6 +128,77 @@ class OnlyVoterTest extends ClusterFixture {
     cluster.start(0, false);
 
     cluster.assertComplete(0);
+  }
+
+  @Test
+  void aCopyDoesNotBelieveThatItsPeersHaveLeft() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    for (int node : List.of(1, 2)) {
+      cluster.leave(0, node);
+      Directories.deleteTree(cluster.directory(node));
+    }
+    cluster.backUp(0);
+    cluster.start(0, false);
+    grow(3);
+    cluster.stop(0, 1, 2);
+    cluster.restore(0);
+    cluster.reboot(0);
+
+    cluster.start(0, false);
+
+    assertWaitsForTheOthers();
+  }
+
+  @Test
+  void twoOldDisksOfFiveDoNotVouchForEachOther() throws IOException {
+    List<Address> all = IntStream.range(0, 5).mapToObj(cluster::address).toList();
+    cluster.found(2);
+    for (int node : List.of(0, 1)) {
+      cluster.seated(node);
+    }
+    for (int node : List.of(0, 1)) {
+      cluster.backUp(node);
+      cluster.start(node, false);
+      cluster.seated(node);
+    }
+    for (int node : List.of(2, 3, 4)) {
+      cluster.enrol(0, cluster.address(node));
+      cluster.start(node, false);
+    }
+    IntStream.range(0, 5).forEach(cluster::seated);
+    cluster.record(0, 10);
+    IntStream.range(0, 5).forEach(cluster::assertComplete);
+    cluster.stop(0, 1, 2, 3, 4);
+    for (int node : List.of(0, 1)) {
+      cluster.restore(node);
+      cluster.reboot(node);
+    }
+
+    cluster.start(0, false, all);
+    cluster.start(1, false, all);
+
+    cluster.assertStalled(0, 1);
+    assertThat(cluster.outlook(0).otherVoters()).hasSize(4);
+    IntStream.range(2, 5).forEach(node -> cluster.start(node, false, all));
+    IntStream.range(0, 5).forEach(cluster::assertComplete);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "they cannot tell an era that a node chose from one that a user forced",
+      withExceptions = AssertionError.class)
+  void intactVotersDoNotGiveWayToADiskThatWentOnUnforced() throws IOException {
+    foundAloneAndGrow(3);
+    cluster.stop(0, 1, 2);
+    cluster.restore(0);
+    cluster.reboot(0);
+    cluster.done(cluster.start(0, false).barrier());
+
+    cluster.start(1, false);
+    cluster.start(2, false);
+
+    cluster.assertComplete(1);
   }
 
   private void foundAloneAndGrow(int nodes) throws IOException {

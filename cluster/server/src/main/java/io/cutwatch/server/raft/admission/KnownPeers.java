@@ -129,6 +129,13 @@ public final class KnownPeers {
     return all;
   }
 
+  /** Those, and the peers that the user gave though they are known to have left. */
+  public Set<Address> possibleVotersAndPeers() {
+    Set<Address> all = possibleVoters();
+    all.addAll(shuffledOthers(config.peers()));
+    return all;
+  }
+
   /** Takes note that the cluster has committed so much. */
   public void witnessCommit(Sighting committed) {
     witness(ANY_VOTER, committed);

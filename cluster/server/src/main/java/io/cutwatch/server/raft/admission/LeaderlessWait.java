@@ -64,8 +64,8 @@ final class LeaderlessWait {
       quorumSinceNanos = System.nanoTime();
     }
     boolean alone = plan.isPresent() && admission.lacksDisks();
-    boolean unconfirmed = plan.isEmpty() && admission.isOnlyVoter() && proof != Proof.CURRENT;
-    required = unconfirmed ? knownPeers.possibleVoters() : Set.of();
+    boolean unconfirmed = plan.isEmpty() && admission.mayAllBeOld() && proof != Proof.CURRENT;
+    required = unconfirmed ? possibleVoters(proof) : Set.of();
     Optional<String> ofVoters =
         alone
             ? admission.obstacleToGoingAlone()
@@ -74,7 +74,7 @@ final class LeaderlessWait {
         obstacleOfMark()
             .or(() -> ofVoters)
             .or(() -> plan.flatMap(given -> obstacleToPlan(given, admission)))
-            .or(() -> unconfirmed ? obstacleToOnlyVoter() : Optional.empty());
+            .or(() -> unconfirmed ? obstacleToFewDisks(admission) : Optional.empty());
     if (!alone || obstacle.isPresent()) {
       aloneSinceNanos = System.nanoTime();
     }
@@ -101,14 +101,23 @@ final class LeaderlessWait {
         : Optional.of(plan.from() + " to go on from its entry " + plan.last().index());
   }
 
+  /** A node that had left when a copy was made may have joined again. */
+  private Set<Address> possibleVoters(Proof proof) {
+    return proof == Proof.COPY ? knownPeers.possibleVotersAndPeers() : knownPeers.possibleVoters();
+  }
+
   /** The cluster may have grown since the disk was as it is now. */
-  private Optional<String> obstacleToOnlyVoter() {
+  private Optional<String> obstacleToFewDisks(VoteAdmission admission) {
     Position noted = disk.mark().logged();
-    if (noted.compareTo(content.last()) > 0 && !disk.isBackupOfSameVoters(content)) {
+    if (admission.isOnlyVoter()
+        && noted.compareTo(content.last()) > 0
+        && !disk.isBackupOfSameVoters(content)) {
       return Optional.of(VoteAdmission.lostEntry(noted.index()));
     }
     List<Address> missing = silent.stream().filter(required::contains).toList();
-    return missing.isEmpty() ? Optional.empty() : Optional.of(VoteAdmission.unproven(missing));
+    return admission.couldHaveGoneOn(missing.size())
+        ? Optional.of(VoteAdmission.unproven(missing))
+        : Optional.empty();
   }
 
   /** Raft would take different entries of one term and index for the same. */

@@ -36,6 +36,9 @@ public final class VoteAdmission {
   /** How long it waits for voters that should come in first, or elect a leader, but do not. */
   public static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** There are at most five voters. */
+  private static final int MOST_IN_A_MINORITY = 2;
+
   /** {@code cluster force} breaks a tie in the same way. */
   private static final Comparator<PeerState> BEST_FIRST =
       Comparator.comparing(PeerState::last)
@@ -97,9 +100,22 @@ public final class VoteAdmission {
         .anyMatch(peer -> peer.last().compareTo(plan.last()) >= 0);
   }
 
-  /** It needs nobody else for a majority, and so nobody would confirm its list of voters. */
+  /** It needs nobody else for a majority, so no other disk can have what it has forgotten. */
   public boolean isOnlyVoter() {
     return voters.isQuorum(Set.of(self.id()));
+  }
+
+  /**
+   * The disks that answer are so few that they could all be old, and still be a minority of the
+   * voters of a cluster that has grown since.
+   */
+  public boolean mayAllBeOld() {
+    return usable.size() <= MOST_IN_A_MINORITY;
+  }
+
+  /** Whether so many silent nodes could be the rest of that cluster. */
+  public boolean couldHaveGoneOn(int silentNodes) {
+    return silentNodes >= usable.size();
   }
 
   private Stream<PeerState> all() {
