@@ -18,9 +18,11 @@ func Handler(probe *cutwatch.Probe, next http.Handler) http.Handler {
 		request := original.WithContext(ctx)
 		body := wrapBody(request, original, ctx)
 		response := &heldResponse{inner: w, request: message, body: body, ctx: ctx, overTLS: original.TLS != nil}
+		response.closing = closeRelay{ctx: ctx, http2: original.ProtoMajor == 2}
 		returned := false
 		defer func() {
 			ctx.handlerEnded.Store(true)
+			response.closing.end()
 			if request.MultipartForm != nil {
 				original.MultipartForm = request.MultipartForm // The server deletes the files that it finds there.
 			}

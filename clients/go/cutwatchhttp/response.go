@@ -23,6 +23,7 @@ type heldResponse struct {
 	body    *requestBody
 	overTLS bool
 	ctx     *doubtingContext
+	closing closeRelay
 
 	status   int
 	asSent   http.Header
@@ -143,16 +144,7 @@ func (r *heldResponse) FlushError() error {
 }
 
 // CloseNotify is for frameworks that take it for granted.
-func (r *heldResponse) CloseNotify() <-chan bool {
-	gone := make(chan bool, 1)
-	if done := r.ctx.Done(); done != nil {
-		go func() {
-			<-done
-			gone <- true
-		}()
-	}
-	return gone
-}
+func (r *heldResponse) CloseNotify() <-chan bool { return r.closing.channel(r.inner) }
 
 func (r *heldResponse) afterSending(err error) error {
 	if err != nil && err != http.ErrBodyNotAllowed && err != http.ErrContentLength {
