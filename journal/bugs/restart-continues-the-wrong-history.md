@@ -11,8 +11,12 @@ and the replacement restarted.
 been set back since. It then ends every dead namesake, hears the one that is newest by the monotonic clock, and records
 a doubt for the others.
 
-**Not covered.** A clock that was set forward and then back again within one history's life.
+A clock that was set forward and back again leaves that field right, but the history's last time in the future, which
+counts the same.
+
+**Not covered.** A restart after the clock has caught up with that time, if an older namesake died before then. Its
+headers are those of a copy that really lived until that time.
 
 **Cost.** After such a step, each restart of a name that has several older histories begins with a doubt.
 
-**Tests.** `RestartTest.itHearsAReplacementThoughTheClockWasSetBackBeforeThat`.
+**Tests.** `RestartTest.itHearsAReplacementThoughTheClockWasSetBackBeforeThat` and `itEndsANamesakeThoughTheClockWasSetForwardAndBack`.

@@ -266,7 +266,8 @@ def _doubles_of(taken: Predecessor, earlier: list[Predecessor]) -> dict[Predeces
     """
     untried = [each for each in earlier[earlier.index(taken) + 1 :] if not each.forked]
     children = [each for each in earlier if each.forked]
-    is_ahead = taken.ahead_micros > _WATCHED_MICROS  # Its times may then be later than a survivor's.
+    # If the clock has been set back, even after a step forward, its times may be later than a survivor's.
+    is_ahead = max(taken.ahead_micros, taken.last_alive_micros - _wall_micros()) > _WATCHED_MICROS
     newest = max([taken, *untried], key=lambda each: 1000 * each.opened_millis - is_ahead * each.ahead_micros)
     return {
         each: each is newest

@@ -79,8 +79,10 @@ const watchedMicros = 1e6
 // doublesOf gives the others that may have been the process: each that may have outlived it, as a
 // daemon does, and the newest copy, which may have replaced it.
 func doublesOf(taken int, all []predecessor, now boot) (doubles []double) {
-	// If the clock has been set back, its times may be later than those of namesakes that outlived it.
-	isAhead := 1000*all[taken].load(bootedAt)-now.startMicros > watchedMicros
+	// If the clock has been set back, even after a step forward, its times may be later than those of
+	// namesakes that outlived it.
+	isAhead := 1000*all[taken].load(bootedAt)-now.startMicros > watchedMicros ||
+		all[taken].lastAliveMicros()-wallMicros() > watchedMicros
 	created := func(i int) int64 { return all[i].load(createdAt) - bitIf(isAhead, all[i].load(bootedAt)) }
 	newest := taken
 	for i := taken + 1; i < len(all); i++ {

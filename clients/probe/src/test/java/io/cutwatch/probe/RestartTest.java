@@ -184,6 +184,27 @@ class RestartTest {
     }
   }
 
+  /** A copy came and went while the clock was an hour ahead, and the real one outlived it. */
+  @ParameterizedTest
+  @EnumSource
+  void itEndsANamesakeThoughTheClockWasSetForwardAndBack(Application language) throws Exception {
+    Process process = startPredecessor("");
+    try (Shipment real = new Shipment(root, "a")) {
+      Shipment.probe(root, "a", StampKind.DEFAULT).open().close();
+      List<SpoolEntry> copies = new ArrayList<>(Shipment.histories(root));
+      copies.remove(real.entry);
+      try (SpoolReader copy = copies.get(0).open()) {
+        copy.sighted(1000 * (copy.openedMillis() + 3_600_000));
+      }
+      process.destroyForcibly().waitFor();
+
+      children.add(language.start(root));
+
+      assertThat(real.shipAll().trueFlags).isEmpty();
+      assertThat(real.others().get(0).count("damage")).isOne();
+    }
+  }
+
   @Test
   @ExpectedToFail(
       value = "A paused sealer keeps the turn to write, so the restart waits and then gives up",

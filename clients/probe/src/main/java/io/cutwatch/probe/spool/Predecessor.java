@@ -9,6 +9,7 @@ import java.util.stream.Stream;
  *
  * @param deadByMicros the latest that its process can have lived, if it is dead now
  * @param aheadMicros how far the wall clock has been set back since the history was created
+ * @param foundMicros the wall time after the header was read
  */
 record Predecessor(
     SpoolEntry entry,
@@ -16,7 +17,8 @@ record Predecessor(
     boolean forked,
     long lastAliveMicros,
     long deadByMicros,
-    long aheadMicros) {
+    long aheadMicros,
+    long foundMicros) {
   /** A running shipper finds a death well within this. */
   private static final long WATCHED_MICROS = 1_000_000;
 
@@ -40,9 +42,12 @@ record Predecessor(
         && !other.equals(newestAmong(all));
   }
 
-  /** Its times may then be later than those of namesakes that outlived it. */
+  /**
+   * Whether the clock has been set back, from where it was or after a step forward. Its times may
+   * then be later than those of namesakes that outlived it.
+   */
   private boolean isAhead() {
-    return aheadMicros > WATCHED_MICROS;
+    return Math.max(aheadMicros, lastAliveMicros - foundMicros) > WATCHED_MICROS;
   }
 
   private Predecessor newestAmong(List<Predecessor> all) {

@@ -220,7 +220,8 @@ final class ProbeOpener {
                   file.isForked(),
                   file.lastAliveMicros(),
                   file.deadByMicros(),
-                  1000 * (file.bootStartMillis() - Host.bootStartMillis())));
+                  1000 * (file.bootStartMillis() - Host.bootStartMillis()),
+                  WallClock.SYSTEM.getAsLong()));
         }
       } catch (IOException unusable) {
         Warnings.warn("not continuing an earlier history of " + process + ": " + unusable);
