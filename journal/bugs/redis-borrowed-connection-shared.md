@@ -8,4 +8,6 @@ Found by the tester of the fixes for locks, a model, on real programs.
 
 **Fix.** A `JedisPool` shows nothing. A call that waits in one is interrupted, as in any other pool.
 
-**Test.** `RedisClientsTest.aFailedBorrowDoesNotShowThatEachCallBorrows`.
+**Replaced since.** The wrapper no longer guesses from a call's stack which client it has. Only `RedisStamps.threadSafe` lends one. So a stall under `new RedisStamps(eval)` waits for the timeout of a pooled client too, and [a doubt at the sender](signal-that-only-its-sender-knows-of.md) keeps that from being a false alarm.
+
+**Test.** `StampedLocksTest.aRedisClientThatWasNotLentIsNotRetriedInTheBackgroundAndStillPaysWhatItOwes`.

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leaderships that end while the server is away, or as the client closes. */
 @Timeout(120)
@@ -450,6 +451,12 @@ class HandoverTest {
       }
       assertThat(Overlaps.verdict(run, "lock")).isEqualTo(verdict);
     }
+  }
+
+  @Test
+  @ExpectedToFail("A key has no chroot, since watches name keys without it")
+  void locksUnderTwoChrootsDoNotOverlap() throws Exception {
+    locksUnderTwoChrootsShareAKeyUnlessTheyHavePrefixes(false, Verdict.NEVER_HELD);
   }
 
   private static void lockOnce(TestRun run, String name, CuratorFramework client, String path)

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Calls that would not wait for a silent server, but for their stamps. */
 @Timeout(120)
@@ -58,10 +60,17 @@ class SilentServerTest {
     }
   }
 
-  /** The server answers again only once the acquire has returned, so no length of wait passes. */
-  @Test
-  void anAcquireNeedNotWaitForItsStamps() throws Exception {
+  /**
+   * The server answers again only once the acquire has returned, so the read misses the real limit.
+   * That is a doubt, which only a predecessor makes a gap.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, NEVER_HELD", "true, INCOMPLETE"})
+  void anAcquireNeedNotWaitForItsStamps(boolean hasPredecessor, Verdict verdict) throws Exception {
     try (TestRun run = TestRun.start(List.of(Overlaps.of("lock")))) {
+      if (hasPredecessor) {
+        takeTurn(run, "before");
+      }
       CuratorFramework client = server.client();
       InterProcessLock silentOnceGranted =
           new InterProcessMutex(client, PATH) {
@@ -76,8 +85,17 @@ class SilentServerTest {
       Patience.real(lock::acquire);
       server.disconnect(client);
       lock.release();
-      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(Verdict.NEVER_HELD);
+      assertThat(run.finish().watches().get(0).verdict()).isEqualTo(verdict);
     }
+  }
+
+  private void takeTurn(TestRun run, String name) throws Exception {
+    CuratorFramework client = server.client();
+    InterProcessLock lock =
+        new CuratorOwnership(run.probe(name), client)
+            .lock("lock", PATH, new InterProcessMutex(client, PATH));
+    lock.acquire();
+    lock.release();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Overlaps;
+import io.cutwatch.harness.Patience;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
@@ -158,6 +159,20 @@ class GroupMemberTest {
       store(sound.repeat(4096 / sound.length()).trim());
       a.member.release(List.of(partition), 1, "revoked");
       new Owner(run, "b").take(2);
+      assertThat(Overlaps.verdict(run, "owns")).isEqualTo(Verdict.INCOMPLETE);
+    }
+  }
+
+  /** The broker is paused, so the read outlasts any limit, however slow the machine. */
+  @Test
+  void aReadThatMissesTheRealLimitIsADoubt() throws Exception {
+    try (TestRun run = TestRun.start(List.of(Overlaps.of("owns")))) {
+      new Owner(run, "a").take(1).release();
+      Owner b = new Owner(run, "b");
+      AutoCloseable pause = broker.pause();
+      try (pause) {
+        Patience.real(() -> b.take(2));
+      }
       assertThat(Overlaps.verdict(run, "owns")).isEqualTo(Verdict.INCOMPLETE);
     }
   }

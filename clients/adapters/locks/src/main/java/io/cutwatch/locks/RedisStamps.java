@@ -4,8 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Keeps stamps in Redis, in the sets {@code cutwatch:stamps:*}, through any client. */
 public final class RedisStamps implements StampStore {
@@ -25,21 +23,12 @@ public final class RedisStamps implements StampStore {
       return redis.call('SMEMBERS', KEYS[1])
       """;
 
-  /** Code that gives each call a connection that no other disturbs. No client is a dependency. */
-  private static final List<String> POOLS =
-      List.of(
-          "redis.clients.jedis.executors.ClusterCommandExecutor",
-          "redis.clients.jedis.executors.DefaultCommandExecutor",
-          "redis.clients.jedis.executors.RetryableCommandExecutor",
-          "org.redisson.");
-
   private final Eval client;
-  private final Set<Thread> calling = ConcurrentHashMap.newKeySet();
-  private volatile boolean isThreadSafe;
+  private final boolean isThreadSafe;
 
   /**
-   * For any client, even one connection that the program uses too. It is {@link #isThreadSafe} once
-   * a call has stalled or failed in Redisson or in a pool of Jedis.
+   * For any client, even one connection that the program uses too. If Redis stalls, the program
+   * waits for that client's timeout.
    */
   public RedisStamps(Eval client) {
     this(client, /* isThreadSafe= */ false);
@@ -57,37 +46,14 @@ public final class RedisStamps implements StampStore {
 
   @Override
   public boolean isThreadSafe() {
-    if (!isThreadSafe) {
-      calling.forEach(thread -> learnFrom(thread.getStackTrace()));
-    }
     return isThreadSafe;
-  }
-
-  private void learnFrom(StackTraceElement[] call) {
-    for (StackTraceElement frame : call) {
-      if (POOLS.stream().anyMatch(frame.getClassName()::startsWith)) {
-        isThreadSafe = true;
-      }
-    }
-  }
-
-  private Object eval(String key, List<String> arguments) throws Exception {
-    calling.add(Thread.currentThread());
-    try {
-      return client.eval(SCRIPT, List.of(key), arguments);
-    } catch (Exception e) {
-      learnFrom(e.getStackTrace());
-      throw e;
-    } finally {
-      calling.remove(Thread.currentThread());
-    }
   }
 
   @Override
   public List<String> exchange(String lock, String added, List<String> removed) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(Long.toString(KEPT.toSeconds()), added));
     arguments.addAll(removed);
-    Object reply = eval("cutwatch:stamps:" + lock, arguments);
+    Object reply = client.eval(SCRIPT, List.of("cutwatch:stamps:" + lock), arguments);
     if (reply instanceof Collection<?> all && all.stream().allMatch(String.class::isInstance)) {
       return all.stream().map(String.class::cast).toList();
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * stamp from each holder to the next. Thread-safe: make one for each flag in a process.
  *
  * <pre>{@code
- * var locks = new StampedLocks(probe, "lock", new RedisStamps(jedis::eval));
+ * var locks = new StampedLocks(probe, "lock", RedisStamps.threadSafe(jedisPooled::eval));
  * locks.run(account, lock::lock, lock::unlock, () -> settle(account));
  * // two-holders: AT LEAST 2 HOLDS lock[$account]@* WHILE ALIVE
  * }</pre>

@@ -38,10 +38,10 @@ final class StoreCall extends FutureTask<List<String>> {
    * Returns once this late call cannot be using a connection of the program's. A read of a socket
    * is left to the client's timeout. Any other wait is interrupted, since it could be a deadlock.
    */
-  void awaitHarmless(StampStore store) {
+  void awaitHarmless() {
     boolean interrupted = false;
     int interrupts = 0;
-    while (!isDone() && !store.isThreadSafe() && interrupts < MAX_INTERRUPTS) {
+    while (!isDone() && interrupts < MAX_INTERRUPTS) {
       interrupts = interruptIfWaiting() ? interrupts + 1 : 0;
       interrupted |= Thread.interrupted();
       LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());

@@ -60,8 +60,8 @@ final class StoreCalls {
     try {
       caller.execute(call);
       entries = Handovers.await(call);
-      if (entries == null && !call.isDone()) {
-        call.awaitHarmless(store);
+      if (entries == null && !call.isDone() && !store.isThreadSafe()) {
+        call.awaitHarmless();
         entries = call.isDone() ? Handovers.await(call) : null;
       }
     } catch (RejectedExecutionException e) {
@@ -77,7 +77,7 @@ final class StoreCalls {
   void write(UUID lock, String added, List<String> removed) {
     if (exchange(lock, added, removed) == null) {
       owe(lock, new Write(added, removed));
-    } else if (!owed.isEmpty() && !paysInBackground()) {
+    } else if (!store.isThreadSafe()) {
       payBriefly();
     }
   }
@@ -94,16 +94,10 @@ final class StoreCalls {
     if (owed.size() < MAX_OWED || owed.containsKey(lock)) {
       owed.put(lock, write);
     }
-    paysInBackground();
-  }
-
-  /** Starts doing so if the store allows it. */
-  private synchronized boolean paysInBackground() {
     if (!isRetrying && store.isThreadSafe()) {
       daemon(this::retry).start();
       isRetrying = true;
     }
-    return isRetrying;
   }
 
   private void retry() {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.ClientSetInfoConfig;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
@@ -29,7 +30,7 @@ import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.JedisPool;
 import redis.clients.jedis.JedisPooled;
 
-/** Clients with no timeout, of which the wrapper is told nothing, before a silent server. */
+/** Clients of Redis before a silent server. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("deprecation") // Programs still use these pools.
 class RedisClientsTest {
@@ -52,26 +53,14 @@ class RedisClientsTest {
     try (var pool = new JedisPool(address, ENDLESS);
         Jedis programs = pool.getResource()) {
       pool.setMaxTotal(1);
-      List<JedisPool> hidden = List.of(pool);
       assertGivesUp(
           (script, keys, arguments) -> {
-            try (Jedis jedis = hidden.get(0).getResource()) {
+            try (Jedis jedis = pool.getResource()) {
               return jedis.eval(script, keys, arguments);
             }
           });
       assertThat(programs.isBroken()).isFalse();
     }
-  }
-
-  @Test
-  void aFailedBorrowDoesNotShowThatEachCallBorrows() throws Exception {
-    var pool = new JedisPool(address, ENDLESS);
-    pool.close();
-    var store = new RedisStamps((script, keys, arguments) -> pool.getResource().eval(script));
-
-    assertThatThrownBy(() -> store.exchange("lock", "claim", List.of()))
-        .hasMessageContaining("pool");
-    assertThat(store.isThreadSafe()).isFalse();
   }
 
   @ParameterizedTest
@@ -91,10 +80,23 @@ class RedisClientsTest {
   }
 
   @Test
-  void aReadOnAPooledConnectionIsLeftBehind() throws Exception {
+  void aReadOfAClientThatWasLentIsLeftBehind() throws Exception {
     try (var pool = new JedisPooled(address, ENDLESS)) {
-      List<JedisPooled> hidden = List.of(pool);
-      assertGivesUp((script, keys, arguments) -> hidden.get(0).eval(script, keys, arguments));
+      Patience.real(() -> assertThat(exchange(RedisStamps.threadSafe(pool::eval))).isNull());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A call that times out breaks a single Jedis, which the wrapper cannot reopen")
+  void aStallBreaksNoConnectionOfThePrograms() throws Exception {
+    JedisClientConfig hasty =
+        DefaultJedisClientConfig.builder()
+            .socketTimeoutMillis(100)
+            .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
+            .build();
+    try (var single = new Jedis(address, hasty)) {
+      assertGivesUp(single::eval);
+      assertThat(single.isBroken()).isFalse();
     }
   }
 
@@ -102,7 +104,7 @@ class RedisClientsTest {
   void aReadOnASingleConnectionIsAwaited() throws Exception {
     try (var single = new Jedis(address, ENDLESS);
         Socket accepted = server.accept()) {
-      var call = new FutureTask<>(() -> exchange(single::eval));
+      var call = new FutureTask<>(() -> exchange(new RedisStamps(single::eval)));
       Patience.real(
           () -> {
             new Thread(call).start();
@@ -116,10 +118,10 @@ class RedisClientsTest {
   }
 
   private static void assertGivesUp(RedisStamps.Eval client) throws Exception {
-    Patience.real(() -> assertThat(exchange(client)).isNull());
+    Patience.real(() -> assertThat(exchange(new RedisStamps(client))).isNull());
   }
 
-  private static @Nullable List<String> exchange(RedisStamps.Eval client) {
-    return new StoreCalls(new RedisStamps(client)).exchange(new UUID(0, 0), "claim", List.of());
+  private static @Nullable List<String> exchange(RedisStamps store) {
+    return new StoreCalls(store).exchange(new UUID(0, 0), "claim", List.of());
   }
 }

@@ -3,6 +3,8 @@ package io.cutwatch.locks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutwatch.api.RunFinish;
+import io.cutwatch.api.RunStart;
 import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Boardless;
 import io.cutwatch.harness.Overlaps;
@@ -10,11 +12,15 @@ import io.cutwatch.harness.Patience;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.locks.StampedLocks.Action;
 import io.cutwatch.locks.StampedLocks.Held;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.probe.Key;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,6 +46,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class StampedLocksTest {
   private static final Action<RuntimeException> NOTHING = () -> {};
+  private static final WatchSpec TWO_HOLDS =
+      new WatchSpec("two", "AT LEAST 2 HOLDS lock[$key]@*", null);
 
   private final Map<String, Set<String>> stored = new HashMap<>();
 
@@ -207,6 +216,33 @@ class StampedLocksTest {
     }
   }
 
+  /** A call of the store that the test holds back outlasts any limit, however slow the machine. */
+  @ParameterizedTest
+  @CsvSource({"a, next", "a, ''", "b, claim"})
+  void aCallThatMissesTheRealLimitIsADoubt(String process, String entryPrefix) throws Exception {
+    var answers = new CountDownLatch(1);
+    StampStore slow =
+        (lock, added, removed) -> {
+          if (added.startsWith(entryPrefix)) {
+            answers.await();
+          }
+          return exchange(lock, added, removed);
+        };
+    try (TestRun run = start()) {
+      for (String name : List.of("a", "b")) {
+        Probe probe = name.equals("a") ? Boardless.of(run.probe(name)) : run.probe(name);
+        if (name.equals(process)) {
+          Patience.real(() -> takeTurn(new StampedLocks(probe, "lock", slow)));
+        } else {
+          takeTurn(locks(probe));
+        }
+      }
+      assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+    } finally {
+      answers.countDown();
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void noFailureOrLossOfTheStoreRaisesAFalseAlarm(StampKind kind) {
@@ -291,6 +327,31 @@ class StampedLocksTest {
     }
   }
 
+  /** No watch ends never-held while a process lives, so a finish cannot come before that gap. */
+  @Test
+  void soAreTwoThatAreOpenAtTheFinish(@TempDir Path directory) {
+    Path spool = directory.resolve("spool");
+    try (var node = EmbeddedNode.shipping(directory.resolve("node"), spool, "run")) {
+      node.startRun("run", RunStart.watching(List.of(TWO_HOLDS)));
+      try (Probe probe = Probe.builder("a").run("run").spool(spool).open()) {
+        StampedLocks locks = locks(probe);
+        locks.acquired("k", NOTHING);
+        locks.acquired("k", NOTHING);
+        node.finishRun("run", RunFinish.of(List.of("a")));
+        while (!gapsOf(node).contains("history not finished")) {
+          assertThat(node.report("run", 0).verdict()).isNotEqualTo(Verdict.NEVER_HELD);
+          node.awaitVerdicts("run", Duration.ofMillis(20));
+        }
+      }
+      node.awaitVerdicts("run", Duration.ofMinutes(1));
+      assertThat(gapsOf(node)).containsExactly("a call of the probe could not be recorded");
+    }
+  }
+
+  private static List<String> gapsOf(EmbeddedNode node) {
+    return node.report("run", 0).watches().get(0).gaps().stream().map(Gap::reason).toList();
+  }
+
   @Test
   void butANestedRunIsAReentry() {
     try (TestRun run = startCountingHolds()) {
@@ -301,7 +362,7 @@ class StampedLocksTest {
   }
 
   private static TestRun startCountingHolds() {
-    return TestRun.start(List.of(new WatchSpec("two", "AT LEAST 2 HOLDS lock[$key]@*", null)));
+    return TestRun.start(List.of(TWO_HOLDS));
   }
 
   @ParameterizedTest
