@@ -6,10 +6,10 @@ Found by the tester of the fixes to the probes, a model. No release has it.
 
 **Cause.** 0.4.0 cuts the whole key, and later probes [each part](binary-or-long-key-part-gives-wrong-verdicts.md). [Keys of bytes](python-bytes-key-is-its-repr.md) changed too.
 
-**Still open.** There is an [upgrade step](../../docs/deploying.md#upgrading), which is no fix.
+**Fix.** The checker knows such a key by its form, in a history that began before version 4 (`KeySpelling`). The run then has a gap if any history began later, or has restarted. A prelude keeps the version and that finding.
 
 **Rejected.** Keeping the old spelling: it is the one that damages the parts, and a probe does not know whether a watch takes the key apart. Undoing the change: the old bug gives wrong verdicts in every such run, and this one only in a run that mixes releases.
 
-**Left to try.** The checker could give a gap for a cut key of a history before version 4, in a run that also has later ones.
+**Cost.** A RESTART does not say which release wrote it, so a run of old probes alone gets the gap too, if it has such a key and a restart. The gap is of the whole run, whichever flag has the key. Keys that 0.4.0 itself has trimmed are not seen.
 
-**Test.** `test_a_long_key_with_parts_meets_that_of_an_earlier_probe`, which is expected to fail.
+**Tests.** `OldKeysTest` and `TrimmedOldKeysTest`. Python's `test_any_other_had_a_spelling_by_which_the_checker_knows_it` holds the old spelling to that form.

@@ -61,6 +61,7 @@ public final class HistoryDecoder {
   private long position;
   private long wall;
 
+  private long version;
   private long argument;
   private long count;
   private long sentAt;
@@ -251,7 +252,7 @@ public final class HistoryDecoder {
   }
 
   private void open() {
-    long version = varint();
+    version = varint();
     if (!cutShort() && (version < 1 || version > VERSION)) {
       throw new CorruptHistoryException("history format " + version + " is not supported");
     }
@@ -443,6 +444,11 @@ public final class HistoryDecoder {
 
   public int keyLength() {
     return keyLength;
+  }
+
+  /** OPEN: the format's version. */
+  public long version() {
+    return version;
   }
 
   /** OPEN: the host. */

@@ -131,6 +131,9 @@ public final class HistoryFormat {
   /** The record ends with the history's {@link Provenance}. */
   public static final int OPEN_PROVENANCE = 8;
 
+  /** Only in a prelude: the history had a key that probes of version 4 may spell differently. */
+  public static final int OPEN_OLD_SPELLING = 16;
+
   /** A stamp arrived, and made no sense. */
   public static final int DAMAGE_UNREADABLE = 0;
 

@@ -65,6 +65,10 @@ public record Gap(
   /** The reason for bytes that were confirmed, and that every store has lost since. */
   public static final String OF_VANISHED_HISTORY = "no node has a part of this history";
 
+  /** The reason for a key that may not meet its equal, in a run of probes of two releases. */
+  public static final String OF_AN_OLD_KEY =
+      "its probe is from before history format 4, and has a key that later ones may spell differently";
+
   private static final String CLOCKS = "a match depends on the hosts' clocks";
 
   public static Gap late(String process, String reason) {

@@ -21,6 +21,11 @@ final class GapAdvice {
               "If the heap is too small, raise CUTWATCH_NODE_HEAP or remove a watch. Otherwise the"
                   + " nodes' logs have the cause. The history is kept, and is checked again once"
                   + " that is mended and the nodes restart."),
+          rule(
+              Gap.OF_AN_OLD_KEY,
+              "Upgrade every probe, and start a new run. Keys that are long or made of bytes are"
+                  + " stored in another way since 0.4.0."
+                  + FOR_GOOD),
           rule("run not finished", "When the application has ended, run `cutwatch finish RUN`."),
           rule(
               "roster not known",

@@ -21,10 +21,10 @@ import static io.cutwatch.history.HistoryFormat.SIGNAL;
 import static io.cutwatch.history.HistoryFormat.SKIP;
 import static io.cutwatch.history.HistoryFormat.TAINT;
 import static io.cutwatch.history.HistoryFormat.UNSTAMPED;
-import static io.cutwatch.history.HistoryFormat.VERSION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.cutwatch.checker.index.KeySpelling;
 import io.cutwatch.history.HistoryDecoder;
 import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.history.Provenance;
@@ -145,6 +145,9 @@ final class Prelude {
       new ByKind<>(flag -> HistoryFormat.isGaugeFlag(flag.name()));
   private final List<Kept> rare = new ArrayList<>();
   private final Packing out = new Packing();
+  private final KeySpelling keySpelling = new KeySpelling();
+  private final Packing openFields = new Packing();
+  private long openBits;
   private @Nullable String note;
   private String process = "";
   private boolean inHole;
@@ -225,17 +228,25 @@ final class Prelude {
   private void open(HistoryDecoder record) {
     process = record.text();
     wall = record.wall();
-    head(OPEN, record.argument()).number(VERSION).fixed(record.id(), ID_BYTES);
-    out.text(process).text(record.host()).signed(wall);
+    keySpelling.takeOpen(record);
+    openBits = record.argument();
+    openFields.number(record.version()).fixed(record.id(), ID_BYTES);
+    openFields.text(process).text(record.host()).signed(wall);
     if ((record.argument() & HistoryFormat.OPEN_PROVENANCE) != 0) {
       Provenance provenance = record.provenance();
-      out.signed(provenance.machine()).signed(provenance.spool()).signed(provenance.bootMicros());
+      openFields
+          .signed(provenance.machine())
+          .signed(provenance.spool())
+          .signed(provenance.bootMicros());
     }
   }
 
   private void change(int type) {
     Changes flag = changes.of(replay);
     Object key = replay.keyNumber() == HistoryDecoder.TEXT_KEY ? replay.key() : replay.keyNumber();
+    if (type == RAISE_KEY && replay.keyNumber() == HistoryDecoder.TEXT_KEY) {
+      keySpelling.takeKey(replay.record);
+    }
     if (!flag.holds.isEmpty() && !replay.raises()) {
       flag.holds.remove(key);
     }
@@ -329,6 +340,8 @@ final class Prelude {
 
   /** Call once, after the last record. */
   byte[] finish() {
+    head(OPEN, openBits | (keySpelling.hasOldKey() ? HistoryFormat.OPEN_OLD_SPELLING : 0));
+    out.writeBytes(openFields.toByteArray());
     replay.peers.forEachOrderedLong(peer -> head(PEER, 0).fixed(peer, ID_BYTES));
     for (int flag = 0; flag < replay.flags.size(); flag++) {
       head(FLAG, replay.shapes.getLong(flag)).text(replay.flags.get(flag));

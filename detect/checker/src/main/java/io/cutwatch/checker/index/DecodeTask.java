@@ -322,6 +322,9 @@ final class DecodeTask implements Runnable {
         && raised) {
       run.raisedFirst(new RunIndex.FirstRaise(timeline(), flag, record.time()));
     }
+    if (raised && FlagNames.isKeyed(flag) && record.keyNumber() == HistoryDecoder.TEXT_KEY) {
+      timeline().keySpelling().takeKey(record);
+    }
     log(raised ? RAISE : LOWER, flag, key);
   }
 

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class Timeline extends IndexedRecords {
   private final Breaks breaks;
   private final Signals signals;
+  private final KeySpelling keySpelling = new KeySpelling();
 
   private String process = "";
   private Provenance provenance = Provenance.named("");
@@ -111,6 +112,7 @@ public final class Timeline extends IndexedRecords {
   private void open(HistoryDecoder record, long endOffset) {
     process = record.text().intern();
     provenance = record.provenance();
+    keySpelling.takeOpen(record);
     scripted = (record.argument() & OPEN_SCRIPTED) != 0;
     if ((record.argument() & OPEN_UNBORN) != 0) {
       breaks.markForked();
@@ -320,6 +322,10 @@ public final class Timeline extends IndexedRecords {
     return breaks;
   }
 
+  public KeySpelling keySpelling() {
+    return keySpelling;
+  }
+
   public Signals signals() {
     return signals;
   }
@@ -379,6 +385,7 @@ public final class Timeline extends IndexedRecords {
     raisedTwice.save(out);
     breaks.save(out);
     signals.save(out);
+    keySpelling.save(out);
   }
 
   @Override
@@ -397,6 +404,7 @@ public final class Timeline extends IndexedRecords {
     raisedTwice.load(in);
     breaks.load(in);
     signals.load(in);
+    keySpelling.load(in);
     run.frontier().noteStamps(this);
   }
 }

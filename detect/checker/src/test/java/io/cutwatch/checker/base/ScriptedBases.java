@@ -124,7 +124,7 @@ abstract class ScriptedBases implements Findings {
 
   void catchUp() {
     for (ScriptedProbe probe : probes) {
-      histories.put(probe.id(), redeclared(probe.bytes()));
+      histories.put(probe.id(), historyOf(probe));
       lengths.put(probe.id(), probe.length());
       checker.historyGrew(probe.id(), probe.length(), 0);
     }
@@ -132,6 +132,10 @@ abstract class ScriptedBases implements Findings {
       nowNanos += 100_000_000;
       quiet = checker.step(nowNanos) ? 0 : quiet + 1;
     }
+  }
+
+  byte[] historyOf(ScriptedProbe probe) {
+    return redeclared(probe.bytes());
   }
 
   /** A scripted restart keeps its flags' numbers. A real one declares the same name again. */

@@ -8,6 +8,7 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class Gaps {
       found.addHoles(timeline, Long.MAX_VALUE);
       found.addTail(timeline, facts.finished());
     }
+    found.addOldKeys(run);
     List<String> roster = facts.roster();
     if (roster != null) {
       roster.stream()
@@ -112,6 +114,22 @@ public final class Gaps {
         listedNames.put(loss.history(), loss.process());
       }
     }
+  }
+
+  /** One history stands for all, since they have one cure. */
+  private void addOldKeys(RunIndex run) {
+    run.all().stream()
+        .filter(each -> each.keySpelling().hasOldKey())
+        .min(Comparator.comparing(Timeline::process).thenComparingLong(Timeline::history))
+        .filter(old -> run.all().stream().anyMatch(Gaps::mayHaveALaterProbe))
+        .ifPresent(
+            old -> add(old, Gap.OF_AN_OLD_KEY, true, HistoryFormat.NO_WALL, HistoryFormat.NO_WALL));
+  }
+
+  /** A RESTART does not say which release wrote it. */
+  private static boolean mayHaveALaterProbe(Timeline timeline) {
+    return timeline.isOpened()
+        && (!timeline.keySpelling().beganOld() || timeline.breaks().nextRestart(0) != Breaks.NEVER);
   }
 
   private void addHoles(Timeline timeline, long beforeTime) {

@@ -1,0 +1,61 @@
+package io.cutwatch.checker.index;
+
+import io.cutwatch.checker.scratch.Loader;
+import io.cutwatch.checker.scratch.Saver;
+import io.cutwatch.history.HistoryDecoder;
+import io.cutwatch.history.HistoryFormat;
+import java.util.regex.Pattern;
+
+/**
+ * Whether one history's keys are sure to meet the equal keys of others. Before version 4, a probe
+ * cut a key as one text, and printed a part that was given as bytes.
+ */
+public final class KeySpelling {
+  private static final int FIRST_VERSION_OF_TODAYS = 4;
+
+  /** A cut keeps whole characters, so it can fall a little short of the limit. */
+  private static final int LEAST_CUT_BYTES = HistoryFormat.MAX_TEXT_BYTES - 3;
+
+  private static final Pattern DIGEST = Pattern.compile("~[0-9a-f]{16}\\z");
+
+  /** As Python and Go print them. */
+  private static final Pattern PRINTED_BYTES =
+      Pattern.compile("(^|,)((bytearray\\()?b['\"]|\\[[0-9 ]*+](,|\\z))");
+
+  private boolean beganOld;
+  private boolean hasOldKey;
+
+  public void takeOpen(HistoryDecoder open) {
+    boolean isLive = (open.argument() & HistoryFormat.OPEN_SCRIPTED) == 0;
+    beganOld = isLive && open.version() < FIRST_VERSION_OF_TODAYS;
+    hasOldKey = (open.argument() & HistoryFormat.OPEN_OLD_SPELLING) != 0;
+  }
+
+  /** For a change whose key is text. */
+  public void takeKey(HistoryDecoder change) {
+    if (beganOld && !hasOldKey) {
+      String key = change.text();
+      boolean mayHaveParts = key.indexOf(',') >= 0 || change.keyLength() >= LEAST_CUT_BYTES;
+      hasOldKey = (mayHaveParts && DIGEST.matcher(key).find()) || PRINTED_BYTES.matcher(key).find();
+    }
+  }
+
+  /** Whether its first probe spelled keys in the old way. A restart may have a later one. */
+  public boolean beganOld() {
+    return beganOld;
+  }
+
+  /** Whether it has had a key that today's probes may spell differently. */
+  public boolean hasOldKey() {
+    return hasOldKey;
+  }
+
+  void save(Saver out) {
+    out.put(beganOld).put(hasOldKey);
+  }
+
+  void load(Loader in) {
+    beganOld = in.nextBoolean();
+    hasOldKey = in.nextBoolean();
+  }
+}
