@@ -6,10 +6,10 @@ Found by the tester of the connectors, a model.
 
 **Cause.** Times are kept to the microsecond, and equal ones count as an overlap.
 
-**Fix.** Each call of a `TestRun`'s probe outlasts the microsecond that it recorded.
+**Fix.** In Java and Go, a probe that reads the clock in the same microsecond as another probe of its program waits for the next one. A first fix slowed each call of a `TestRun`'s probes instead, and left out programs that open several probes by themselves. Python's probe was not changed.
 
 **Not taken.** Taking a tie for no overlap. That would miss a true one within a microsecond.
 
-**Cost.** A microsecond for each call in a test. A program that opens several probes in one JVM by itself can still have such a tie.
+**Cost.** In a program that has opened several probes, each change updates one shared word, and can wait for up to a microsecond. It was not measured.
 
-**Test.** `CutwatchExtensionTest.turnsThatOneThreadTakesNeverOverlapInRealTime`.
+**Tests.** `CutwatchExtensionTest.turnsThatOneThreadTakesNeverOverlapInRealTime`, `ProbeClockTest`, and Go's `TestProbesThatTakeTurnsNeverShareAMicrosecond`.

@@ -199,7 +199,7 @@ func (o *opener) beginLife(path string, lock *writerLock, unborn bool, provide f
 	if err != nil {
 		return life{}, err
 	}
-	begun := life{o.recorder(s.image, s, wallMicros), s}
+	begun := life{o.recorder(s.image, s, systemClock.forProbe()), s}
 	if err = o.writeFirstRecords(begun, unborn); err != nil {
 		s.unmap()
 	}

@@ -98,7 +98,7 @@ public final class TestRun implements AutoCloseable {
     ProbeBuilder builder = Probe.builder(process).run(name).spool(directory.resolve("spool"));
     Probe probe = keepingInterrupt((stamps == null ? builder : builder.stamps(stamps))::open);
     roster.add(process);
-    return OneCallPerTick.around(probe);
+    return probe;
   }
 
   /**

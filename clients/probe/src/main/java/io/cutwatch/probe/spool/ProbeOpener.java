@@ -6,9 +6,9 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.internal.Hash;
 import io.cutwatch.probe.internal.IdleProbe;
+import io.cutwatch.probe.internal.ProbeClock;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Rehearsal;
-import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
 import io.cutwatch.probe.spool.Ownership.Owner;
 import java.io.IOException;
@@ -282,7 +282,7 @@ final class ProbeOpener {
       file.markUnborn();
     }
     SpoolSink sink = new SpoolSink(entry, file, lock, limitBytes);
-    RecordingProbe probe = sink.recover(WallClock.SYSTEM);
+    RecordingProbe probe = sink.recover(new ProbeClock(ProbeClock.Shared.SYSTEM));
     if (file.length() == 0) {
       Provenance provenance = Host.provenance(run.directory().resolve(".."));
       probe.open(process, Host.name(), provenance, inherits ? HistoryFormat.OPEN_UNBORN : 0);
