@@ -10,6 +10,7 @@ import io.cutwatch.checker.explain.CutInquiry;
 import io.cutwatch.checker.explain.Inquiry;
 import io.cutwatch.checker.explain.MissInquiry;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.checker.match.WatchChecker;
@@ -67,7 +68,21 @@ public final class Checker {
    * @param memoryBytes for all that grows with the run's length or rate
    */
   public record Resources(
-      HistorySource source, PageFile file, long memoryBytes, TaskRunner runner, Overflow overflow) {
+      HistorySource source,
+      PageFile file,
+      long memoryBytes,
+      TaskRunner runner,
+      Overflow overflow,
+      Thresholds thresholds) {
+
+    public Resources(
+        HistorySource source,
+        PageFile file,
+        long memoryBytes,
+        TaskRunner runner,
+        Overflow overflow) {
+      this(source, file, memoryBytes, runner, overflow, Thresholds.USUAL);
+    }
 
     public Resources(HistorySource source, PageFile file, long memoryBytes, TaskRunner runner) {
       this(source, file, memoryBytes, runner, Overflow.NONE);
@@ -102,7 +117,12 @@ public final class Checker {
     Scratch scratch = saved == null ? ofIndex.newScratch() : ofIndex.scratch(0);
     run =
         new RunIndex(
-            bases.oldest(), resources.source(), scratch, 8 * sixteenth, resources.overflow());
+            bases.oldest(),
+            resources.source(),
+            scratch,
+            8 * sixteenth,
+            resources.overflow(),
+            resources.thresholds());
     ofShards.forEach(pager -> shards.add(new ShardTask(run, pager)));
     watches = new Watches(run, shards, bases, this.findings);
     watches.resize(4 * sixteenth);

@@ -20,10 +20,7 @@ import org.jspecify.annotations.Nullable;
  * step nothing.
  */
 final class ShardTask implements Runnable {
-  /** A share's turn is a few milliseconds at least. */
-  private static final long MIN_TURN_EFFORT = 200_000;
-
-  /** After a long read it is longer, so that a share which keeps up needs only one. */
+  /** After a long read a turn is longer, so that a share which keeps up needs only one. */
   private static final long TURN_EFFORT_PER_RECORD = 3;
 
   /** However many shares are busy, a step ends after so many full turns. */
@@ -109,7 +106,7 @@ final class ShardTask implements Runnable {
   private long nowNanos;
   private long turnsTaken;
   private long recordsAtLastStep;
-  private long turnEffort = MIN_TURN_EFFORT;
+  private long turnEffort;
   private boolean busy;
   private boolean holdsReading;
   private @Nullable WatchChecker inTurn;
@@ -117,6 +114,7 @@ final class ShardTask implements Runnable {
   ShardTask(RunIndex run, Pager pager) {
     this.run = run;
     this.pager = pager;
+    turnEffort = run.thresholds().turnEffort();
     effort = new Effort(pager);
     handoffs = new Handoffs(run, effort);
   }
@@ -149,7 +147,7 @@ final class ShardTask implements Runnable {
     long newRecords = run.recordsRead() - recordsAtLastStep;
     recordsAtLastStep = run.recordsRead();
     if (newRecords > 0) {
-      turnEffort = Math.max(MIN_TURN_EFFORT, TURN_EFFORT_PER_RECORD * newRecords);
+      turnEffort = Math.max(run.thresholds().turnEffort(), TURN_EFFORT_PER_RECORD * newRecords);
     }
     long stop = effort.total() + TURNS_PER_STEP * turnEffort;
     news += runVersion == run.version() ? 0 : 1;

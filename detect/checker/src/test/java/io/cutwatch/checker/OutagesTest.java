@@ -218,6 +218,20 @@ class OutagesTest {
     assertGapAfter(abandoned);
   }
 
+  @Test
+  void soDoesOneOnWhichANamesakeOfALivingProcessMayHaveLed() {
+    primary.setWall(KILLED + SECOND);
+    primary.restart();
+    lead(primary, KILLED + SECOND);
+    primary.probe().flag("primary").set(false);
+    primary.probe().keyedFlag("owns").set("7", false);
+    var abandoned = new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned");
+    lose(abandoned);
+    run.sight(KILLED + 40 * SECOND, primary, standby, client);
+
+    assertGapAfter(abandoned);
+  }
+
   /** The first is the primary's own history, and the second one that never arrived. */
   @ParameterizedTest
   @ValueSource(longs = {1, 99})

@@ -8,9 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A watch spells a flag with other keys than the program gives it. */
 class ShapesTest {
+  private static final String BEFORE_ANY_KEY = "leader[$s]@a AND NOT handoff[$s,out]@a";
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',
@@ -78,6 +81,36 @@ class ShapesTest {
     run.settle();
 
     assertThat(run.detections).hasSize(5);
+  }
+
+  /** Nothing can tell this run from the next until that key, which may never come. */
+  @Test
+  void aTermWithNotHoldsWhileItsFlagHasHadNoKey() {
+    var run = new ScriptedRun(BEFORE_ANY_KEY);
+    beginWithNoKey(run);
+
+    assertThat(run.detections).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the match is due before any record shows the number of parts",
+      withExceptions = AssertionError.class)
+  void itDoesNotIfTheFirstKeyWillHaveOtherParts() {
+    var run = new ScriptedRun(BEFORE_ANY_KEY);
+    ScriptedProbe a = beginWithNoKey(run);
+    a.probe().keyedFlag("handoff").set("shard-1", true);
+    run.conclude(a);
+
+    assertThat(run.detections).isEmpty();
+  }
+
+  private static ScriptedProbe beginWithNoKey(ScriptedRun run) {
+    ScriptedProbe a = run.openLive("a");
+    a.probe().keyedFlag("handoff");
+    a.probe().keyedFlag("leader").set("shard-1", true);
+    run.sight(1_000_000, a);
+    return a;
   }
 
   @ParameterizedTest

@@ -117,7 +117,9 @@ final class WallTimes implements WallOverlap.Hosts {
         if (within != null) {
           String late = "an interval starts too long after the end at " + process;
           require(interval, end, start.plus(-within), late);
-          requireUnseenDeathsWithin(within, interval, late);
+          if (lasting == null) {
+            requireUnseenDeathsWithin(within, interval, late);
+          }
         }
         if (condition.whileAlive() && !end.byItself()) {
           require(interval, end, start, "an interval starts after " + process + " was last alive");

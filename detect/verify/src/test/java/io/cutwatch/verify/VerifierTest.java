@@ -104,6 +104,31 @@ class VerifierTest {
     assertThat(result.outcome()).isEqualTo(UNPROVEN);
   }
 
+  @Test
+  void withinAsksNothingMoreOfAnOutageThanForDoes() {
+    kind = StampKind.DIRECT;
+    ScriptedProbe a = ScriptedProbe.openLive("run", "a", "host", 1, kind, 10);
+    ScriptedProbe b = ScriptedProbe.openLive("run", "b", "host", 2, kind, 20);
+    a.probe().flag("up").set(true);
+    b.probe().flag("up");
+    a.seal(30);
+    b.seal(40);
+    probes.putAll(Map.of("a", a, "b", b));
+    var killed =
+        new CutEntry(
+            "a", history("a"), 2, 1, 2, Map.of("a", 1L), false, true, true, 30L, 30L, null, 0);
+    var idle =
+        new CutEntry("b", history("b"), 1, 0, 1, Map.of(), false, true, true, null, 30L, null, 0);
+
+    Verification result =
+        new Verifier(stored())
+            .verify(
+                watch("NOT up@a AND NOT up@b FOR 0us WITHIN 0us"),
+                detection(Map.of(), killed, idle));
+
+    assertThat(result.outcome()).as(result.reason()).isEqualTo(VERIFIED);
+  }
+
   /** A prelude keeps only a flag's last raise, so it looks the same if there were earlier ones. */
   @Test
   void anOutageThatANamesakeEndedInTrimmedHistoryIsUnproven() {

@@ -131,7 +131,7 @@ final class IntervalCounter {
             slot.flag().equals(change.flag)
                 && (slot.variable() >= 0 || slot.key().equals(change.key));
         if (fits && slot.negated() != change.raised) {
-          bind(shape, new ArrayList<>(), slot.variable(), change.key, bindings);
+          bind(shape, new ArrayList<>(), slot.variable(), change.key, changes, bindings);
         }
       }
     }
@@ -168,7 +168,7 @@ final class IntervalCounter {
   void countHolding(PartShape shape, Totals into) {
     if (!inGap) {
       Set<List<String>> bindings = new HashSet<>();
-      bind(shape, new ArrayList<>(), -1, null, bindings);
+      bind(shape, new ArrayList<>(), -1, null, List.of(), bindings);
       count(shape, bindings, any -> true, into);
     }
   }
@@ -179,6 +179,7 @@ final class IntervalCounter {
       List<String> sofar,
       int changed,
       @Nullable String changedKey,
+      List<FlagChange> ofEvent,
       Set<List<String>> found) {
     int variable = sofar.size();
     if (variable == shape.variables().size()) {
@@ -198,12 +199,18 @@ final class IntervalCounter {
               shape.links().areAny()
                   ? shape.links().candidates(variable, chosen(sofar, changed, changedKey), raised)
                   : raised.all());
+          // One value can end several comparisons, whose keys were up until now.
+          for (FlagChange other : slot.negated() ? ofEvent : List.<FlagChange>of()) {
+            if (other.flag.equals(slot.flag())) {
+              keys.add(other.key);
+            }
+          }
         }
       }
     }
     for (String key : keys) {
       sofar.add(key);
-      bind(shape, sofar, changed, changedKey, found);
+      bind(shape, sofar, changed, changedKey, ofEvent, found);
       sofar.remove(variable);
     }
   }

@@ -74,6 +74,7 @@ public final class RunIndex {
   private final Map<String, List<Timeline>> byProcess = new HashMap<>();
 
   private final List<FirstRaise> firstRaises = new ArrayList<>();
+  private final Thresholds thresholds;
   private final Trimming trimming;
   private final Attendance attendance = new Attendance(this);
   private final ReadingClock readingClock = new ReadingClock();
@@ -106,12 +107,18 @@ public final class RunIndex {
   private long wholeThrough;
 
   public RunIndex(Base base, HistorySource source, Scratch scratch, long memoryBytes) {
-    this(base, source, scratch, memoryBytes, Overflow.NONE);
+    this(base, source, scratch, memoryBytes, Overflow.NONE, Thresholds.USUAL);
   }
 
   /** The index reads a prelude in place of each history's bytes before the base. */
   public RunIndex(
-      Base base, HistorySource source, Scratch scratch, long memoryBytes, Overflow overflow) {
+      Base base,
+      HistorySource source,
+      Scratch scratch,
+      long memoryBytes,
+      Overflow overflow,
+      Thresholds thresholds) {
+    this.thresholds = thresholds;
     trimming = new Trimming(this, base);
     store = source;
     this.scratch = scratch;
@@ -123,6 +130,10 @@ public final class RunIndex {
     intake = new Intake(this, memoryBytes / 16, overflow);
     frontier = slabs.frontier;
     resizeAllowances(memoryBytes);
+  }
+
+  public Thresholds thresholds() {
+    return thresholds;
   }
 
   public void resize(long memoryBytes) {

@@ -64,8 +64,8 @@ public final class WatchChecker {
   /** An event with the receives around it, as a guess for the lag. */
   private static final int BYTES_PER_EVENT = 32;
 
-  /** An arming that has ended keeps its state so long, since history is often a little late. */
-  private static final long FIRST_LINGER_NANOS = 10_000_000_000L;
+  /** A longer pause between two steps counts only so much towards an arming's idle time. */
+  private static final long MAX_STEP_NANOS = 1_000_000_000L;
 
   /** Further behind than this, the checker may yet come to history of that time. */
   private static final long SLIGHT_LAG_BYTES = 1 << 20;
@@ -106,7 +106,7 @@ public final class WatchChecker {
   private boolean counting;
   private boolean level;
   private boolean closed;
-  private long lingerNanos = FIRST_LINGER_NANOS;
+  private long lingerNanos;
   private long idleNanos;
   private long lastStepNanos;
 
@@ -136,6 +136,7 @@ public final class WatchChecker {
     this.members = members;
     run = shard.run();
     effort = shard.effort();
+    lingerNanos = run.thresholds().lingerNanos();
     this.assignment = assignment;
     this.condition = condition;
     run.flagNames().declareDerived(condition);
@@ -307,7 +308,7 @@ public final class WatchChecker {
 
   /** Each waking costs a check from the start, so it lingers twice as long after each. */
   private void reviewDormancy(long nowNanos) {
-    idleNanos += Math.max(0, Math.min(FIRST_LINGER_NANOS / 10, nowNanos - lastStepNanos));
+    idleNanos += Math.max(0, Math.min(MAX_STEP_NANOS, nowNanos - lastStepNanos));
     lastStepNanos = nowNanos;
     if (run.lagBytes() > SLIGHT_LAG_BYTES) {
       idleNanos = 0;

@@ -198,11 +198,13 @@ final class Durations {
   /** One that surely starts after its arming has ended is never judged. */
   private Lasted startedInTime(Intervals head) {
     Long until = watch.assignment().arming().untilMicros();
-    if (until == null || head.startWall() <= onNodesClock(until).earliestOn(head.timeline())) {
+    if (until == null) {
       return Lasted.YES;
     }
-    return Lasted.unknown(
-        WallGaps.ofClocks(clocks, head.timeline(), head.startWall(), until, until));
+    long started = watch.armedWallOf(head);
+    return started <= onNodesClock(until).earliestOn(head.timeline())
+        ? Lasted.YES
+        : Lasted.unknown(WallGaps.ofClocks(clocks, head.timeline(), started, until, until));
   }
 
   private Lasted lastsUntil(Intervals head, Moment needed, @Nullable Gap otherDeath) {

@@ -107,11 +107,25 @@ public final class WallLimits {
   }
 
   /**
-   * Whether that is so even if a restart follows. Only WITHIN can rule out the restart's interval,
-   * and not the death's, so any other watch lets the one stand for the other.
+   * Whether that is so even though this event is a restart. Only WITHIN or a re-arming can rule out
+   * the restart's interval and not the death's, so otherwise the one stands for the other.
    */
-  public boolean seesDeathsBeforeRestarts() {
-    return seesGaugesDie && hasSlack();
+  public boolean seesDeathBefore(Timeline process, long time) {
+    return seesGaugesDie
+        && process.breaks().isRestart(time)
+        && (hasSlack() || origin.mayHaveEndedBefore(process.wallAt(time)));
+  }
+
+  /**
+   * The least wall time at which what starts at this point can count as starting, for an arming.
+   */
+  long leastArmedWall(Timeline process, long time) {
+    Breaks breaks = process.breaks();
+    boolean inherits = time > 0 && breaks.isUnborn(time - 1) && !breaks.isRestart(time);
+    long birth = inherits ? breaks.lastSplit(time - 1) : time;
+    return seesDeaths() && breaks.isRestart(birth)
+        ? process.lastAliveBefore(birth)
+        : process.wallAt(time);
   }
 
   @Nullable Long sinceMicros() {

@@ -165,7 +165,7 @@ public final class WatchContext {
 
   /** Whether whatever starts on the process at this time, or later, is too late for the arming. */
   public boolean endedBefore(Timeline process, long time) {
-    return hasEnded() && origin().endedBefore(process.wallAt(time));
+    return hasEnded() && origin().endedBefore(limits.leastArmedWall(process, time));
   }
 
   /** Whether any match that these parts have left is too late for the arming. */
@@ -180,10 +180,20 @@ public final class WatchContext {
       return null;
     }
     long latest = run.clocks().latest(until, 0, WallLimits.distanceToNode(parts));
-    return parts.stream()
-        .filter(p -> (p.findHead() ? p.startWall() : p.timeline().wallAt(p.through())) > latest)
-        .findFirst()
-        .orElse(null);
+    return parts.stream().filter(part -> armedWallOf(part) > latest).findFirst().orElse(null);
+  }
+
+  /**
+   * When the part's head, or any that comes, starts for the purposes of an arming. The outage that
+   * a restart carries on began with the death before it.
+   */
+  long armedWallOf(Intervals part) {
+    if (!part.findHead()) {
+      return limits.leastArmedWall(part.timeline(), part.through());
+    }
+    return outages.holdsWhileDown(part) && !part.startsAtDeath()
+        ? limits.leastArmedWall(part.timeline(), part.start())
+        : part.startWall();
   }
 
   /** A scout's narrows with its watch's. */
@@ -354,7 +364,8 @@ public final class WatchContext {
    */
   private boolean belongsToALaterArming(List<? extends Intervals> heads) {
     return heads.stream()
-        .filter(Intervals::startsAtDeath)
+        .filter(
+            head -> hasEnded() && (head.startsAtDeath() || armedWallOf(head) < head.startWall()))
         .anyMatch(head -> assignment.arming().endedBefore(outages.startMicros(head), Clocks.EXACT));
   }
 

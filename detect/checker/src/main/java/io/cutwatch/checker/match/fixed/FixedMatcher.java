@@ -70,7 +70,10 @@ public final class FixedMatcher implements Matcher {
     elimination = new Elimination(watch);
     elimination.onLaterStart(this::keepBehindSlabs);
     elimination.starts().waitForLateHistoryWhile(() -> !run.facts().finished());
-    skipAhead = SkipAhead.suits(parts) ? new SkipAhead(watch.shard(), parts, elimination) : null;
+    skipAhead =
+        parts.size() >= run.thresholds().partsToSkipAhead()
+            ? new SkipAhead(watch.shard(), parts, elimination)
+            : null;
     keepUp = new KeepUp(watch.shard(), parts, elimination, instance.idHigh());
     done =
         !watch.owns(instance.idHigh()) || watch.isDetected(instance) || watch.wasDetected(instance);

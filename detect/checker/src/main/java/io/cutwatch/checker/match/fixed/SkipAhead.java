@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * none yet. The records in between are never scanned.
  */
 final class SkipAhead {
-  private static final int MIN_PARTS = 16;
-
   /** The search gives up after so many turns of scanning, for each part, with no later start. */
   private static final int PATIENCE = 2;
 
@@ -57,10 +55,6 @@ final class SkipAhead {
       partOn[part.timeline().number()] = part;
       leastEnds[part.timeline().number()] = 0;
     }
-  }
-
-  static boolean suits(List<StreamedIntervals> parts) {
-    return parts.size() >= MIN_PARTS;
   }
 
   /** Returns a part with no interval left; or null if it gave up, or spent the allowed effort. */

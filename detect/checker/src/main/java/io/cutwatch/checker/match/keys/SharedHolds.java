@@ -20,7 +20,6 @@ final class SharedHolds {
   /** A flag is a reader's while more than one in so many of its rises overlap another. */
   private static final int RISES_PER_OVERLAP = 8;
 
-  private static final int LEAST_SCORE = 3 * RISES_PER_OVERLAP;
   private static final int MOST_SCORE = 4096;
 
   /** A prefetch loads so many on each side of the newest hold. */
@@ -43,6 +42,7 @@ final class SharedHolds {
    */
   private final Int2IntHashMap overlapScore = new Int2IntHashMap(-1);
 
+  private final int leastScore;
   private boolean used;
 
   /** {@code flags} are those whose intervals can stay out of tracks. */
@@ -50,6 +50,7 @@ final class SharedHolds {
     groups = tracking.groups();
     deadlines = tracking.deadlines();
     this.log = log;
+    leastScore = shard.run().thresholds().scoreToLogHolders();
     readers = new Readers(log, tracking.newcomer());
     chains = new ChainCover(shard, log, tracking.newcomer());
     headers = new Prefetch(shard.scratch());
@@ -66,7 +67,7 @@ final class SharedHolds {
 
   /** Whether a key of this flag should have a log. */
   boolean suits(int flag) {
-    return isCounted(flag) || overlapScore.get(flag) > LEAST_SCORE;
+    return isCounted(flag) || overlapScore.get(flag) > leastScore;
   }
 
   private boolean isCounted(int flag) {

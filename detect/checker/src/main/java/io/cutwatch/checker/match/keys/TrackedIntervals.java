@@ -131,9 +131,8 @@ public class TrackedIntervals implements SeekableIntervals {
   private boolean startsAtDeathBefore(long time) {
     WallLimits limits = index.limits();
     if (time != Breaks.NEVER) {
-      return limits.seesDeathsBeforeRestarts()
-          && time <= through
-          && breaks.isRestart(time)
+      return time <= through
+          && limits.seesDeathBefore(timeline, time)
           && holdsWithoutGauges(time - 1);
     }
     return limits.seesGaugesDie()

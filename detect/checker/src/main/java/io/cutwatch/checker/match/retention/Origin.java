@@ -16,6 +16,7 @@ import io.cutwatch.checker.match.pattern.Instance;
 import io.cutwatch.checker.match.pattern.Literal;
 import io.cutwatch.checker.match.results.Proof;
 import io.cutwatch.model.Arming;
+import io.cutwatch.model.Clocks.Distance;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
@@ -142,6 +143,11 @@ public final class Origin {
   /** Whether the arming had ended before this wall time, whichever host's clock it is from. */
   public boolean endedBefore(long wallMicros) {
     return arming.endedBefore(wallMicros, run.clocks());
+  }
+
+  public boolean mayHaveEndedBefore(long wallMicros) {
+    Long until = arming.untilMicros();
+    return until != null && run.clocks().earliest(until, 0, Distance.APART) < wallMicros;
   }
 
   /** Whether the cut has lost records that could carry this end, and that no search may find. */

@@ -162,7 +162,9 @@ public final class Join {
         levels.pop();
       }
     }
-    if (allDone && doneCount >= SettledTracks.MIN_PROPOSALS && newcomerKey >>> TERM_BITS != NULL) {
+    if (allDone
+        && doneCount >= run.thresholds().proposalsToRemember()
+        && newcomerKey >>> TERM_BITS != NULL) {
       settledTracks.add(newcomerKey, order);
     }
     return true;

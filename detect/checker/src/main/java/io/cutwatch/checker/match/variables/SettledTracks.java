@@ -9,9 +9,6 @@ import org.agrona.collections.Long2LongHashMap;
  * of the pattern has risen.
  */
 final class SettledTracks {
-  /** Fewer are cheaper to propose again than to remember. */
-  static final int MIN_PROPOSALS = 16;
-
   private static final int MAX_TRACKS = 16_384;
 
   private final Long2LongHashMap risesByFlag = new Long2LongHashMap(0);

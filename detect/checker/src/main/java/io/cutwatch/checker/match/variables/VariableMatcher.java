@@ -311,8 +311,7 @@ public final class VariableMatcher implements Matcher {
     for (Timeline process : proposer.wantsSplits() ? run.opened() : List.<Timeline>of()) {
       for (long time = nextSplit(process); time > 0; time = nextSplit(process)) {
         splitsSeen[process.number()] = time;
-        boolean fromDeath =
-            watch.limits().seesDeathsBeforeRestarts() && process.breaks().isRestart(time);
+        boolean fromDeath = watch.limits().seesDeathBefore(process, time);
         index.newcomer().arrive(process, fromDeath ? time - 1 : time);
         proposer.begin(Proposer.Kind.SPLIT, Atom.EXISTS, "", NULL);
         if (!proposer.advance()) {

@@ -1,0 +1,21 @@
+package io.cutwatch.checker.index;
+
+/**
+ * Where the checker changes its method. No answer depends on these, so a test can lower them, and
+ * meet in a small run what only a large one would.
+ *
+ * @param turnEffort a share's turn has at least so much {@link Effort}
+ * @param partsToSkipAhead a watch without variables jumps from start to start with so many parts
+ * @param scoreToLogHolders a flag's keys get logs of their holders above this score of overlaps
+ * @param proposalsToRemember fewer are cheaper to propose again than to remember
+ * @param lingerNanos an arming that has ended keeps its state so long, since history is often late
+ */
+public record Thresholds(
+    long turnEffort,
+    int partsToSkipAhead,
+    int scoreToLogHolders,
+    int proposalsToRemember,
+    long lingerNanos) {
+  /** A turn is a few milliseconds, and three overlaps in a row reach the score. */
+  public static final Thresholds USUAL = new Thresholds(200_000, 16, 24, 16, 10_000_000_000L);
+}
