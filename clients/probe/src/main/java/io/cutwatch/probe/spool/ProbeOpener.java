@@ -9,6 +9,7 @@ import io.cutwatch.probe.internal.IdleProbe;
 import io.cutwatch.probe.internal.ProbeClock;
 import io.cutwatch.probe.internal.RecordingProbe;
 import io.cutwatch.probe.internal.Rehearsal;
+import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.internal.Warnings;
 import io.cutwatch.probe.spool.Ownership.Owner;
 import java.io.IOException;
