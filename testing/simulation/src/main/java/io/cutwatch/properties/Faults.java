@@ -52,6 +52,11 @@ public interface Faults {
     return false;
   }
 
+  /** Whether a death that has its exact time is shipped with the process's last step. */
+  default boolean sealsAtOnce() {
+    return false;
+  }
+
   /** Whether messages go over ordered connections, on which vector stamps carry differences. */
   default boolean overChannels() {
     return false;

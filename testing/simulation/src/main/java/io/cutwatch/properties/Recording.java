@@ -64,6 +64,7 @@ public final class Recording {
     final ScriptedProbe scripted;
     final NavigableMap<Long, Long> sightings = new TreeMap<>();
     long latestMicros;
+    int lastStep = -1;
     long cutOffAt = Long.MAX_VALUE;
     boolean ended;
     boolean hasGap;
@@ -81,6 +82,7 @@ public final class Recording {
   private final List<Step> scenarioSteps;
   private final boolean live;
   private final boolean killed;
+  private final boolean sealsAtOnce;
   private final Connections connections;
   private final byte[] afterCutOff;
   private final Map<String, Recorder> recorders = new LinkedHashMap<>();
@@ -97,6 +99,7 @@ public final class Recording {
     scenarioSteps = scenario.steps();
     live = faults.live();
     killed = faults.killed();
+    sealsAtOnce = faults.sealsAtOnce();
     connections = new Connections(faults.overChannels() ? scenario.steps() : List.of());
     afterCutOff = faults.afterCutOff();
     Set<String> flagNames = flagNames(scenario);
@@ -122,6 +125,7 @@ public final class Recording {
       play(i, step, recorder, faults.before(step));
       followsFault.set(i, recorder.followsFault);
       lengths.add(recorder.scripted.length());
+      recorder.lastStep = i;
     }
     recorders.values().stream().filter(each -> live && each.ended).forEach(this::lookAtEnded);
     recorders.forEach((process, recorder) -> keep(process, faults.nameOf(process), recorder));
@@ -262,7 +266,7 @@ public final class Recording {
       return;
     }
     if (step.op() instanceof Step.Restart) {
-      recordDeath(index, step, scripted);
+      recordDeath(index, step, recorder);
     }
     if (step.wallMicros() != null) {
       scripted.setWall(step.wallMicros());
@@ -310,13 +314,17 @@ public final class Recording {
   }
 
   /** The dead process's last sign of life goes into the history, with a seal or without. */
-  private void recordDeath(int index, Step restart, ScriptedProbe scripted) {
+  private void recordDeath(int index, Step restart, Recorder recorder) {
+    ScriptedProbe scripted = recorder.scripted;
     if (!live || (killed && index % 2 == 0)) {
       scripted.markAlive();
     } else if (killed) {
       scripted.seal(requireNonNull(restart.wallMicros()));
     } else {
       scripted.seal();
+      if (sealsAtOnce && recorder.lastStep >= 0) {
+        lengths.set(recorder.lastStep, scripted.length());
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.cutwatch.api.Prelude;
 import io.cutwatch.checker.Checker;
 import io.cutwatch.checker.Findings;
 import io.cutwatch.checker.MemoryPageFile;
+import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.checker.base.BaseMaker;
 import io.cutwatch.checker.base.Cutoff;
@@ -13,6 +14,7 @@ import io.cutwatch.checker.base.KeptBases;
 import io.cutwatch.checker.base.MemoryBase;
 import io.cutwatch.checker.base.Needs;
 import io.cutwatch.checker.base.TrimmedUnreadException;
+import io.cutwatch.checker.index.Thresholds;
 import io.cutwatch.checker.match.NeedsSurvey;
 import io.cutwatch.checker.match.pattern.Assignment;
 import io.cutwatch.model.Arming;
@@ -58,6 +60,7 @@ final class TrimmingHost implements Findings {
   private final Random random;
   private final Scenario scenario;
   private final Recording recording;
+  private final Thresholds thresholds;
   private final Consumer<Detection> detections;
   private final List<Share> shares = new ArrayList<>();
   private final Map<Long, Long> confirmed = new LinkedHashMap<>();
@@ -75,6 +78,7 @@ final class TrimmingHost implements Findings {
   private long coveredWatchId;
   private int cutsThatWentBack;
   private boolean hasManyNamesakes;
+  private boolean hasUnseenDeaths;
   private boolean splits;
   private boolean failsBetweenBases;
   private boolean makingABase;
@@ -86,7 +90,7 @@ final class TrimmingHost implements Findings {
   private final List<RunFacts> factsTold = new ArrayList<>();
   private final Set<List<String>> committedAtBase = new HashSet<>();
   private final Map<List<String>, List<List<Long>>> cuts = new HashMap<>();
-  private final Map<List<String>, List<Gap>> gapsNamed = new HashMap<>();
+  private final Map<List<String>, Detection> reports = new HashMap<>();
 
   private Base base = Base.START;
   private List<Needs.Hold> holds = List.of();
@@ -98,6 +102,16 @@ final class TrimmingHost implements Findings {
 
   TrimmingHost(
       Random random, Scenario scenario, Recording recording, Consumer<Detection> detections) {
+    this(random, scenario, recording, detections, Thresholds.USUAL);
+  }
+
+  TrimmingHost(
+      Random random,
+      Scenario scenario,
+      Recording recording,
+      Consumer<Detection> detections,
+      Thresholds thresholds) {
+    this.thresholds = thresholds;
     this.random = random;
     this.scenario = scenario;
     this.recording = recording;
@@ -143,6 +157,13 @@ final class TrimmingHost implements Findings {
     return cuts;
   }
 
+  /** Those of one arming, by instance. */
+  Map<String, Detection> detections(String key) {
+    return committed.stream()
+        .filter(instance -> instance.get(0).equals(key))
+        .collect(Collectors.toMap(instance -> instance.get(1), reports::get));
+  }
+
   void trim(Trimming when) {
     trimming = when;
   }
@@ -150,6 +171,11 @@ final class TrimmingHost implements Findings {
   /** With many histories of one name, what counts as an instance depends on when they appear. */
   void expectManyNamesakes() {
     hasManyNamesakes = true;
+  }
+
+  /** Which checker has the gap for one depends on when a share was split, or a stranger came. */
+  void expectUnseenDeaths() {
+    hasUnseenDeaths = true;
   }
 
   /** Has it keep nothing for a process that has ended. */
@@ -173,7 +199,7 @@ final class TrimmingHost implements Findings {
       if (instance.get(0).equals(watch)) {
         committed.add(List.of(ended.key(), instance.get(1)));
         committedAtBase.add(List.of(ended.key(), instance.get(1)));
-        gapsNamed.put(List.of(ended.key(), instance.get(1)), gapsNamed.get(instance));
+        reports.put(List.of(ended.key(), instance.get(1)), reports.get(instance));
       }
     }
     addWatch(new WatchSpec(watch, current.spec().condition(), sinceMicros));
@@ -278,8 +304,9 @@ final class TrimmingHost implements Findings {
    * Which of the matches that depend on doubts or clocks are named depends on where a checker
    * started.
    */
-  private static Set<Gap> gaps(Conclusion conclusion) {
+  private Set<Gap> gaps(Conclusion conclusion) {
     return conclusion.gaps().stream()
+        .filter(gap -> !hasUnseenDeaths || !gap.reason().startsWith("it died unseen"))
         .map(gap -> gap.hasADoubt() ? Gap.FURTHER_DOUBTS : gap)
         .map(gap -> gap.blamesClocks() ? Gap.late(Gap.WHOLE_RUN, "clocks") : gap)
         .collect(Collectors.toSet());
@@ -432,7 +459,12 @@ final class TrimmingHost implements Findings {
 
   private Checker.Resources resources(int share) {
     return new Checker.Resources(
-        this::read, files.get(share), MEMORY_BYTES, new ShuffledRunner(random.nextLong()));
+        this::read,
+        files.get(share),
+        MEMORY_BYTES,
+        new ShuffledRunner(random.nextLong()),
+        Overflow.NONE,
+        thresholds);
   }
 
   private void tellAll() {
@@ -467,7 +499,7 @@ final class TrimmingHost implements Findings {
 
   @Override
   public List<Gap> gapsOfCommitted(String watch, String instance) {
-    return gapsNamed.get(List.of(watch, instance));
+    return reports.get(List.of(watch, instance)).afterGaps();
   }
 
   @Override
@@ -479,7 +511,7 @@ final class TrimmingHost implements Findings {
   public void detected(String watch, Detection detection) {
     if (committed.add(List.of(watch, detection.instance()))) {
       cuts.put(List.of(watch, detection.instance()), Rechecking.intervalsOf(detection));
-      gapsNamed.put(List.of(watch, detection.instance()), detection.afterGaps());
+      reports.put(List.of(watch, detection.instance()), detection);
       detections.accept(detection);
     }
   }

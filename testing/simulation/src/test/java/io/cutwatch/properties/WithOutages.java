@@ -76,7 +76,7 @@ final class WithOutages {
     return new Scenario(scenario.steps(), watches);
   }
 
-  private static Watch negate(Watch watch, int index) {
+  static Watch negate(Watch watch, int index) {
     List<Term> terms = new ArrayList<>(watch.terms());
     Term term = terms.get(index);
     terms.set(
