@@ -8,6 +8,8 @@ Found by the tester of the users' recipes, a model, on real programs.
 
 **Fix.** The forgetful path takes its hold on a second probe that has no stamps, so no other lock orders it.
 
+The case's script plays the old call, and stops if the page no longer has the old promise. So its passing shows only that; the test below shows the fix.
+
 **Cost.** Users must change that call. The old one cannot find the path, since its execution really is ordered.
 
 **Test.** `RecipesIT.otherLocksHideNoPathThatForgetsItsOwn`.

@@ -8,6 +8,8 @@ Found by the tester of the suspects, a model.
 
 **Fix.** They cut the name first, and the suffix does not count towards the limit.
 
+**The case's script is stale.** Its `a` exits while `b` is still writing, and [a gauge now has no value after an exit](gauge-keeps-value-after-exit.md). So its second watch is rightly detected, in the control too. With `b` lowering its flag and telling `a` first, the script passes on the real programs.
+
 **Cost.** History version 4.
 
 **Tests.** `KeyPartsTest.aGaugesNameMayBeAsLongAsAFlags` and `SameBytesTest`.

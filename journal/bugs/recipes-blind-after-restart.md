@@ -9,6 +9,8 @@ Found by the tester of the users' recipes, a model, on real programs.
 **Fix.** Facts go to a second probe with a new name in each life, which takes no stamp. Fencing has a second watch for one process. No watch on the old calls can do it: only `TWICE` outlasts a restart, and it compares no parts.
 The watch for a store with no version cannot be mended, since nothing orders two of its lives' writes, so the page now says what it finds.
 
+**The two cases' scripts are stale.** They take the watches from the page, but run the programs of the old recipes, which have no second probe. Those executions really are ordered, so they still end `never-held`.
+
 **Cost.** Users must change their calls. Each life takes a second history, and a retention never trims the facts.
 
 **Tried live.** A Python process recorded 8,000 facts and was killed, and another began 1 s later, or 10 s or 80 s later under a retention of 2 s. The broken program was detected each time.

@@ -2,16 +2,21 @@ package io.cutwatch.server;
 
 import static io.cutwatch.node.Patience.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.snapshots.DiskPageFile;
 import io.cutwatch.probe.Flag;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.store.disk.LocalDisk;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -20,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run's history is larger than its node's disk. */
 @Tag("root")
@@ -47,9 +53,7 @@ class HistoryFillsDiskTest {
     try (var cluster = new TestCluster(root, 1, null)) {
       cluster.startShipper();
       play(cluster, "large", NOTES);
-      eventually(
-          "the store has no room left",
-          () -> cluster.client.status().nodes().get(0).problems().toString().contains("its log"));
+      awaitFullStore(cluster);
 
       for (int query = 0; query < QUERIES; query++) {
         assertThat(cluster.client.runs()).hasSize(1);
@@ -58,6 +62,51 @@ class HistoryFillsDiskTest {
       play(cluster, "next", 1);
 
       assertThat(cluster.finalReport("next").watches().get(0).detectionCount()).isOne();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a full store takes no page, and only that page would let a trim make room",
+      withExceptions = AssertionError.class)
+  void historyThatWouldLetItBeTrimmedIsStillTaken() throws InterruptedException {
+    try (var cluster = new TestCluster(root, 1, null)) {
+      cluster.startShipper();
+      var watch = new WatchSpec("w", "busy@a AND busy@b", null);
+      cluster.client.startRun(
+          "r",
+          new RunStart(List.of("a", "b"), List.of(), List.of(watch))
+              .retaining(Duration.ofSeconds(1)));
+      try (Probe late = cluster.probe("r", "b")) {
+        Flag awaited = late.flag("busy");
+        flood(cluster, "r", NOTES);
+        awaitFullStore(cluster);
+        Thread.sleep(10_000); // Long enough for the flood to take what spent files give back.
+        awaited.set(true);
+
+        eventually("the match is found", () -> cluster.client.runs().get(0).detections() > 0);
+      }
+    }
+  }
+
+  @Test
+  void itsCheckerCanStillWriteItsFiles() throws IOException {
+    Path disk = root.resolve("node-0");
+    try (var history = new LocalDisk(disk.resolve("store"));
+        var scratch = new DiskPageFile(disk.resolve("checker"))) {
+      byte[] page = new byte[4096];
+      assertThatThrownBy(
+              () -> {
+                for (long at = 0; ; at += page.length) {
+                  history.write("history", at, page, page.length);
+                }
+              })
+          .hasMessageContaining("No space");
+
+      scratch.write(0, ByteBuffer.allocate(512 << 10));
+
+      assertThatThrownBy(() -> scratch.write(0, ByteBuffer.allocate(2 << 20)))
+          .hasMessageContaining("No space");
     }
   }
 
@@ -88,6 +137,17 @@ class HistoryFillsDiskTest {
 
   private static void play(TestCluster cluster, String run, int notes) {
     cluster.client.startRun(run, RunStart.watching(List.of(new WatchSpec("w", "last@a", null))));
+    flood(cluster, run, notes);
+    cluster.client.finishRun(run, RunFinish.of(List.of("a")));
+  }
+
+  private static void awaitFullStore(TestCluster cluster) throws InterruptedException {
+    eventually(
+        "the store has no room left",
+        () -> cluster.client.status().nodes().get(0).problems().toString().contains("its log"));
+  }
+
+  private static void flood(TestCluster cluster, String run, int notes) {
     try (Probe probe = cluster.probe(run, "a")) {
       Flag busy = probe.flag("busy");
       for (int i = 0; i < notes; i++) {
@@ -96,7 +156,6 @@ class HistoryFillsDiskTest {
       }
       probe.flag("last").set(true);
     }
-    cluster.client.finishRun(run, RunFinish.of(List.of("a")));
   }
 
   private void run(String... command) throws IOException, InterruptedException {

@@ -1,10 +1,12 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Incident;
 import io.cutwatch.api.Incidents;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
+import io.cutwatch.api.UnreachableException;
 import io.cutwatch.cli.console.Finality;
 import io.cutwatch.cli.console.FirstDetection;
 import io.cutwatch.cli.console.LiveDetections;
@@ -94,17 +96,36 @@ final class ReportCommand implements Callable<Integer> {
       if (follow) {
         return follow(debugger);
       }
-      BooleanSupplier sawFirst =
-          () -> report.stopAtFirst && FirstDetection.exists(debugger, run, watch);
-      if (wait != null) {
-        VerdictWait.awaitFinal(debugger, run, wait, sawFirst);
-      } else if (debugger.report(run, 0).finished()) {
-        VerdictWait.await(debugger, run, USUAL_WAIT, sawFirst);
-      }
-      Incident only = incident == null ? null : Incidents.having(debugger, run, incident);
-      return new ReportWriter(report, debugger, run, only == null ? watch : only.watch())
-          .within(only)
-          .print();
+      return print(debugger);
+    }
+  }
+
+  /** What is committed is shown even if the checkers fail, as they do on full disks. */
+  int print(Debugger debugger) throws IOException {
+    boolean failed = false;
+    try {
+      awaitVerdicts(debugger);
+    } catch (UnreachableException e) {
+      throw e;
+    } catch (DebuggerException e) {
+      Terminal.tell(String.valueOf(e.getMessage()));
+      failed = true;
+    }
+    Incident only = incident == null ? null : Incidents.having(debugger, run, incident);
+    int status =
+        new ReportWriter(report, debugger, run, only == null ? watch : only.watch())
+            .within(only)
+            .print();
+    return failed && status == ExitStatus.INCOMPLETE ? ExitStatus.FAILED : status;
+  }
+
+  private void awaitVerdicts(Debugger debugger) {
+    BooleanSupplier sawFirst =
+        () -> report.stopAtFirst && FirstDetection.exists(debugger, run, watch);
+    if (wait != null) {
+      VerdictWait.awaitFinal(debugger, run, wait, sawFirst);
+    } else if (debugger.report(run, 0).finished()) {
+      VerdictWait.await(debugger, run, USUAL_WAIT, sawFirst);
     }
   }
 

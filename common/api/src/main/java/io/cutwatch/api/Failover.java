@@ -55,7 +55,7 @@ final class Failover {
         choice = null;
         if (System.nanoTime() - start >= patience.toNanos()
             || Thread.currentThread().isInterrupted()) {
-          throw new DebuggerException("no node could answer: " + e.getMessage(), e);
+          throw new UnreachableException(e);
         }
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());
       }
@@ -67,7 +67,7 @@ final class Failover {
     try {
       return race.run(attempt, SURVEY_HEAD_START);
     } catch (IOException e) {
-      throw new DebuggerException("no node could answer: " + e.getMessage(), e);
+      throw new UnreachableException(e);
     }
   }
 

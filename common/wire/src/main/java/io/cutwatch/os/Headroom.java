@@ -15,17 +15,26 @@ public final class Headroom {
 
   private static final int SMALL_DISK_DIVISOR = 8;
 
+  /** It is more than detections must leave, so that a checker can still commit what it finds. */
+  private static final double KEPT_FROM_CHECKERS = 0.8;
+
   private Headroom() {}
 
   /** Fails as a full disk does, if a file of this directory would grow into the headroom. */
   public static void require(Path directory, FileChannel file, long endOfWrite) throws IOException {
-    leave(BYTES, directory, endOfWrite - file.size());
+    leave(BYTES, 1, directory, endOfWrite - file.size());
+  }
+
+  /** The same for a checker's file. Nothing is trimmed without one, so it may use a little more. */
+  public static void requireForChecking(Path directory, FileChannel file, long endOfWrite)
+      throws IOException {
+    leave(BYTES, KEPT_FROM_CHECKERS, directory, endOfWrite - file.size());
   }
 
   /** The same for a file that lets larger ones go. It need leave only as much as it takes. */
   public static void requireForFreeing(Path directory, FileChannel file, long endOfWrite)
       throws IOException {
-    leave(Math.min(BYTES / 4, endOfWrite), directory, endOfWrite - file.size());
+    leave(Math.min(BYTES / 4, endOfWrite), 1, directory, endOfWrite - file.size());
   }
 
   /** How much of a disk of this size detections must leave. They may use a part of the headroom. */
@@ -33,12 +42,13 @@ public final class Headroom {
     return Math.min(BYTES, totalBytes / SMALL_DISK_DIVISOR) / 4 * 3;
   }
 
-  private static void leave(long bytes, Path directory, long growth) throws IOException {
+  private static void leave(long bytes, double part, Path directory, long growth)
+      throws IOException {
     File disk = directory.toFile();
-    if (growth > 0 && disk.getUsableSpace() - growth < bytes) {
+    if (growth > 0 && disk.getUsableSpace() - growth < part * bytes) {
       long total = disk.getTotalSpace();
       // A file system that tells no size is left to refuse the write itself.
-      if (total > 0 && disk.getUsableSpace() - growth < total / SMALL_DISK_DIVISOR) {
+      if (total > 0 && disk.getUsableSpace() - growth < part * total / SMALL_DISK_DIVISOR) {
         throw new IOException("No space left on device, but for the ledger's");
       }
     }

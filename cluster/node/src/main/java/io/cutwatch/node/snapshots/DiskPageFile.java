@@ -75,7 +75,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     try {
       FileChannel channel = channelAt(offset);
       long start = inPart(offset) - from.position();
-      Headroom.require(directory, channel, start + from.limit());
+      Headroom.requireForChecking(directory, channel, start + from.limit());
       while (from.hasRemaining()) {
         channel.write(from, start + from.position());
       }

@@ -103,7 +103,17 @@ public final class Notifier {
         if (System.nanoTime() - rereadAtNanos >= 0) {
           rereadAll();
         }
-        boolean isFinal = finality != null && finality.await(Duration.ZERO);
+        boolean isFinal;
+        try {
+          isFinal = finality != null && finality.await(Duration.ZERO);
+        } catch (DebuggerException e) {
+          // Checkers that fail, as on full disks, hold back nothing that is committed.
+          if (onlyRun != null && deliverSome(onlyRun, false, pause)) {
+            pauseMillis = 0;
+            continue;
+          }
+          throw e;
+        }
         boolean hadAny =
             onlyRun == null ? deliverForEachRun() : deliverSome(onlyRun, isFinal, pause);
         if (onlyRun != null && isFinal && !hadAny && reread(onlyRun)) {

@@ -1,0 +1,98 @@
+package io.cutwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutwatch.api.Debugger;
+import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.RunStart;
+import io.cutwatch.cli.notify.Cursors;
+import io.cutwatch.cli.notify.Notifier;
+import io.cutwatch.cli.options.ReportOptions;
+import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.WatchSpec;
+import io.cutwatch.node.EmbeddedNode;
+import io.cutwatch.probe.Probe;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
+
+/** Every checker of a run fails, as on full disks. What they have committed can still be read. */
+@Timeout(120)
+class FailedCheckersTest {
+  private Path spool;
+  private EmbeddedNode node;
+  private Debugger failing;
+
+  @BeforeEach
+  void start(@TempDir Path root) {
+    spool = root.resolve("spool");
+    node = EmbeddedNode.shipping(root.resolve("node"), spool, "r");
+    node.startRun("r", RunStart.watching(List.of(new WatchSpec("bad-state", "bad@a", null))));
+    failing =
+        (Debugger)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Debugger.class},
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("awaitVerdicts")) {
+                    throw new DebuggerException("the checker failed");
+                  }
+                  return method.invoke(node, arguments);
+                });
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  @StdIo
+  void aReportShowsTheirDetections(StdOut printed) throws Exception {
+    detect();
+
+    assertThat(report()).isEqualTo(ExitStatus.DETECTED);
+    assertThat(printed.capturedString()).contains("bad-state");
+  }
+
+  @Test
+  void withNoneItSaysThatTheDebuggerFailed() throws IOException {
+    assertThat(report()).isEqualTo(ExitStatus.FAILED);
+  }
+
+  @Test
+  void aNotifierDeliversThem() throws Exception {
+    detect();
+    var notifier = new AtomicReference<Notifier>();
+    notifier.set(new Notifier(failing, "r", json -> notifier.get().stop(), Cursors.open(null)));
+
+    assertThat(notifier.get().run()).as("whether the whole job was done").isFalse();
+  }
+
+  private int report() throws IOException {
+    var command = new ReportCommand();
+    command.run = "r";
+    command.wait = Duration.ofMinutes(1);
+    command.report = new ReportOptions();
+    return command.print(failing);
+  }
+
+  private void detect() throws InterruptedException {
+    try (Probe a = Probe.builder("a").run("r").spool(spool).open()) {
+      a.flag("bad").set(true);
+    }
+    while (node.detections("r", null, 0, 1).isEmpty()) {
+      Thread.sleep(1);
+    }
+  }
+}
