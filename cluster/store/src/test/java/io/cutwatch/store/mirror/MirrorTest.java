@@ -133,6 +133,12 @@ class MirrorTest {
     }
     assertThat(read).isCompleted();
     node.assertServes(RUN, history, 1_000_000, 4_000);
+
+    assertThat(prefetches.fetch(RUN, history, 99_000_000, 4_000)).isNotDone();
+    node.work();
+    assertThat(fetchedRanges().stream().map(Message.Range::offset).distinct())
+        .as("a read that waits takes queued prefetches along")
+        .hasSize(2 * Prefetches.MAX_OPEN + 1);
   }
 
   @Test

@@ -88,6 +88,11 @@ final class Blocks {
       if (bytes.length > 0) {
         run.source().read(records.history(), extent.offset(), bytes, bytes.length);
       }
+      if (word == POSITION) {
+        // A cursor goes on into the following blocks.
+        long length = Math.min(2 * BYTES, records.readProgress().readBytes() - extent.endOffset());
+        run.source().prefetch(records.history(), extent.endOffset(), (int) length);
+      }
       block = run.cache().add(new Block(this, extent, bytes, records));
     }
     recent = block;

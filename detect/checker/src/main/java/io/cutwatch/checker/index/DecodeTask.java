@@ -69,6 +69,8 @@ final class DecodeTask implements Runnable {
   /** Those for which a piece came before the bytes that it follows. */
   final List<Timeline> missed = new ArrayList<>();
 
+  private boolean holesAnnounced;
+
   long backlogBytesRead;
   long readAheadBytesMade;
   long receivesRead;
@@ -96,8 +98,12 @@ final class DecodeTask implements Runnable {
 
   @Override
   public void run() {
+    holesAnnounced = false;
     readPages();
     BitSet behind = work.slightlyBehind();
+    for (int next = nextOwn(behind, 0); next != END; next = nextOwn(behind, next + 1)) {
+      shortRead.prefetch(run.source(), run.numbered(next));
+    }
     for (int next = nextOwn(behind, 0); next != END; next = nextOwn(behind, next + 1)) {
       enter(next);
       if (counts.dueBytes() > 0) {
@@ -166,9 +172,29 @@ final class DecodeTask implements Runnable {
     }
     counts.makeDue(place + length);
     if (counts.dueBytes() <= Backlog.SHORT_READ_BYTES) {
+      announceHoles();
       readShort();
     } else {
       missed.add(timeline());
+    }
+  }
+
+  /** A page that was missed leaves a hole in many histories, so the first has all asked for. */
+  private void announceHoles() {
+    PiecesByTimeline pieces = work.pieces();
+    int first = holesAnnounced ? END : state.number();
+    holesAnnounced = true;
+    for (int next = first; next != END; next = pieces.nextTimeline(next + 1)) {
+      if (isOwn(next)) {
+        ReadProgress progress = run.numbered(next).readProgress();
+        QueuedPage page = pieces.page(pieces.first(next));
+        int index = pieces.indexInPage(pieces.first(next));
+        long length = progress.place(page.end(index)) - progress.readBytes();
+        if (!progress.canTakeFrom(progress.place(page.offsets()[index]))
+            && length <= Backlog.SHORT_READ_BYTES) {
+          run.source().prefetch(run.numbered(next).history(), progress.readBytes(), (int) length);
+        }
+      }
     }
   }
 
@@ -200,6 +226,7 @@ final class DecodeTask implements Runnable {
       Timeline timeline = spent.get(next);
       ReadAhead ahead = readAhead(timeline);
       ahead.fetch(run.source(), timeline);
+      ahead.prefetchFollowing(run.source(), timeline, work.pastDue());
       readFetched(timeline.number(), ahead, spent);
     }
   }

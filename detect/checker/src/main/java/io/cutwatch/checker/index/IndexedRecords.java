@@ -181,6 +181,11 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
 
   /** At the last entry by this time, or at a SKIP with the state after that. */
   private EventRow stateBy(long time) {
+    EventRow found = stateInSlabs(time);
+    return found != null ? found : blocks.at(time).eventBy(time);
+  }
+
+  private @Nullable EventRow stateInSlabs(long time) {
     if (time <= 0) {
       return EventRow.ofState(0, 0, openedWall);
     }
@@ -189,7 +194,7 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
     if (found == null && time > blocksTime) {
       found = run.slabs().events.stateBy(number(), time, openedWall);
     }
-    return found != null ? found : blocks.at(time).eventBy(time);
+    return found;
   }
 
   /** At the event of this time. */
@@ -221,13 +226,27 @@ public abstract sealed class IndexedRecords extends RecordState permits Timeline
 
   /** How many events there are up to this time; inside a gap, how many before the gap. */
   public long positionAt(long time) {
-    return time >= lastEntryTime() && (time > blocksTime || time >= known())
-        ? position()
-        : stateBy(time).position();
+    return hasNoEventAfter(time) ? position() : stateBy(time).position();
   }
 
+  private boolean hasNoEventAfter(long time) {
+    return time >= lastEntryTime() && (time > blocksTime || time >= known());
+  }
+
+  /** An estimate, since a checker that is behind must not wait for the store to say how far. */
   public long eventsAfter(long time) {
-    return position() - positionAt(time);
+    if (hasNoEventAfter(time)) {
+      return 0;
+    }
+    EventRow found = stateInSlabs(time);
+    if (found != null) {
+      return position() - found.position();
+    }
+    Block.Extent block = blocks.extentAt(time);
+    double passed = Math.min(1, (time - block.time()) / (block.endTime() - block.time() + 1.0));
+    return position()
+        - block.position()
+        - (long) (passed * (block.endPosition() - block.position()));
   }
 
   /** The time of the event after so many; if that is lost or unread, the least possible. */

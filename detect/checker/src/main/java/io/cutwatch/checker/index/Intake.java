@@ -4,6 +4,7 @@ import io.cutwatch.checker.Overflow;
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.model.Pieces;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -46,6 +47,9 @@ final class Intake {
   /** Each goes through the table of every page. */
   private static final int MAX_TASKS = 32;
 
+  /** Searches and cursors go back about so far in each history. */
+  private static final int TAIL_BYTES = 4 * Blocks.BYTES;
+
   private final RunIndex run;
   private long memoryBytes;
   private final Watermark watermark;
@@ -55,6 +59,9 @@ final class Intake {
   private final Backlog backlog;
   private final UnpagedBytes unpaged;
   private final ByteCounts counts;
+
+  /** The timelines of a snapshot that the store has yet to tell of. */
+  private final BitSet coldTails = new BitSet();
 
   /** By how much the queue's latest pages of hosts that catch up outweigh the others. */
   private long floodBytes;
@@ -87,9 +94,24 @@ final class Intake {
     }
   }
 
+  /**
+   * A snapshot has no slabs, so the watches will read the end of each live history again. Unless
+   * the source is told beforehand, each such read may wait for another node in turn.
+   */
+  void restored() {
+    run.opened().stream()
+        .filter(each -> !each.hasEnded())
+        .forEach(each -> coldTails.set(each.number()));
+  }
+
   /** Returns whether this is news. */
   private boolean grewUnpaged(int timeline, long storedLength, long aliveMicros) {
     counts.moveTo(timeline);
+    if (coldTails.get(timeline)) {
+      coldTails.clear(timeline);
+      int length = (int) Math.min(TAIL_BYTES, counts.readBytes());
+      run.source().prefetch(run.numbered(timeline).history(), counts.readBytes() - length, length);
+    }
     long before = counts.confirmedBytes();
     boolean news = counts.grew(storedLength, aliveMicros);
     if (counts.confirmedBytes() > before) {

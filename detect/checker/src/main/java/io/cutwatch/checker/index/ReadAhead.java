@@ -44,6 +44,14 @@ final class ReadAhead {
     source.read(timeline.history(), start, bytes, length);
   }
 
+  /** Tells the source what the next fetch will read, once these bytes are spent. */
+  void prefetchFollowing(HistorySource source, Timeline timeline, boolean pastDue) {
+    ReadProgress progress = timeline.readProgress();
+    long left = (pastDue ? progress.unreadBytes() : progress.dueBytes()) - length;
+    source.prefetch(
+        timeline.history(), start + length, (int) Math.min(bytes.length, Math.max(0, left)));
+  }
+
   private int nextLength(Timeline timeline) {
     ReadProgress progress = timeline.readProgress();
     long wanted = progress.dueBytes() > 0 ? progress.dueBytes() : progress.unreadBytes();

@@ -26,6 +26,9 @@ final class RereadTask implements Runnable {
     private long lastEntryTime;
     private boolean noted;
 
+    /** The source has been told of the next fetch. */
+    private boolean announced;
+
     /** Has the history's bytes from the offset on, between these indexes. */
     private byte[] bytes = NO_BYTES;
 
@@ -75,11 +78,37 @@ final class RereadTask implements Runnable {
   @Override
   public void run() {
     for (Place place : work.due) {
-      if (Band.ownerOf(place.timeline.number(), work.tasks) == number
-          && bytesRead < work.mostBytes) {
+      if (isOwn(place) && !place.announced) {
+        announce(place);
+      }
+    }
+    for (Place place : work.due) {
+      if (isOwn(place) && bytesRead < work.mostBytes) {
         read(place);
       }
     }
+  }
+
+  private boolean isOwn(Place place) {
+    return Band.ownerOf(place.timeline.number(), work.tasks) == number;
+  }
+
+  /** Each fetch may wait for another node, so they must overlap. */
+  private void announce(Place place) {
+    long offset = place.begun ? place.offset + place.to - place.from : firstBlock(place).offset();
+    int length = fetchLength(place, offset, 0);
+    run.source().prefetch(place.timeline.history(), offset, length);
+    place.announced = length > 0;
+  }
+
+  private Block.Extent firstBlock(Place place) {
+    return place.timeline.blocks().extentAt(writer.slabs.startTime);
+  }
+
+  private int fetchLength(Place place, long offset, int leftOver) {
+    long wanted =
+        Math.max(LEAST_BUFFER_BYTES + leftOver, Math.min(MOST_BUFFER_BYTES, work.bufferBytes));
+    return (int) Math.min(wanted, place.timeline.readProgress().readBytes() - offset);
   }
 
   private void read(Place place) {
@@ -114,7 +143,7 @@ final class RereadTask implements Runnable {
   }
 
   private void begin(Place place) {
-    Block.Extent block = place.timeline.blocks().extentAt(writer.slabs.startTime);
+    Block.Extent block = firstBlock(place);
     place.begun = true;
     place.offset = block.offset();
     place.time = block.time();
@@ -127,12 +156,9 @@ final class RereadTask implements Runnable {
 
   private void fetch(Place place) {
     // What is left is part of one record.
-    long wanted =
-        Math.max(
-            LEAST_BUFFER_BYTES + place.to - place.from,
-            Math.min(MOST_BUFFER_BYTES, work.bufferBytes));
+    place.to = fetchLength(place, place.offset, place.to - place.from);
     place.from = 0;
-    place.to = (int) Math.min(wanted, place.timeline.readProgress().readBytes() - place.offset);
+    place.announced = false;
     place.bytes = place.to > place.bytes.length ? new byte[place.to] : place.bytes;
     run.source().read(place.timeline.history(), place.offset, place.bytes, place.to);
   }

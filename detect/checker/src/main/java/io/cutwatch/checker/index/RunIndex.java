@@ -573,7 +573,9 @@ public final class RunIndex {
 
       @Override
       public void prefetch(long history, long offset, int length) {
-        base().prefetch(store, history, offset - timeline(history).preludeOffset(), length);
+        if (length > 0) {
+          base().prefetch(store, history, offset - timeline(history).preludeOffset(), length);
+        }
       }
     };
   }
@@ -608,6 +610,7 @@ public final class RunIndex {
     for (int number : in.nextInts()) {
       opened(numbered(number));
     }
+    intake.restored();
     ageNanos = in.nextLong();
     firstHole = in.nextLong();
 
