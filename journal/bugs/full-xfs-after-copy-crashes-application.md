@@ -9,12 +9,12 @@ turns this off, and a gap would not help, since recording one is a store too.
 
 **Fix.** On XFS a probe keeps 1 MiB in an unlinked file, which no copy can reach. Once under 8 MiB are free, it frees
 that and unshares its main file, with system calls that fail harmlessly. Java and Go look from their own thread, and
-Python before a store.
+Python before a store. While 3 MiB are free a probe keeps or renews that room, and spends it whenever the free space halves.
 
 **Still open.** Another writer can take the freed room first, the disk can fill between two looks, and a copy or a
-restart can come when it is full already. The board, ZFS and Btrfs snapshots are not covered. Only giving up mapped
+restart can come when under 3 MiB are free. The board, ZFS and Btrfs snapshots are not covered. Only giving up mapped
 files would cure them all, at a system call for each record.
 
-**Cost.** On XFS, 1 MiB of disk for each probe, and a look at the free space every 50 or 100 ms.
+**Cost.** On XFS, 1 MiB of disk for each probe, and a look at the free space every 50 or 100 ms. Python looks before a store once a millisecond has passed: at 50 ms, the test's own disk filled between two looks in two runs of three.
 
-**Tests.** `FullXfsTest`, whose second test shows what is still open.
+**Tests.** `FullXfsTest`, whose last test shows what is still open.

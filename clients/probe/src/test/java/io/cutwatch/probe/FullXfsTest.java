@@ -44,7 +44,7 @@ class FullXfsTest {
   void theApplicationGoesOn(Application language) throws Exception {
     application = language.start(spool);
     shell(COPY);
-    fillNearly();
+    leaveFree(5);
     if (language != Application.PYTHON) { // That has no thread, and acts in its next call.
       Shipment.await(() -> !shell("sync -f disk && filefrag -v disk/copy").contains("shared"));
     }
@@ -54,20 +54,29 @@ class FullXfsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A probe keeps no room on a disk that is nearly full already",
-      withExceptions = AssertionError.class)
   void soDoesOneWhoseSpoolIsCopiedOnANearlyFullDisk() throws Exception {
-    fillNearly();
+    leaveFree(5);
     application = Application.PYTHON.start(spool);
     shell(COPY + "; " + FILL);
 
     assertGoesOn();
   }
 
-  private void fillNearly() throws IOException {
+  @Test
+  @ExpectedToFail(
+      value = "A probe keeps no room on a disk with under 3 MiB free",
+      withExceptions = AssertionError.class)
+  void orOnOneThatHasNoRoomForAReserve() throws Exception {
+    leaveFree(2);
+    application = Application.PYTHON.start(spool);
+    shell(COPY + "; " + FILL);
+
+    assertGoesOn();
+  }
+
+  private void leaveFree(int mebibytes) throws IOException {
     long free = directory.resolve("disk").toFile().getUsableSpace();
-    shell("touch disk/filler && fallocate -l " + (free - (5 << 20)) + " disk/most");
+    shell("touch disk/filler && fallocate -l " + (free - (mebibytes << 20)) + " disk/most");
   }
 
   private void assertGoesOn() throws Exception {
