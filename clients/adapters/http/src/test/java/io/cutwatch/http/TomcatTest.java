@@ -2,13 +2,16 @@ package io.cutwatch.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.api.Verdict;
 import io.cutwatch.harness.Library;
 import io.cutwatch.junit.TestRun;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
 import jakarta.servlet.Servlet;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -128,9 +131,6 @@ class TomcatTest extends ServletVerdicts {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Tomcat uses sendfile, which it does not compress, only for an unwrapped response",
-      withExceptions = AssertionError.class)
   void aLargeFileHasTheEncodingThatItWouldWithoutTheFilter() throws Exception {
     Container.writeFile();
     try (TestRun run = TestRun.start(List.of())) {
@@ -138,8 +138,37 @@ class TomcatTest extends ServletVerdicts {
     }
   }
 
-  private static List<String> encodingOfTheFile(@Nullable Probe probe) throws Exception {
-    try (Site site = Container.TOMCAT.start(probe, (request, response) -> {})) {
+  @Test
+  @ExpectedToFail(
+      value = "Another filter may change a flag, so the response must be wrapped",
+      withExceptions = AssertionError.class)
+  void soHasOneBehindAFilterOfThePrograms() throws Exception {
+    Container.writeFile();
+    try (TestRun run = TestRun.start(List.of())) {
+      Filter passing = (request, response, chain) -> chain.doFilter(request, response);
+      assertThat(encodingOfTheFile(run.probe("site"), passing))
+          .isEqualTo(encodingOfTheFile(null, passing));
+    }
+  }
+
+  @Test
+  void suchAFileIsStamped() throws Exception {
+    Container.writeFile();
+    try (TestRun run = TestRun.start(List.of(new WatchSpec("both", "up@site AND up@user", null)));
+        Site site = Container.TOMCAT.start(run.probe("site"), (request, response) -> {})) {
+      run.probe("site").flag("up").mark();
+      Site.client(run.probe("user"))
+          .send(
+              HttpRequest.newBuilder(site.uri().resolve("/" + Container.FILE)).build(),
+              BodyHandlers.discarding());
+      run.probe("user").flag("up").mark();
+      assertThat(run.finish().verdict()).isEqualTo(Verdict.NEVER_HELD);
+    }
+  }
+
+  private static List<String> encodingOfTheFile(@Nullable Probe probe, Filter... others)
+      throws Exception {
+    try (Site site = Container.TOMCAT.start(probe, (request, response) -> {}, others)) {
       HttpRequest request =
           HttpRequest.newBuilder(site.uri().resolve("/" + Container.FILE))
               .header("Accept-Encoding", "gzip")
