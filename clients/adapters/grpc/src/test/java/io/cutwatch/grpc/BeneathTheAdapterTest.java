@@ -51,6 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -59,6 +60,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BeneathTheAdapterTest {
   private final List<Runnable> cleanUps = new ArrayList<>();
   private MethodType type = UNARY;
+  private int serversLimit = 8192;
   private ChannelCredentials ofChannel = InsecureChannelCredentials.create();
 
   @AfterEach
@@ -212,9 +214,51 @@ class BeneathTheAdapterTest {
   }
 
   @Test
-  @ExpectedToFail
   void soDoesTheStampOfACall() throws Exception {
     theStampsOfAReplayLeaveRoomForTheProgramsHeaders(7650);
+  }
+
+  /** With 7,700 bytes only the adapter's fields would take it past the server's limit. */
+  @ParameterizedTest
+  @CsvSource({
+    "7300, true, NEVER_HELD, 0",
+    "7700, true, INCOMPLETE, 1",
+    "7700, false, NEVER_HELD, 0"
+  })
+  void aCallWithNoRoomForItsStampIsADoubtOfItsClient(
+      int tokenBytes, boolean clientGives, Verdict verdict, long unstamped) throws Exception {
+    assertOutcome(
+        handover -> {
+          Runnable taking =
+              () -> {
+                handover.awaitShipped();
+                handover.take();
+              };
+          Server server =
+              clientGives
+                  ? serve(handover.taker(), closing(taking))
+                  : serve(handover.giver(), closing(handover::release));
+          Channel channel =
+              ClientInterceptors.intercept(
+                  channel(clientGives ? handover.giver() : handover.taker(), server),
+                  MetadataUtils.newAttachHeadersInterceptor(token(tokenBytes)));
+          if (clientGives) {
+            handover.release();
+          }
+          assertThat(endOf(channel, CallOptions.DEFAULT)).isEqualTo("ABORTED");
+          if (!clientGives) {
+            handover.take();
+          }
+        },
+        verdict,
+        unstamped);
+  }
+
+  @Test
+  @ExpectedToFail("The adapter knows only the default limit")
+  void aCallIsTakenNearALimitOfTheServersOwn() throws Exception {
+    serversLimit = 4096;
+    theStampsOfAReplayLeaveRoomForTheProgramsHeaders(7650 - 4096);
   }
 
   /** The outer interceptor has listened first, so it looks before the adapter hears. */
@@ -319,6 +363,7 @@ class BeneathTheAdapterTest {
             .build();
     Server server =
         NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+            .maxInboundMetadataSize(serversLimit)
             .addService(
                 ServerInterceptors.intercept(
                     GrpcStamps.service(requireNonNull(probe), service), outside))

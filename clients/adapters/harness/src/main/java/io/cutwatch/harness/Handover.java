@@ -1,5 +1,6 @@
 package io.cutwatch.harness;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Report;
@@ -8,10 +9,19 @@ import io.cutwatch.api.WatchReport;
 import io.cutwatch.junit.TestRun;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
+import io.cutwatch.probe.ProbeBuilder;
 import io.cutwatch.probe.StampKind;
+import io.cutwatch.probe.spool.Spool;
+import io.cutwatch.probe.spool.SpoolEntry;
+import io.cutwatch.probe.spool.SpoolReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,6 +138,30 @@ public final class Handover {
 
   public void release() {
     giver.flag("token").set(false);
+  }
+
+  /**
+   * Returns once the cluster has all that is recorded so far. A doubt at the sender counts only if
+   * the checker has it in time.
+   */
+  public void awaitShipped() {
+    Map<String, String> variables = run.environment();
+    var spool = new Spool(Path.of(requireNonNull(variables.get(ProbeBuilder.SPOOL_VARIABLE))));
+    try {
+      for (SpoolEntry history : spool.runs().get(0).histories()) {
+        while (!isShipped(history)) {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isShipped(SpoolEntry history) throws IOException {
+    try (SpoolReader reader = history.open()) {
+      return reader.released() == reader.length();
+    }
   }
 
   public void take() {

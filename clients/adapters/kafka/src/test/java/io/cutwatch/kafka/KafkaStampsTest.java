@@ -112,6 +112,7 @@ class KafkaStampsTest {
         var consumer = broker.consumer(handover.taker(), partition, Map.of())) {
       handover.release();
       producer.send(new ProducerRecord<>(partition.topic(), "x".repeat(limit - below))).get();
+      handover.awaitShipped();
       takeAt(0, consumer, handover);
     }
   }

@@ -46,6 +46,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rebalances among healthy members, and callbacks in the orders that only faults bring about. */
 @Timeout(120)
@@ -450,6 +451,19 @@ class PartitionOwnershipTest {
         a.onPartitionsLost(first);
       }
       assertThat(Overlaps.verdict(run, "owns")).isEqualTo(verdict);
+    }
+  }
+
+  @Test
+  @Tag("kafka-4")
+  @ExpectedToFail("The listener is not told whether Kafka keeps the partition, so the flag falls")
+  void aPartitionThatItKeptWasNeverUnowned() throws Exception {
+    var unowned = new WatchSpec("unowned", "works[$key]@a AND NOT owns[$key]@a", null);
+    try (TestRun run = TestRun.start(List.of(unowned))) {
+      ConsumerRebalanceListener a = afterAFailedRevocation(run, consumerThatKeepsTheFirst());
+      run.probe("a").keyedFlag("works").mark(key());
+      a.onPartitionsAssigned(List.of());
+      assertThat(Overlaps.verdict(run, "unowned")).isNotEqualTo(Verdict.DETECTED);
     }
   }
 
