@@ -12,4 +12,6 @@ and its `--peers`.
 
 **Still open.** The hosts and runs that it shows meanwhile are those of its snapshot.
 
+**Cost.** Until it has caught up, its `status` waits for nodes that are down.
+
 **Tests.** `OperatorSurprisesTest.aNodeThatRestartsAloneStillListsItsPeers`.

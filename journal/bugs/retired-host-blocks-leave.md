@@ -13,5 +13,7 @@ it ships. The command that ends a leave says so, and one in an older log keeps i
 **Still open.** The shipper of `check --cluster` does not register. So in a run with `--only-these-hosts`, a host that
 has never had a shipper still holds up such a leave.
 
+**Cost.** A field in the ledger's command.
+
 **Tests.** `OperatorSurprisesTest.aNamedHostThatHasRetiredHoldsUpNoLeave` and
 `HandoverRulesTest.aNamedHostMustReportOnlyWhileItMayHaveAShipper`.

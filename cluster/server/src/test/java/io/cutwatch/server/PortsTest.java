@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import javax.net.ssl.SSLSocket;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node takes on its ports, and what it sends to those of others. */
 @Timeout(120)
@@ -81,6 +83,36 @@ class PortsTest {
         assertThat(stranger.getInputStream().readAllBytes()).as(port.toString()).isEmpty();
         assertThat(stranger.waitFor()).as(port.toString()).isZero();
       }
+    }
+  }
+
+  @Test
+  @Tag("root")
+  @ExpectedToFail(
+      value = "with no credential, only the end that accepts asks whose the other is",
+      withExceptions = AssertionError.class)
+  void anotherUserWhoListensForANodeThatIsDownIsToldNothing() throws Exception {
+    Address down = FreePorts.forNodes(1).get(0);
+    String listen =
+        """
+        import socket
+        server = socket.create_server(("%s", %d))
+        print(flush=True)
+        print(server.accept()[0].recv(100).hex())
+        """
+            .formatted(down.host(), down.port());
+    Process stranger =
+        new ProcessBuilder("setpriv", "--reuid=65534", "/usr/bin/python3", "-c", listen).start();
+    try (var cluster = new TestCluster(root, 1, null);
+        var told = stranger.inputReader(UTF_8)) {
+      Objects.requireNonNull(told.readLine(), "it listens");
+      cluster.enrol(down);
+
+      cluster.client.status();
+
+      assertThat(Objects.requireNonNull(told.readLine())).isEmpty();
+    } finally {
+      stranger.destroyForcibly();
     }
   }
 
