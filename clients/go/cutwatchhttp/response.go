@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"reflect"
 	"strconv"
 )
 
@@ -170,12 +171,26 @@ func (r *heldResponse) release(isWhole bool) {
 	}
 	r.asSent[stampHeader], r.asSent[bodyHeader] = header[stampHeader], header[bodyHeader]
 	withTrailers := header.Clone()
-	replace(header, r.asSent)
+	replace(header, r.asSent.Clone())
 	r.inner.WriteHeader(r.status)
 	if len(r.kept) > 0 {
 		_, _ = r.inner.Write(r.kept) // It fits the server's buffer.
 	}
-	replace(header, withTrailers)
+	redo(header, r.asSent, withTrailers)
+}
+
+// redo makes only the changes between two other headers, since an outer middleware may have made its own.
+func redo(header, before, after http.Header) {
+	for name := range before {
+		if _, stays := after[name]; !stays {
+			delete(header, name)
+		}
+	}
+	for name, values := range after {
+		if old, was := before[name]; !was || !reflect.DeepEqual(old, values) {
+			header[name] = values
+		}
+	}
 }
 
 func replace(header, with http.Header) {

@@ -159,3 +159,19 @@ func TestAResponseCanPushOnlyInHTTP2(t *testing.T) {
 		}
 	})
 }
+
+// A labellingWriter is an outer middleware's, which sends the headers only when its handler has returned.
+type labellingWriter struct{ http.ResponseWriter }
+
+func (w labellingWriter) WriteHeader(int) { w.Header().Set("Label", "outer") }
+
+func TestAHeaderThatAnOuterMiddlewareAddsIsKept(t *testing.T) {
+	response := httptest.NewRecorder()
+	Handler(start(t, false, true, nil).giver, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusOK)
+		w.Header().Set(http.TrailerPrefix+"Sum", "7")
+	})).ServeHTTP(labellingWriter{response}, httptest.NewRequest("GET", "/", nil))
+	if header := response.Header(); header.Get("Label") != "outer" || header.Get(http.TrailerPrefix+"Sum") != "7" {
+		t.Error(header)
+	}
+}
