@@ -18,6 +18,8 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TomcatTest extends ServletVerdicts {
@@ -125,6 +127,26 @@ class TomcatTest extends ServletVerdicts {
           response.setContentLength(4000);
           response.getWriter().print("x".repeat(4000));
           response.flushBuffer();
+          release.run();
+        },
+        response -> assertThat(response.headers().firstValue("Content-Encoding")).hasValue("gzip"));
+  }
+
+  /** It has neither a length nor chunks, so only the connection's close ends it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesOneThatClosesItsConnection(boolean declaresLength) throws Exception {
+    assertOrdered(
+        HttpRequest.newBuilder().header("Accept-Encoding", "gzip"),
+        (request, response, release) -> {
+          response.setContentType("text/plain");
+          response.setHeader("Connection", "close");
+          if (declaresLength) {
+            response.setContentLength(4000);
+          }
+          try (var body = response.getOutputStream()) {
+            body.write(new byte[4000]);
+          }
           release.run();
         },
         response -> assertThat(response.headers().firstValue("Content-Encoding")).hasValue("gzip"));

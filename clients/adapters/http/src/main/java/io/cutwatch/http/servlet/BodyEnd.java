@@ -6,12 +6,21 @@ import jakarta.servlet.http.HttpServletRequest;
 enum BodyEnd {
   LENGTH,
   MARK_IF_COMPRESSED,
+  /** HTTP/1.0 has no chunks, so the mark is the connection's close. */
+  CLOSE_IF_COMPRESSED,
   MARK;
 
   static BodyEnd ofAnswerTo(HttpServletRequest request) {
     if (!request.getProtocol().startsWith("HTTP/1")) {
       return MARK;
     }
-    return request.getHeader("Accept-Encoding") == null ? LENGTH : MARK_IF_COMPRESSED;
+    if (request.getHeader("Accept-Encoding") == null) {
+      return LENGTH;
+    }
+    return request.getProtocol().equals("HTTP/1.0") ? CLOSE_IF_COMPRESSED : MARK_IF_COMPRESSED;
+  }
+
+  boolean dependsOnCompression() {
+    return this == MARK_IF_COMPRESSED || this == CLOSE_IF_COMPRESSED;
   }
 }

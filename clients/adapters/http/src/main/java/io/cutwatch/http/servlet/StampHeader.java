@@ -5,6 +5,7 @@ import jakarta.servlet.ServletResponse;
 import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.lang.reflect.Method;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -83,7 +84,7 @@ final class StampHeader {
     }
   }
 
-  /** For a flush of a body that the container may compress. */
+  /** For a call that sends a body that the container may compress. */
   void renewForCompressible(BooleanSupplier sendsWholeBody, int length) {
     renew(sendsWholeBody, headers -> stamps.stampHeadersAsLastIfLengthStays(headers, length));
   }
@@ -98,6 +99,15 @@ final class StampHeader {
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
+    }
+  }
+
+  boolean closesConnection() {
+    try {
+      return unwrapped.getHeaders("Connection").stream()
+          .anyMatch(value -> value.toLowerCase(Locale.ROOT).contains("close"));
+    } catch (RuntimeException takenBack) {
+      return false; // No headers can be set then either.
     }
   }
 

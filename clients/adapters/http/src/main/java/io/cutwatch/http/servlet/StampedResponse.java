@@ -76,14 +76,28 @@ final class StampedResponse extends HttpServletResponseWrapper {
 
   /** For a call that, if it sends anything, sends all that is left. */
   private void restamp() {
-    completion.header.renew(() -> true);
+    restampAsLastIf(() -> true);
+  }
+
+  private void restampAsLastIf(BooleanSupplier sendsAll) {
+    if (mayEndWithItsConnection()) {
+      completion.header.renewForCompressible(sendsAll, lastWriteLength);
+    } else {
+      completion.header.renew(sendsAll);
+    }
+  }
+
+  /** Tomcat closes a connection only once the servlet has returned. */
+  private boolean mayEndWithItsConnection() {
+    return bodyEnd.dependsOnCompression()
+        && completion.header.isTomcats()
+        && (bodyEnd == BodyEnd.CLOSE_IF_COMPRESSED || completion.header.closesConnection());
   }
 
   /** Tomcat keeps back the end of a body that fills its buffer. */
   private void restampForWrite(int length) {
     lastWriteLength = length;
-    completion.header.renew(
-        () -> length < getBufferSize() && isWrittenWhole() && endsAtItsLength());
+    restampAsLastIf(() -> length < getBufferSize() && isWrittenWhole() && endsAtItsLength());
   }
 
   /** After a reset of the buffer, as in a forward, Jetty shows a length that it no longer heeds. */
@@ -108,7 +122,7 @@ final class StampedResponse extends HttpServletResponseWrapper {
   /** Only Tomcat keeps a whole body for a flush. In another container it has been discarded. */
   private void restampForFlush() {
     BooleanSupplier sendsAll = () -> completion.header.isTomcats() && isWrittenWhole();
-    if (bodyEnd == BodyEnd.MARK_IF_COMPRESSED) {
+    if (bodyEnd.dependsOnCompression()) {
       completion.header.renewForCompressible(sendsAll, lastWriteLength);
     } else {
       completion.header.renew(() -> bodyEnd == BodyEnd.LENGTH && sendsAll.getAsBoolean());
@@ -125,7 +139,7 @@ final class StampedResponse extends HttpServletResponseWrapper {
       if (mayOutlastItsLength()) {
         dispatchesAtLength = dispatches();
       }
-      completion.header.renew(
+      restampAsLastIf(
           () ->
               lastWriteLength > 0
                   && Integer.toString(lastWriteLength).equals(String.valueOf(value)));
