@@ -16,3 +16,5 @@ Found by the tester of the page, a model. `AgreeingPageTest` and `CurrentPageTes
 | A key with outer spaces could not be found | The filter trimmed it | It also matches as typed, and the list quotes such a key |
 | An outage's "held until" was too early | That time is only what was known at the detection | It reads "held at least until". The later end is not sought |
 | A process that had long been dead had "last news 4.5 s ago" | Its shipper goes on reporting that it is down, so the figure is the lag of shipping | The column and the metric's text say so. This has no test |
+
+**Cost.** To open a detection that is not known, the page and `explain` read through a watch's known ones first.

@@ -17,3 +17,4 @@ The watch for a store with no version cannot be mended, since nothing orders two
 The correct one ended `never-held`, except after 80 s, when it got a stranger's gap.
 
 **Test.** `RecipesIT`, whose programs for these two recipes now restart a process and stamp a message afterwards.
+`DisturbedRecipesIT` runs every watch of the page through a kill, a restart, a fork and a second thread, and through a kill and a fork after a trim.

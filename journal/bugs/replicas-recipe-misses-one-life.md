@@ -6,4 +6,6 @@ Found by a model that read the recipes for restarts, forks and threads.
 
 **Fix.** The recipe has a second watch, `overwritten`. The page also gives both watches for votes.
 
-**Test.** `RecipesIT`, whose broken replica now replaces its entry.
+**Cost.** Users need two watches for each kind of fact.
+
+**Tests.** `RecipesIT`, whose broken replica now replaces its entry, and `DisturbedRecipesIT` with threads.

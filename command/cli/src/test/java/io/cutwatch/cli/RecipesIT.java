@@ -2,10 +2,13 @@ package io.cutwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -63,6 +66,43 @@ class RecipesIT {
   }
 
   @Test
+  void withTheFirstWriteOfEachTokenOneStaleWriteIsOneDetection() throws Exception {
+    String first = "first[$k,$y,$j]";
+    assertThat(Path.of("../../docs", PAGE.page())).content().contains("`" + first + "`");
+    String fencing = PAGE.blocks("yaml").get(names().indexOf("fencing"));
+    Path watches = directory.resolve("watches.yaml");
+    Files.writeString(watches, fencing.replace("accepted[$k,$y,$j]", first));
+    List<String> lines =
+        new ArrayList<>(List.of(fact("a", "first", 1, 0), fact("b", "first", 2, 1)));
+    lines.add(fact("a", "accepted", 1, 0));
+    IntStream.rangeClosed(1, 3_000)
+        .forEach(version -> lines.add(fact("b", "accepted", 2, version)));
+    lines.add(fact("a", "accepted", 1, 3_001));
+    Path trace = Files.write(directory.resolve("trace.jsonl"), lines);
+
+    JsonNode report = Outcome.of("check", trace, "--watches", watches, "--json").expect(1).json();
+
+    assertThat(report.findValues("bindings")).singleElement().asString().contains("3001");
+  }
+
+  private static String fact(String probe, String flag, int token, int version) {
+    return "{\"p\":\"%s\",\"op\":\"set\",\"flag\":\"%s[acct,%d,%d]\",\"value\":true}"
+        .formatted(probe, flag, token, version);
+  }
+
+  @Test
+  void aBugAmongFactsIsTheSameBugTheNextNight() throws Exception {
+    String watches = PAGE.blocks("yaml").get(names().indexOf("replicas"));
+    String first = run(watches, "--json", "replicas broken").expect(1).out();
+    Files.writeString(directory.resolve("first.json"), first);
+
+    JsonNode second = run(watches, "--json --baseline first.json", "replicas broken").json();
+
+    assertThat(second.get("baseline").findValuesAsText("gone_count")).containsOnly("0");
+    assertThat(second.get("baseline").findValuesAsText("new_count")).containsOnly("0");
+  }
+
+  @Test
   void otherLocksHideNoPathThatForgetsItsOwn() throws Exception {
     String watches = PAGE.blocks("yaml").get(names().indexOf("lock"));
 
@@ -102,9 +142,15 @@ class RecipesIT {
   }
 
   private Outcome run(String watches, String arguments) throws Exception {
+    return run(watches, "", arguments);
+  }
+
+  private Outcome run(String watches, String options, String arguments) throws Exception {
     Files.writeString(directory.resolve("watches.yaml"), watches);
     ProcessBuilder shell =
-        Recipe.shell(directory, "cutwatch run --watches watches.yaml -- java Recipes " + arguments);
+        Recipe.shell(
+            directory,
+            "cutwatch run --watches watches.yaml " + options + " -- java Recipes " + arguments);
     shell.environment().put("CLASSPATH", classes + ":" + System.getProperty("java.class.path"));
     return Running.toEnd(shell, directory);
   }

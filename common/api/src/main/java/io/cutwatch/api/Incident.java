@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
+import io.cutwatch.watch.FactProbes;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,7 +49,12 @@ public record Incident(
           .thenComparingLong(Incident::first);
 
   public static List<String> processesOf(Detection detection) {
-    return detection.cut().stream().map(CutEntry::processName).sorted().distinct().toList();
+    return detection.cut().stream()
+        .map(CutEntry::processName)
+        .map(FactProbes::lastingName)
+        .sorted()
+        .distinct()
+        .toList();
   }
 
   public static String idOf(List<String> processes) {

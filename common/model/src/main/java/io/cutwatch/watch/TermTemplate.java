@@ -44,7 +44,8 @@ record TermTemplate(List<String> pieces, List<String> variables) {
   String filled(Detection detection) {
     var text = new StringBuilder(pieces.get(0));
     for (int i = 0; i < variables.size(); i++) {
-      text.append(Names.spell(valueOf(variables.get(i), detection))).append(pieces.get(i + 1));
+      String value = FactProbes.lastingName(valueOf(variables.get(i), detection));
+      text.append(Names.spell(value)).append(pieces.get(i + 1));
     }
     return text.toString();
   }
