@@ -17,6 +17,8 @@ import io.cutwatch.node.checking.JobSnapshots;
 import io.cutwatch.node.checking.Lenders;
 import io.cutwatch.node.checking.MemoryAccount;
 import io.cutwatch.node.checking.NodeContext;
+import io.cutwatch.node.checking.RepeatableScheduler;
+import io.cutwatch.node.checking.Scheduler;
 import io.cutwatch.node.checking.ThreadScheduler;
 import io.cutwatch.node.exports.ExportFile;
 import io.cutwatch.node.exports.ExportWriter;
@@ -154,7 +156,9 @@ public final class EmbeddedNode extends LocalDebugger {
       Histories histories,
       Checkers checkers,
       Predicate<Run> ready) {
-    var scheduler = resources.add(new ThreadScheduler());
+    var threads = resources.add(new ThreadScheduler());
+    Scheduler scheduler =
+        histories instanceof ScriptedHistories ? new RepeatableScheduler(threads) : threads;
     var saved =
         new JobSnapshots(
             new JobSnapshots.Config(

@@ -40,6 +40,26 @@ class CheckCommandTest {
 
   @TempDir Path directory;
 
+  /** There are enough keys for several threads to have found them in any order. */
+  @Test
+  void eachCheckOfATraceNumbersItsDetectionsAlike() throws IOException {
+    var trace = new StringBuilder();
+    for (int key = 0; key < 3_000; key++) {
+      for (String process : List.of("a", "b")) {
+        trace.append(
+            "{\"p\":\"%s\",\"op\":\"set\",\"flag\":\"leader[%d]\",\"value\":true}\n"
+                .formatted(process, key));
+      }
+    }
+
+    JsonNode first = check(trace.toString(), PAIRS, "--json").expect(1).json();
+    JsonNode second = check(trace.toString(), PAIRS, "--json").expect(1).json();
+
+    assertThat(second.findValuesAsText("instance"))
+        .hasSize(3_000)
+        .isEqualTo(first.findValuesAsText("instance"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"vector", "direct"})
   void reportsEachInstanceWithAProof(String stamps) throws IOException {

@@ -108,7 +108,7 @@ final class CheckSession {
       stopwatch.searchBegins();
     }
     turns.resize(admission.roomForEndedArmings());
-    boolean busy = checker.step(nowNanos);
+    boolean busy = checker.step(context.scheduler().stepNanos(nowNanos));
     searching = busy;
     if (checker.wantsRollCall()) {
       rollCaller.callIfDue(run, checker::latestWallMicros, nowNanos);

@@ -16,6 +16,11 @@ public interface Scheduler {
    */
   Runnable wakerOf(String name, Agent agent);
 
+  /** What a checker is told of the time, as it begins a step at this time. */
+  default long stepNanos(long nowNanos) {
+    return nowNanos;
+  }
+
   /** For the tasks of one checker. */
   TaskRunner newRunner(Supplier<Urgency> urgency, StageTimes times);
 }
