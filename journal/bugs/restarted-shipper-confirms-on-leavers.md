@@ -16,4 +16,4 @@ Found by the tester of the stores, a model, on five real nodes.
 - In `OneBadNodeTest`, stores with room for 128 unconfirmed bytes could not make up for the later start, since they told each other their positions only at ticks. A store that has stopped reading now tells its peers at each sync.
 - Our first guess for both was that the question had gone to the failed store. That was wrong, but a question now turns to another store after 0.3 s, not 1 s.
 
-**Test.** `DispatcherTest.storesGetNoPagesFromANewShipperUntilAMajorityHasConfirmedTheirView`. The simulation does not yet play this story.
+**Test.** `DispatcherTest.storesGetNoPagesFromANewShipperUntilAMajorityHasConfirmedTheirView`. `CutOffLeaversTest` plays the story in the simulation.

@@ -39,12 +39,22 @@ final class SimulatedHost extends OneRunSpools {
   }
 
   void startShipper() {
+    startShipper(world.ledger.members().stream().map(member -> member.store()).toList());
+  }
+
+  /** As a service manager does, with the addresses that it had before. */
+  void restartShipper() {
+    killShipper();
+    startShipper(seeds);
+  }
+
+  private void startShipper(List<Address> stores) {
     if (life.isAlive() || gone) {
       return;
     }
     world.note(name + " starts its shipper");
     life = new Life(name, world.time, () -> {});
-    seeds = world.ledger.members().stream().map(member -> member.store()).toList();
+    seeds = stores;
     var environment =
         new Dispatcher.Environment(
             world.time,
