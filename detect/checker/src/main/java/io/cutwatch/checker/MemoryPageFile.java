@@ -27,6 +27,13 @@ public final class MemoryPageFile implements PageFile {
     pages.keySet().removeIf(offset -> !parts.test(PageFile.partOf(offset)));
   }
 
+  @Override
+  public synchronized void truncate(long end) {
+    pages
+        .keySet()
+        .removeIf(offset -> offset >= end && PageFile.partOf(offset) == PageFile.partOf(end));
+  }
+
   public synchronized MemoryPageFile copy() {
     var copy = new MemoryPageFile();
     copy.pages.putAll(pages);

@@ -26,6 +26,9 @@ public interface PageFile {
   /** Makes earlier writes durable before the snapshot that is being taken is stored. */
   void sync();
 
+  /** Nothing from this offset to the end of its part is needed, so the file may give that up. */
+  default void truncate(long offset) {}
+
   /** Deletes every other part. */
   void keepOnly(IntPredicate parts);
 }

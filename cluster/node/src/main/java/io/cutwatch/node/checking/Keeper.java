@@ -161,7 +161,7 @@ final class Keeper implements Agent {
       kept = whole.offer().number();
       failures = 0;
       workspace.keepOnly(whole.manifest());
-      whole.pages().keepOnly(whole.offer().lengths()::containsKey);
+      whole.pages().shrinkTo(whole.offer().lengths());
     }
   }
 

@@ -85,6 +85,28 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     }
   }
 
+  @Override
+  public void truncate(long offset) {
+    try {
+      channelAt(offset).truncate(inPart(offset));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Gives up the parts that another file lacks, and what is beyond the lengths of the others. */
+  public void shrinkTo(Map<Integer, Long> others) {
+    keepOnly(others::containsKey);
+    lengths()
+        .forEach(
+            (part, length) -> {
+              long theirs = others.getOrDefault(part, length);
+              if (theirs < length) {
+                truncate(PageFile.startOf(part) + theirs);
+              }
+            });
+  }
+
   private static long inPart(long offset) {
     return offset - PageFile.startOf(PageFile.partOf(offset));
   }

@@ -155,4 +155,10 @@ public final class StateTransfer implements PageFile {
     forgetWholeParts();
     local.keepOnly(parts);
   }
+
+  /** That follows a snapshot, and so the end of the transfer. */
+  @Override
+  public void truncate(long offset) {
+    local.truncate(offset);
+  }
 }

@@ -3,6 +3,7 @@ package io.cutwatch.checker.scratch;
 import static io.cutwatch.checker.scratch.Scratch.PAGE_WORDS;
 
 import java.util.Arrays;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,11 @@ final class PageTable {
   static final int LEVELS = 4;
   private static final int FANOUT_SHIFT = 8;
   private static final int FANOUT = 1 << FANOUT_SHIFT;
+
+  private static final long NOT_MOVING = Long.MAX_VALUE;
+
+  /** So many leaves are looked at, or pages moved, in well under a millisecond. */
+  private static final int MOVES_AT_ONCE = 64;
 
   /** A node that is in memory. So are its ancestors. Leaves have level 0. */
   static final class Node {
@@ -55,6 +61,11 @@ final class PageTable {
   private final NodeCache nodes;
   private final Node root = new Node(this, null, 0, LEVELS);
 
+  /** While pages move down: the slot from which they do, and the next page to look at. */
+  private int vacatedFrom;
+
+  private long nextToMove = NOT_MOVING;
+
   PageTable(Slots slots, NodeCache nodes) {
     this.slots = slots;
     this.nodes = nodes;
@@ -79,6 +90,43 @@ final class PageTable {
       node.parent.childCount--;
       clearEntry(node.parent, node.index);
     }
+  }
+
+  /** Returns whether it has pages to {@link #moveSomeDown}. */
+  boolean releaseOlderSnapshots() {
+    OptionalInt from = slots.releaseOlderSnapshots();
+    if (from.isPresent()) {
+      vacatedFrom = from.getAsInt();
+      nextToMove = nextToMove == NOT_MOVING ? 0 : nextToMove;
+    }
+    return from.isPresent();
+  }
+
+  /** Copies a few pages and nodes from high slots to low ones. Returns whether more are left. */
+  boolean moveSomeDown(int pageCount) {
+    long[] words = new long[PAGE_WORDS];
+    for (int left = MOVES_AT_ONCE; left > 0 && nextToMove < pageCount; left--) {
+      Node leaf = leafOf((int) nextToMove);
+      do {
+        int index = (int) (nextToMove++ % FANOUT);
+        if (isToMove(leaf, index)) {
+          readEntry(leaf, index, words, 0);
+          writeEntry(leaf, index, words, 0);
+          left--;
+        }
+      } while (left > 0 && nextToMove % FANOUT != 0);
+      for (Node node = leaf; node.parent != null; node = node.parent) {
+        if (isToMove(node.parent, node.index)) {
+          nodes.changed(node);
+        }
+      }
+    }
+    nextToMove = nextToMove < pageCount ? nextToMove : NOT_MOVING;
+    return nextToMove != NOT_MOVING;
+  }
+
+  private boolean isToMove(Node node, int index) {
+    return node.words[2 * index + 1] != 0 && slotOf(node.words[2 * index]) >= vacatedFrom;
   }
 
   private void clearEntry(Node node, int index) {

@@ -41,6 +41,7 @@ public final class Pager {
 
   private final List<Slots> retired = new ArrayList<>();
   private final Set<Scratch> releasing = new LinkedHashSet<>();
+  private final Set<Scratch> shrinking = new LinkedHashSet<>();
   private List<Scratch> frozen = List.of();
   private Saver state = new Saver();
   private boolean sealed = true;
@@ -123,6 +124,12 @@ public final class Pager {
         releasing.remove(scratch);
       }
     }
+    if (sealed && !shrinking.isEmpty()) {
+      Scratch scratch = shrinking.iterator().next();
+      if (!scratch.moveSomeDown()) {
+        shrinking.remove(scratch);
+      }
+    }
   }
 
   void close(Scratch scratch) {
@@ -135,6 +142,7 @@ public final class Pager {
   }
 
   void free(Scratch scratch) {
+    shrinking.remove(scratch);
     scratch.releaseMemory();
     Slots slots = scratch.table().slots();
     if (slots.isInSnapshot()) {
@@ -186,7 +194,11 @@ public final class Pager {
   }
 
   void releaseOlderSnapshots() {
-    scratches.values().forEach(scratch -> scratch.table().slots().releaseOlderSnapshots());
+    for (Scratch scratch : scratches.values()) {
+      if (scratch.table().releaseOlderSnapshots()) {
+        shrinking.add(scratch);
+      }
+    }
     retired.forEach(Slots::delete);
     retired.clear();
   }

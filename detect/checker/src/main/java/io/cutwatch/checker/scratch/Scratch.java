@@ -243,6 +243,10 @@ public final class Scratch implements Allocator {
     return true;
   }
 
+  boolean moveSomeDown() {
+    return table.moveSomeDown(pageCount);
+  }
+
   PageTable table() {
     return table;
   }

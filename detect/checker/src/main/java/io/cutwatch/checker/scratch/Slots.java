@@ -5,6 +5,9 @@ import static io.cutwatch.checker.scratch.Scratch.PAGE_WORDS;
 
 import io.cutwatch.checker.PageFile;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.OptionalInt;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.agrona.collections.IntArrayList;
 
@@ -15,14 +18,22 @@ import org.agrona.collections.IntArrayList;
  *
  * <p>A <em>generation</em> lasts from one snapshot to the next. Only slots that were given back are
  * listed, so the lists follow what changes in a generation, and not the scratch's size.
+ *
+ * <p>The lowest free slot is taken first, so that the part can shrink after a peak.
  */
 final class Slots {
   private static final int IN_PART_0 = 64;
   private static final int NO_PART = 0;
 
+  /** So many free slots, a mebibyte, are not worth giving up. */
+  private static final int SLACK = 256;
+
   private final ScratchFile file;
   private final ByteBuffer buffer;
-  private final IntArrayList free = new IntArrayList();
+  private final BitSet free = new BitSet(0);
+
+  /** No lower slot is free. */
+  private int lowestFree;
 
   /** Given back in this generation, but in the last snapshot. */
   private final IntArrayList superseded = new IntArrayList();
@@ -47,11 +58,26 @@ final class Slots {
 
   int take() {
     part = part == NO_PART ? file.takePart() : part;
-    return free.isEmpty() ? count++ : free.popInt();
+    int slot = free.nextSetBit(lowestFree);
+    if (slot < 0) {
+      return count++;
+    }
+    free.clear(slot);
+    lowestFree = slot;
+    return slot;
   }
 
   void giveBack(int slot, long takenInGeneration) {
-    (takenInGeneration == generation ? free : superseded).addInt(slot);
+    if (takenInGeneration == generation) {
+      setFree(slot);
+    } else {
+      superseded.addInt(slot);
+    }
+  }
+
+  private void setFree(int slot) {
+    free.set(slot);
+    lowestFree = Math.min(lowestFree, slot);
   }
 
   void read(int slot, int checksum, long[] into, int at) {
@@ -83,10 +109,10 @@ final class Slots {
 
   /** Ends the generation. Whoever goes on from this snapshot needs no earlier one. */
   void seal(Saver out) {
-    moveAll(superseded, retired);
+    moveAll(superseded, retired::addInt);
     inSnapshot = part != NO_PART;
-    out.put(part).put(count).put(++generation).put(free.size() + retired.size());
-    free.forEachInt(out::put);
+    out.put(part).put(count).put(++generation).put(free.cardinality() + retired.size());
+    free.stream().forEach(out::put);
     retired.forEachInt(out::put);
   }
 
@@ -95,18 +121,29 @@ final class Slots {
     count = in.nextInt();
     generation = in.nextLong();
     for (int left = in.nextInt(); left > 0; left--) {
-      free.addInt(in.nextInt());
+      setFree(in.nextInt());
     }
     inSnapshot = part != NO_PART;
     file.tookPart(part);
   }
 
-  void releaseOlderSnapshots() {
-    moveAll(retired, free);
+  /** Returns the slot from which pages should move down, if they keep the part far too long. */
+  OptionalInt releaseOlderSnapshots() {
+    long needed = (long) count - free.cardinality();
+    moveAll(retired, this::setFree);
+
+    int wanted = (int) Math.min(count, needed + needed / 2 + SLACK);
+    if (wanted < count) {
+      int kept = Math.max(wanted, free.previousClearBit(count - 1) + 1);
+      free.clear(kept, count);
+      count = kept;
+      file.pages().truncate(offsetOf(count));
+    }
+    return count > 2 * needed + SLACK ? OptionalInt.of(wanted) : OptionalInt.empty();
   }
 
-  private static void moveAll(IntArrayList from, IntArrayList to) {
-    from.forEachInt(to::addInt);
+  private static void moveAll(IntArrayList from, IntConsumer to) {
+    from.forEachInt(to);
     from.clear();
     from.trimToSize();
   }

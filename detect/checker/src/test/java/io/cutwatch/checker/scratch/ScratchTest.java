@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,54 @@ class ScratchTest {
         both.get(side).set(first + word, step);
       }
     }
+  }
+
+  /** The pages that stay were written at the peak, so they lie at the file's end. */
+  @Test
+  void theFileShrinksAfterAPeakAndEachSnapshotStaysWhole() {
+    int pages = 20_000;
+    int gone = pages - 300;
+    long first = scratch.allocate(Arena.INDEX, (long) pages * Scratch.PAGE_WORDS);
+    LongStream.range(0, pages)
+        .forEach(page -> scratch.set(first + page * Scratch.PAGE_WORDS, page));
+    scratch.free(first, first + (long) gone * Scratch.PAGE_WORDS);
+    Map<Long, Long> words = new HashMap<>();
+    LongStream.range(gone, pages)
+        .forEach(page -> words.put(first + page * Scratch.PAGE_WORDS, page));
+    List<Stored> wanted = new ArrayList<>();
+
+    for (int snapshots = 0; snapshots < 10; snapshots++) {
+      Stored stored = new Stored(scratchFile.snapshot(rest -> {}).finish(), Map.copyOf(words));
+      wanted.add(stored);
+      // As while another node copies one.
+      if (snapshots % 4 != 2) {
+        scratchFile.releaseOlderSnapshots();
+        wanted.retainAll(List.of(stored));
+      }
+      for (int step = 0; step < 100; step++) {
+        scratchFile.pagers().get(0).releaseSome();
+        long address = first + (long) random.nextInt(gone, pages) * Scratch.PAGE_WORDS;
+        words.put(address, random.nextLong());
+        scratch.set(address, words.get(address));
+      }
+      wanted.forEach(this::assertWhole);
+    }
+
+    assertThat(file.bytes()).isLessThan(4 << 20);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Compared by identity.
+  private record Stored(byte[] state, Map<Long, Long> words) {}
+
+  private void assertWhole(Stored snapshot) {
+    var restored = new ScratchFile(file.copy());
+    Pager pager = restored.newPager(0, new SpareMemory(0));
+    var in = new Loader(snapshot.state());
+    in.nextInt();
+    restored.load(in);
+    snapshot
+        .words()
+        .forEach((address, word) -> assertThat(pager.scratch(0).get(address)).isEqualTo(word));
   }
 
   @Test
