@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class CutOffLeaversTest {
   private static final int WORLDS = 10;
+  private static final long APPLICATION_MILLIS = 15_000;
   private static final long PATIENCE_MILLIS = 120_000;
 
   @Test
@@ -36,6 +37,8 @@ class CutOffLeaversTest {
     world.time.afterEachEvent(world.custody::check);
     nodes.forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
+    new Application(world).schedule(APPLICATION_MILLIS);
+    await(world, world.ledger::hasRun);
     world.time.runFor(1_000);
 
     between(names.subList(0, 2), staying, world.network::cut);
@@ -47,16 +50,18 @@ class CutOffLeaversTest {
     }
     between(hosts, staying, world.network::cut);
     world.hosts.forEach(SimulatedHost::restartShipper);
-    new Application(world).schedule(500);
-    world.time.runFor(10_000);
+    List<Long> freed = freed(world);
+    world.time.runFor(APPLICATION_MILLIS);
 
-    assertThat(world.spools.values())
-        .as("spools that are whole")
-        .allMatch(spool -> spool.everReleased() == 0);
+    assertThat(freed(world)).as("what each spool has freed").isEqualTo(freed);
 
     between(hosts, staying, world.network::mend);
     nodes.get(2).checks = true;
     await(world, () -> world.promises.outstanding().isEmpty());
+  }
+
+  private static List<Long> freed(World world) {
+    return world.spools.values().stream().map(FakeSpool::everReleased).toList();
   }
 
   private static void between(
