@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** A node's directory: private to its owner, and locked against a second node. */
-public final class DataDirectory implements AutoCloseable {
+public final class DataDirectory implements DiskUse, AutoCloseable {
   private final Path root;
   private final DirectoryLock lock;
 
@@ -30,10 +30,6 @@ public final class DataDirectory implements AutoCloseable {
     } catch (IOException e) {
       throw new BadInputException(directory + ": cannot be a node's directory (" + e + ")");
     }
-  }
-
-  Path root() {
-    return root;
   }
 
   public boolean hasLedger() {
@@ -56,7 +52,13 @@ public final class DataDirectory implements AutoCloseable {
     return privatePart("retention").resolve("ages");
   }
 
-  long checkerBytes() {
+  @Override
+  public long freeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long checkerBytes() {
     return bytesUnder(root.resolve("checkers").toFile());
   }
 

@@ -13,14 +13,18 @@ import io.cutwatch.node.histories.Histories;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
+import io.cutwatch.node.peers.Peer.Explained;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.peers.SnapshotSource;
 import io.cutwatch.node.snapshots.Offer;
+import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.store.bytes.Copy;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's own answers. */
 public final class LocalPeer implements Peer {
   private final DiskForecast disk = new DiskForecast();
-  private final DataDirectory data;
+  private final DiskUse data;
   private final Histories histories;
   private final LedgerView ledger;
   private final Checkers checkers;
@@ -39,7 +43,7 @@ public final class LocalPeer implements Peer {
   private final Supplier<NodeHealth.Quorum> quorum;
 
   public LocalPeer(
-      DataDirectory data,
+      DiskUse data,
       Histories histories,
       Checkers checkers,
       JobSnapshots snapshots,
@@ -60,7 +64,7 @@ public final class LocalPeer implements Peer {
 
   /** Call it every few seconds, for the forecast of when the disk will be full. */
   public void readDisk(long nowNanos) {
-    disk.freeIs(data.root().toFile().getUsableSpace(), nowNanos);
+    disk.freeIs(data.freeBytes(), nowNanos);
   }
 
   @Override
@@ -71,7 +75,7 @@ public final class LocalPeer implements Peer {
     boolean unfillable = !missing.unfillable(List.of()).isEmpty();
     return new NodeHealth(
         quorum.get(),
-        data.root().toFile().getUsableSpace(),
+        data.freeBytes(),
         jvm.totalMemory() - jvm.freeMemory(),
         new NodeHealth.Store(
             store.diskBytes(), missing.knownToStore(), unfillable, store.problem()),
@@ -124,7 +128,13 @@ public final class LocalPeer implements Peer {
 
   @Override
   public @Nullable Survey survey(Job job, long base, long lastWatchId, long goneAfterMicros) {
-    return snapshots.survey(job, base, lastWatchId, goneAfterMicros).join();
+    try {
+      return Threads.get(snapshots.survey(job, base, lastWatchId, goneAfterMicros), Survey.PATIENCE.toNanos());
+    } catch (ExecutionException | CancellationException noAnswer) {
+      return null;
+    } catch (InterruptedException e) {
+      throw Threads.interrupted(e);
+    }
   }
 
   @Override

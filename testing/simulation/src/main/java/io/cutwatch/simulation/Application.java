@@ -44,7 +44,9 @@ final class Application {
             world.random.nextBoolean() ? roster : null,
             hosts,
             watches.subList(0, early),
-            0));
+            0,
+            false,
+            world.retention.millis()));
     if (early < watches.size()) {
       command(
           world.random.nextLong(startMillis, millis + 1),

@@ -44,6 +44,13 @@ final class FakeFile {
     badBlock = isReadable(position, bytes.length) ? badBlock : null;
   }
 
+  /** At worst that is on the platter at once. */
+  void truncate(int length) {
+    visible = Arrays.copyOf(visible, Math.min(length, visible.length));
+    durable = Arrays.copyOf(durable, Math.min(length, durable.length));
+    unsynced.removeIf(write -> write.position >= length);
+  }
+
   boolean isReadable(int position, int length) {
     return badBlock == null
         || badBlock.mended

@@ -309,7 +309,7 @@ final class Promises {
   }
 
   long start(FakeSpool spool) {
-    return world.trimming.base.cutoff(spool.history.id()).offset();
+    return world.retention.oldest().cutoff(spool.history.id()).offset();
   }
 
   /**

@@ -153,7 +153,10 @@ final class SimulatedLedger {
                           .noneMatch(id -> host.has(new HostId(host.name, id))))
           .forEach(host -> host.abandoned = true);
     }
-    if (!(command instanceof Command.RecordDetections || command instanceof Command.Conclude)) {
+    if (!(command instanceof Command.RecordDetections
+        || command instanceof Command.Conclude
+        || command instanceof Command.PutBasePiece
+        || command instanceof Command.KeepAllEvidence)) {
       world.note("the ledger commits " + describe(command));
     }
     world.promises.checkVerdicts();

@@ -2,19 +2,16 @@ package io.cutwatch.simulation;
 
 import io.cutwatch.ledger.DataPath;
 import io.cutwatch.model.Pieces;
-import io.cutwatch.node.checking.CheckerHost;
 import io.cutwatch.node.checking.Checkers;
 import io.cutwatch.node.handover.AbsenceMarker;
 import io.cutwatch.node.handover.CopyVerifier;
 import io.cutwatch.node.handover.LengthRecorder;
-import io.cutwatch.node.peers.Job;
 import io.cutwatch.store.Store;
 import io.cutwatch.store.bytes.GrowthListener;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.HostRequest;
 import io.cutwatch.wire.Page;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -34,12 +31,7 @@ final class SimulatedNode {
   Life life;
   FakeDisk disk;
 
-  final Map<Job, SimulatedResumption.Workspace> workspaces = new LinkedHashMap<>();
-
-  /** The numbers of the newest base that it knows, and of the one that it has trimmed to. */
-  int base;
-
-  int trimmed;
+  FakeCacheDisk caches = new FakeCacheDisk();
   boolean checks;
   boolean slowDisk;
 
@@ -49,10 +41,12 @@ final class SimulatedNode {
   /** Null until it follows the ledger. */
   @Nullable SimulatedReplica replica;
 
+  /** Null until then too, and while it is down. */
+  @Nullable SimulatedChecking checking;
+
   private final World world;
   private @Nullable Store store;
   private Checkers checkers = new Checkers();
-  private @Nullable CheckerHost host;
   private long seenVersion;
 
   SimulatedNode(String name, String zone, World world) {
@@ -79,10 +73,7 @@ final class SimulatedNode {
     life = new Life(name, world.time, this::dieAndRestart);
     store = null;
     checkers = new Checkers();
-    host = null;
     replica = null;
-    base = 0;
-    trimmed = 0;
     seenVersion = -1;
     life.runNow(this::open);
   }
@@ -147,19 +138,14 @@ final class SimulatedNode {
   }
 
   private void followLedger(Store opened, SimulatedReplica copy) {
-    if ((seenVersion != world.ledger.version() || trimmed < world.trimming.bases.size() - 1)
+    if (seenVersion != world.ledger.version()
         && world.random.nextBoolean()
         && world.ledger.isReachableFrom(this)) {
       seenVersion = world.ledger.version();
       opened.viewChanged(world.ledger.view());
       copy.catchUp();
-      base = world.trimming.bases.size() - 1;
-      if (trimmed < base && (host == null || world.random.nextInt(20) == 0)) {
-        trimmed = base;
-        opened.trim(World.RUN, world.trimming.base.offsets());
-      }
-      if (host == null) {
-        host = SimulatedChecking.start(world, this, opened, copy, checkers);
+      if (checking == null) {
+        checking = new SimulatedChecking(world, this, opened, copy, checkers);
         replica = copy;
         var scheduler = new SimulatedScheduler(world, life);
         scheduler.wakerOf("lengths", new LengthRecorder(id, copy, opened.account())).run();
@@ -168,6 +154,7 @@ final class SimulatedNode {
             .wakerOf("absences", new AbsenceMarker(id, copy, opened.account(), world.patience))
             .run();
       }
+      checking.trimIfDue();
     }
   }
 
@@ -191,27 +178,30 @@ final class SimulatedNode {
 
   void kill() {
     world.note(name + " is killed");
-    life.end();
+    end();
     world.network.closeLinksOf(life);
   }
 
   void losePower() {
     world.note(name + " loses power");
-    life.end();
+    end();
     disk = disk.afterPowerLoss();
-    for (SimulatedResumption.Workspace workspace : workspaces.values()) {
-      workspace.parts.replaceAll((part, file) -> file.afterPowerLoss(world.random));
-    }
+    caches.losePower(world.random);
   }
 
-  SimulatedResumption.Workspace workspace(Job job) {
-    return workspaces.computeIfAbsent(job, first -> new SimulatedResumption.Workspace());
+  /** Its program stops, with no other effect. */
+  void end() {
+    life.end();
+    if (checking != null) {
+      checking.end();
+    }
+    checking = null;
   }
 
   /** Swaps the disk of a node that is down. Its checker's workspace goes too. */
   void replaceDisk(FakeDisk replacement) {
     disk = replacement;
-    workspaces.clear();
+    caches = new FakeCacheDisk();
   }
 
   private void dieAndRestart() {

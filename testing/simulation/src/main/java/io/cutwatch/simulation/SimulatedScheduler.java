@@ -7,6 +7,7 @@ import io.cutwatch.node.checking.StageTimes;
 import io.cutwatch.node.checking.ThreadedRunner.Urgency;
 import io.cutwatch.properties.ShuffledRunner;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Steps a node's agents in simulated time, each a little later than it asked. */
 final class SimulatedScheduler implements Scheduler {
@@ -30,6 +31,11 @@ final class SimulatedScheduler implements Scheduler {
   @Override
   public long wallMicros() {
     return world.time.wallMicros();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return world.random;
   }
 
   @Override

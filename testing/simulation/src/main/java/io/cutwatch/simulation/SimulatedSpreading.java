@@ -3,8 +3,8 @@ package io.cutwatch.simulation;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Share;
-import io.cutwatch.model.Spread;
 import io.cutwatch.node.peers.Job;
+import io.cutwatch.node.snapshots.Workspace;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -63,19 +63,28 @@ final class SimulatedSpreading {
     }
     Job job = Job.of(World.RUN, world.pick(world.ledger.run().spread().entries()));
     SimulatedNode keeper = member();
-    if (!keeper.workspaces.containsKey(job) && borrow(keeper, job, job)) {
-      world.time.after(
-          world.random.nextInt(MOVE_MILLIS),
-          () -> {
-            for (SimulatedNode node : world.ledger.memberNodes()) {
-              if (world.faulty && !node.equals(keeper) && node.workspaces.remove(job) != null) {
-                node.kill();
-                world.time.after(1 + world.random.nextInt(MOVE_MILLIS), node::start);
-              }
-            }
-            keeper.checks = true;
-          });
+    SimulatedNode source =
+        world.nodes.stream().filter(node -> hasSaved(node, job)).findFirst().orElse(null);
+    if (source != null && keeper.checking != null && !hasSaved(keeper, job)) {
+      world.note("%s keeps %s of %s".formatted(keeper.name, job.origin(), source.name));
+      keeper.checking.keep(job, source);
+      world.time.after(world.random.nextInt(MOVE_MILLIS), () -> stepIn(keeper, job));
     }
+  }
+
+  private void stepIn(SimulatedNode keeper, Job job) {
+    for (SimulatedNode node : world.ledger.memberNodes()) {
+      if (world.faulty && !node.equals(keeper) && hasSaved(node, job)) {
+        node.kill();
+        node.caches.wipe(job.directory(SimulatedSnapshots.DIRECTORY));
+        world.time.after(1 + world.random.nextInt(MOVE_MILLIS), node::start);
+      }
+    }
+    keeper.checks = true;
+  }
+
+  private static boolean hasSaved(SimulatedNode node, Job job) {
+    return new Workspace(node.caches, job.directory(SimulatedSnapshots.DIRECTORY)).hasSnapshot();
   }
 
   private SimulatedNode member() {
@@ -91,33 +100,5 @@ final class SimulatedSpreading {
                     || (node.checks && (entry.origin().equals(Share.WHOLE) || !world.faulty)))
         .map(entry -> Job.of(run.name(), entry))
         .collect(Collectors.toSet());
-  }
-
-  /** For a checker that has no snapshot. Its donor may have narrowed without its node knowing. */
-  void findSnapshot(SimulatedNode node, Job job) {
-    if (enabled && node.replica != null && !borrow(node, job, job)) {
-      Spread spread = node.replica.view().run(World.RUN).spread();
-      spread
-          .find(job.origin())
-          .flatMap(spread::donorOf)
-          .ifPresent(donor -> borrow(node, job, Job.of(World.RUN, donor)));
-    }
-  }
-
-  private boolean borrow(SimulatedNode node, Job job, Job from) {
-    for (SimulatedNode lender : world.nodes) {
-      SimulatedResumption.Workspace lent = lender.workspaces.get(from);
-      if (lent != null && lent.manifest != null && node.reaches(lender)) {
-        world.note(
-            "%s takes %s of %s for %s"
-                .formatted(node.name, from.origin(), lender.name, job.origin()));
-        SimulatedResumption.Workspace own = node.workspace(job);
-        own.parts.clear();
-        lent.parts.forEach((part, file) -> own.parts.put(part, file.asItIs()));
-        own.manifest = lent.manifest;
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -1,5 +1,6 @@
 package io.cutwatch.simulation;
 
+
 /**
  * One seed's story. A program runs while faults strike, and every promise is checked all along.
  * Then the faults end, and the system must reach the oracle's verdicts and three copies. The
@@ -14,6 +15,11 @@ final class Simulation {
 
   /** Returns the number of events. A broken promise throws an {@link AssertionError}. */
   static long run(long seed, Story story, PlantedBug bug) {
+    return play(seed, story, bug).time.eventCount();
+  }
+
+  /** As {@link #run}. Returns the world at its end. */
+  static World play(long seed, Story story, PlantedBug bug) {
     World world = new World(seed, bug, story);
     try {
       var operator = new Operator(world, !story.isGeneral() && world.random.nextBoolean());
@@ -22,13 +28,15 @@ final class Simulation {
       runUnderFaults(world, story, saboteur);
       saboteur.heal();
       demandAnEnd(world, operator);
-      return world.time.eventCount();
+      return world;
     } catch (AssertionError | RuntimeException e) {
       var failure =
           new AssertionError(
               "seed " + seed + " (" + world + ") at " + world.time.millis() + " ms: " + e, e);
       failure.addSuppressed(new Exception("what had happened:\n" + world.diary()));
       throw failure;
+    } finally {
+      world.nodes.forEach(SimulatedNode::end);
     }
   }
 

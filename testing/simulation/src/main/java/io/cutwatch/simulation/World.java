@@ -35,7 +35,9 @@ final class World {
   final Scenario scenario;
   final StampKind stamps;
   final Recording recording;
-  final int ticksPerCheckpoint;
+
+  /** How much faster than the world's the clock of snapshots runs. */
+  final int snapshotHaste;
 
   /** A node that is silent for so long is absent, for the nodes that start from now on. */
   Duration patience;
@@ -44,7 +46,7 @@ final class World {
   final Promises promises;
   final Custody custody;
   final Neighbour neighbour;
-  final SimulatedTrimming trimming;
+  final RunRetention retention;
   final SimulatedSpreading spreading = new SimulatedSpreading(this);
 
   /** Members, former members and spares. */
@@ -84,13 +86,13 @@ final class World {
             16 << random.nextInt(8),
             2 << random.nextInt(3),
             logBytes / 2);
-    ticksPerCheckpoint = 2 << random.nextInt(6);
+    snapshotHaste = 1_024 >> random.nextInt(6);
     patience = Duration.ofMillis(600L << Math.floorMod(seed, 5));
     ledger = new SimulatedLedger(this);
     promises = new Promises(this);
     custody = new Custody(this);
     neighbour = new Neighbour(this);
-    trimming = new SimulatedTrimming(this, seed);
+    retention = new RunRetention(this, seed);
 
     boolean large = story == Story.SILENT_HOLDERS;
     int size = pick(large ? LARGE_CLUSTER_SIZES : CLUSTER_SIZES);

@@ -65,7 +65,7 @@ class LostHoldersTest {
   private static Stream<World> worlds(PlantedBug bug) {
     return LongStream.iterate(0, seed -> seed + 1)
         .mapToObj(seed -> new World(seed, bug))
-        .filter(world -> world.ledger.members().size() == 3 && !world.trimming.enabled)
+        .filter(world -> world.ledger.members().size() == 3 && !world.retention.enabled)
         .filter(world -> !world.scenario.unfinished().isEmpty())
         .limit(WORLDS);
   }

@@ -22,9 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +51,7 @@ public final class Insights {
   }
 
   public Insight answer(Job job, Question question) {
-    long deadlineNanos = System.nanoTime() + Question.PATIENCE.toNanos();
+    long deadlineNanos = Threads.nanoTime() + Question.PATIENCE.toNanos();
     // The node that was asked has caught up, but may have passed the question to this one.
     Threads.await(ledger.barrier(), Question.PATIENCE);
     Function<CheckSession, @Nullable Inquiry> inquiry = inquiryFor(question);
@@ -62,7 +60,7 @@ public final class Insights {
 
   /** As {@link Peer#explainAll}. */
   public List<Peer.Explained> answerAll(Job job, List<Long> detections) {
-    long deadlineNanos = System.nanoTime() + Question.PATIENCE.toNanos();
+    long deadlineNanos = Threads.nanoTime() + Question.PATIENCE.toNanos();
     Threads.await(ledger.barrier(), Question.PATIENCE);
     Map<Long, Function<CheckSession, @Nullable Inquiry>> inquiries = new HashMap<>();
     for (long detection : detections) {
@@ -84,12 +82,13 @@ public final class Insights {
 
   private static <T> T await(CompletableFuture<T> answer, long deadlineNanos) {
     try {
-      return answer.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      throw stillReading();
+      return Threads.get(answer, deadlineNanos - Threads.nanoTime());
     } catch (InterruptedException e) {
       throw Threads.interrupted(e);
     } catch (ExecutionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        throw stillReading();
+      }
       if (e.getCause() instanceof BadInputException refusal) {
         throw refusal;
       }
@@ -106,12 +105,12 @@ public final class Insights {
   }
 
   private RunChecker open(Job job, long deadlineNanos) {
-    for (checkers.keepOpen(job); System.nanoTime() - deadlineNanos < 0; ) {
+    for (checkers.keepOpen(job); Threads.nanoTime() - deadlineNanos < 0; ) {
       RunChecker checker = checkers.find(job);
       if (checker != null) {
         return checker;
       }
-      LockSupport.parkNanos(POLL.toNanos());
+      Threads.sleep(POLL);
     }
     throw stillReading();
   }

@@ -6,6 +6,7 @@ import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.SnapshotSource;
+import io.cutwatch.node.snapshots.CacheDisk;
 import io.cutwatch.node.snapshots.Lender;
 import io.cutwatch.node.snapshots.Offer;
 import io.cutwatch.node.snapshots.Workspace;
@@ -16,12 +17,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The snapshots of a node's jobs, in one directory, and what other nodes ask about them. */
 public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource, AutoCloseable {
@@ -40,7 +40,16 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
       Lenders lenders,
       Scheduler scheduler,
       Executor background,
-      boolean saves) {}
+      boolean saves,
+      CacheDisk disk) {
+    public Config(Ledger ledger, Histories histories, Path directory, Lenders lenders, Scheduler scheduler, Executor background, boolean saves) {
+      this(ledger, histories, directory, lenders, scheduler, background, saves, CacheDisk.LOCAL);
+    }
+
+    Workspace workspaceOf(Job job) {
+      return new Workspace(disk, job.directory(directory));
+    }
+  }
 
   private final Config config;
   private final Keepers keepers;
@@ -48,7 +57,7 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
 
   public JobSnapshots(Config config) {
     this.config = config;
-    keepers = new Keepers(config.directory(), config.scheduler());
+    keepers = new Keepers(config::workspaceOf, config.scheduler());
   }
 
   /** Keeps a copy of the snapshots that these nodes take of these jobs. Call it now and then. */
@@ -80,7 +89,7 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
 
   @Override
   public boolean hasSaved(Job job) {
-    return new Workspace(job.directory(config.directory())).hasSnapshot();
+    return config.workspaceOf(job).hasSnapshot();
   }
 
   @Override
@@ -101,7 +110,7 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
   private void eraseIfUnwanted(Job job) {
     try {
       if (config.ledger().view().findRun(job.run()).filter(job::isOf).isEmpty()) {
-        new Workspace(job.directory(config.directory())).erase();
+        config.workspaceOf(job).erase();
       }
     } catch (IOException e) {
       LOG.log(Level.ERROR, "Cannot erase a snapshot of " + job.describe(), e);
@@ -143,15 +152,12 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
     return Optional.ofNullable(open.get(job)).flatMap(SnapshotResumption::lender);
   }
 
-  /** As {@link Peer#survey}. */
-  public CompletableFuture<Peer.@Nullable Survey> survey(
+  /** As {@link Peer#survey}, with no limit of time. Completing the result withdraws it. */
+  public CompletableFuture<Peer.Survey> survey(
       Job job, long base, long lastWatchId, long goneAfterMicros) {
     SnapshotResumption found = open.get(job);
     return found == null
-        ? CompletableFuture.completedFuture(null)
-        : found
-            .survey(base, lastWatchId, goneAfterMicros)
-            .orTimeout(Peer.Survey.PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
-            .handle((survey, late) -> survey);
+        ? CompletableFuture.failedFuture(new CancellationException())
+        : found.survey(base, lastWatchId, goneAfterMicros);
   }
 }

@@ -7,7 +7,6 @@ import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ final class Keepers {
 
   private record Running(Address source, Keeper keeper) {}
 
-  private final Path directory;
+  private final Function<Job, Workspace> workspaces;
   private final Scheduler scheduler;
   private final Map<Job, Running> running = new ConcurrentHashMap<>();
   private final Map<Job, Long> wantedNanos = new HashMap<>();
@@ -37,8 +36,8 @@ final class Keepers {
 
   private boolean closed;
 
-  Keepers(Path directory, Scheduler scheduler) {
-    this.directory = directory;
+  Keepers(Function<Job, Workspace> workspaces, Scheduler scheduler) {
+    this.workspaces = workspaces;
     this.scheduler = scheduler;
   }
 
@@ -64,7 +63,7 @@ final class Keepers {
   }
 
   private Keeper start(Job job, SnapshotSource source) {
-    var keeper = new Keeper(job, workspace(job), source, scheduler);
+    var keeper = new Keeper(job, workspaces.apply(job), source, scheduler);
     scheduler.wakerOf("keeper", keeper).run();
     return keeper;
   }
@@ -78,7 +77,7 @@ final class Keepers {
 
   private boolean erase(Job job) {
     try {
-      workspace(job).erase();
+      workspaces.apply(job).erase();
       return true;
     } catch (IOException e) {
       LOG.log(Level.DEBUG, () -> "Cannot erase a snapshot of " + job.describe(), e);
@@ -109,16 +108,12 @@ final class Keepers {
   List<NodeHealth.Kept> kept() {
     List<NodeHealth.Kept> kept = new ArrayList<>();
     for (Job job : running.keySet()) {
-      long storedMicros = workspace(job).storedMicros();
+      long storedMicros = workspaces.apply(job).storedMicros();
       if (storedMicros > 0) {
         kept.add(
             new NodeHealth.Kept(job, Math.max(0, scheduler.wallMicros() - storedMicros) / 1_000));
       }
     }
     return kept;
-  }
-
-  private Workspace workspace(Job job) {
-    return new Workspace(job.directory(directory));
   }
 }

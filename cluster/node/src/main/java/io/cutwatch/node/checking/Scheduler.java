@@ -2,13 +2,20 @@ package io.cutwatch.node.checking;
 
 import io.cutwatch.checker.TaskRunner;
 import io.cutwatch.node.checking.ThreadedRunner.Urgency;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Time and threads, as an argument, so that a simulation can supply its own. */
 public interface Scheduler {
   long nanoTime();
 
   long wallMicros();
+
+  /** For the calling thread. */
+  default RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
 
   /**
    * Returns what wakes the agent, from any thread: one more step then begins. Its steps never

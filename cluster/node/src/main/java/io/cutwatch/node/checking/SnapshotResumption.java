@@ -105,7 +105,7 @@ final class SnapshotResumption implements Resumption {
     bases = new BaseCache(ledger, job.run());
     this.config = config;
     this.wake = wake;
-    workspace = new Workspace(job.directory(config.directory()));
+    workspace = config.workspaceOf(job);
     waiting = workspace.waiting();
     Scheduler time = config.scheduler();
     lender = new Lender(workspace, time.wallMicros(), time::nanoTime, wake);

@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A store, joined to the ledger: it hears of members and runs, and passes on what shippers ask. */
-public final class StoredHistories implements Histories, LedgerListener {
+public final class StoredHistories implements TrimmableHistories, LedgerListener {
   private static final int PATIENCE_SECONDS = 5;
 
   private final Ledger ledger;
@@ -165,12 +165,12 @@ public final class StoredHistories implements Histories, LedgerListener {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Gives up, for good, each history's bytes before an offset. */
+  @Override
   public void trim(String run, Map<Long, Long> offsets) {
     store.trim(run, offsets);
   }
 
-  /** Gives up the bytes behind each of these histories' holes. */
+  @Override
   public void trimBehind(String run, Map<Long, Long> holes) {
     store.trimBehind(run, holes);
   }

@@ -47,8 +47,8 @@ public record HistoryCensus(List<Peer.Held> stored, Set<Long> cutShort, List<Add
           .entrySet()
           .removeIf(each -> each.getValue() <= trimmed.cutoff(each.getKey()).offset());
     }
-    long startNanos = System.nanoTime();
-    while (!missing.isEmpty() && System.nanoTime() - startNanos < PATIENCE.toNanos()) {
+    long startNanos = Threads.nanoTime();
+    while (!missing.isEmpty() && Threads.nanoTime() - startNanos < PATIENCE.toNanos()) {
       Threads.sleep(Duration.ofMillis(Store.TICK_MILLIS));
       answers.putAll(peers.ask(List.copyOf(answers.keySet()), question));
       strikeOut(answers, missing);

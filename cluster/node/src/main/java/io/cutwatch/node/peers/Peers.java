@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +44,7 @@ public final class Peers implements AutoCloseable {
   private final Address self;
   private final Function<Address, Peer> byAddress;
   private final Supplier<List<Address>> members;
-  private final ExecutorService threads = Executors.newCachedThreadPool(Daemons.named("peers"));
+  private final Executor threads;
 
   /**
    * Those that failed a read and have not answered since. Each read could wait seconds for them.
@@ -56,6 +57,12 @@ public final class Peers implements AutoCloseable {
   }
 
   Peers(Address self, Function<Address, Peer> byAddress, Supplier<List<Address>> members) {
+    this(self, byAddress, members, Executors.newCachedThreadPool(Daemons.named("peers")));
+  }
+
+  /** {@code threads} put the questions that go to several nodes at once. */
+  public Peers(Address self, Function<Address, Peer> byAddress, Supplier<List<Address>> members, Executor threads) {
+    this.threads = threads;
     this.self = self;
     this.byAddress = byAddress;
     this.members = members;
@@ -207,6 +214,8 @@ public final class Peers implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.shutdown();
+    if (threads instanceof ExecutorService pool) {
+      pool.shutdown();
+    }
   }
 }

@@ -2,11 +2,10 @@ package io.cutwatch.node.retention;
 
 import io.cutwatch.ledger.Retention;
 import io.cutwatch.ledger.Retention.StoredBase;
-import io.cutwatch.os.CheckedFile;
+import io.cutwatch.node.snapshots.CacheDisk;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +25,7 @@ final class BaseAges {
   private static final System.Logger LOG = System.getLogger(BaseAges.class.getName());
   private static final long SAVE_EVERY_MICROS = 2_000_000;
 
+  private final CacheDisk disk;
   private final Path file;
 
   /** By the maker's date, which a base that is made again for a late watch keeps. */
@@ -33,12 +33,13 @@ final class BaseAges {
 
   private long savedMicros;
 
-  BaseAges(Path file, long steadyMicros) {
+  BaseAges(CacheDisk disk, Path file, long steadyMicros) {
+    this.disk = disk;
     this.file = file;
     savedMicros = steadyMicros;
     try {
-      if (Files.exists(file)) {
-        var saved = ByteBuffer.wrap(CheckedFile.read(file)).asLongBuffer();
+      if (disk.exists(file)) {
+        var saved = ByteBuffer.wrap(disk.readWhole(file)).asLongBuffer();
         while (saved.remaining() >= 2) {
           firstSeen.put(saved.get(), steadyMicros - saved.get());
         }
@@ -66,7 +67,7 @@ final class BaseAges {
     ByteBuffer ages = ByteBuffer.allocate(2 * Long.BYTES * firstSeen.size());
     firstSeen.forEach((made, seen) -> ages.putLong(made).putLong(steadyMicros - seen));
     try {
-      CheckedFile.write(file, ages.array());
+      disk.replace(file, ages.array());
     } catch (IOException e) {
       // A full disk must not stop the trim that would free it.
       LOG.log(Level.DEBUG, "Cannot save the ages of bases", e);

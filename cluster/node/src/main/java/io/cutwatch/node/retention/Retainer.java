@@ -9,8 +9,9 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.checking.Agent;
 import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Scheduler;
-import io.cutwatch.node.histories.StoredHistories;
+import io.cutwatch.node.histories.TrimmableHistories;
 import io.cutwatch.node.peers.Peers;
+import io.cutwatch.node.snapshots.CacheDisk;
 import io.cutwatch.node.waiting.UnavailableException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -31,7 +32,7 @@ public final class Retainer implements Agent, AutoCloseable {
   /** {@code background} makes the bases, and takes evidence. */
   public record Parts(
       Ledger ledger,
-      StoredHistories store,
+      TrimmableHistories store,
       Peers peers,
       Plans plans,
       Scheduler scheduler,
@@ -54,8 +55,12 @@ public final class Retainer implements Agent, AutoCloseable {
   private volatile boolean closed;
 
   public Retainer(Parts parts, Path agesFile) {
+    this(parts, CacheDisk.LOCAL, agesFile);
+  }
+
+  public Retainer(Parts parts, CacheDisk disk, Path agesFile) {
     this.parts = parts;
-    ages = new BaseAges(agesFile, steadyMicros());
+    ages = new BaseAges(disk, agesFile, steadyMicros());
   }
 
   private long steadyMicros() {

@@ -12,6 +12,7 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Headroom;
+import io.cutwatch.probe.Hold;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.HostId;
 import java.lang.System.Logger.Level;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,7 @@ final class RunRetainer {
   private final LastingHoles holes;
 
   /** Of the time between bases, how much longer it waits than the first checker would. */
-  private final double reluctance = ThreadLocalRandom.current().nextDouble(0.5, 0.75);
+  private final double reluctance;
 
   private long trimmedTo;
   private long evidenceBytes;
@@ -97,6 +97,7 @@ final class RunRetainer {
     this.turn = turn;
     this.parts = parts;
     this.background = background;
+    reluctance = parts.scheduler().random().nextDouble(0.5, 0.75);
     holes = new LastingHoles(parts, background);
     claims = new Claims(parts.ledger());
   }

@@ -5,14 +5,11 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.cutwatch.checker.PageFile;
-import io.cutwatch.os.Directories;
-import io.cutwatch.os.Headroom;
+import io.cutwatch.node.snapshots.CacheDisk.OpenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -23,16 +20,16 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /**
  * A checker's scratch space: a directory, made once it is used, of one file a part. Thread-safe.
  */
 public final class DiskPageFile implements PageFile, AutoCloseable {
+  private final CacheDisk disk;
   private final Path directory;
   private final Witness witness;
-  private final Map<Integer, FileChannel> channels = new ConcurrentHashMap<>();
-  private final Set<FileChannel> unsynced = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, OpenFile> channels = new ConcurrentHashMap<>();
+  private final Set<OpenFile> unsynced = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean hasNewFiles = new AtomicBoolean();
 
   /** Hears of each write before it is made. */
@@ -41,29 +38,28 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   }
 
   public DiskPageFile(Path directory) {
-    this(directory, (offset, length) -> {});
+    this(CacheDisk.LOCAL, directory);
   }
 
-  private DiskPageFile(Path directory, Witness witness) {
+  DiskPageFile(CacheDisk disk, Path directory) {
+    this(disk, directory, (offset, length) -> {});
+  }
+
+  private DiskPageFile(CacheDisk disk, Path directory, Witness witness) {
+    this.disk = disk;
     this.directory = directory;
     this.witness = witness;
   }
 
   /** Use that instead of this, which must be unused. */
   public DiskPageFile seenBy(Witness other) {
-    return new DiskPageFile(directory, other);
+    return new DiskPageFile(disk, directory, other);
   }
 
   @Override
   public void read(long offset, ByteBuffer into) {
     try {
-      FileChannel channel = channelAt(offset);
-      long start = inPart(offset) - into.position();
-      while (into.hasRemaining()) {
-        if (channel.read(into, start + into.position()) < 0) {
-          into.put(new byte[into.remaining()]);
-        }
-      }
+      channelAt(offset).read(inPart(offset), into);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -73,12 +69,8 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   public void write(long offset, ByteBuffer from) {
     witness.wrote(offset, from.remaining());
     try {
-      FileChannel channel = channelAt(offset);
-      long start = inPart(offset) - from.position();
-      Headroom.requireForChecking(directory, channel, start + from.limit());
-      while (from.hasRemaining()) {
-        channel.write(from, start + from.position());
-      }
+      OpenFile channel = channelAt(offset);
+      channel.write(inPart(offset), from);
       unsynced.add(channel);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -111,14 +103,13 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     return offset - PageFile.startOf(PageFile.partOf(offset));
   }
 
-  private FileChannel channelAt(long offset) {
+  private OpenFile channelAt(long offset) {
     return channels.computeIfAbsent(PageFile.partOf(offset), this::open);
   }
 
-  private FileChannel open(int part) {
+  private OpenFile open(int part) {
     try {
-      Files.createDirectories(directory);
-      FileChannel channel = FileChannel.open(fileOf(part), CREATE, READ, WRITE);
+      OpenFile channel = disk.open(fileOf(part));
       hasNewFiles.set(true);
       return channel;
     } catch (IOException e) {
@@ -133,21 +124,21 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   @Override
   public synchronized void sync() {
     try {
-      for (FileChannel channel : Set.copyOf(unsynced)) {
+      for (OpenFile channel : Set.copyOf(unsynced)) {
         unsynced.remove(channel);
         force(channel);
       }
       if (hasNewFiles.getAndSet(false)) {
-        Directories.sync(directory);
+        disk.syncDirectory(directory);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void force(FileChannel channel) throws IOException {
+  private void force(OpenFile channel) throws IOException {
     try {
-      channel.force(false);
+      channel.sync();
     } catch (ClosedChannelException e) {
       // Unless its part has just been deleted, the writes may be lost.
       if (channels.containsValue(channel)) {
@@ -190,12 +181,9 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   }
 
   private void peekAll(int part, Map<Long, ByteBuffer> byOffset) {
-    try (FileChannel channel = FileChannel.open(fileOf(part), READ)) {
+    try (OpenFile channel = disk.openToRead(fileOf(part))) {
       for (var place : byOffset.entrySet()) {
-        ByteBuffer into = place.getValue();
-        for (int read = 0; read >= 0 && into.hasRemaining(); ) {
-          read = channel.read(into, inPart(place.getKey()) + into.position());
-        }
+        channel.read(inPart(place.getKey()), place.getValue());
       }
     } catch (NoSuchFileException inNoSnapshot) {
       // It reads as zeros.
@@ -207,15 +195,12 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
   /** By part, the length of its file. */
   public Map<Integer, Long> lengths() {
     Map<Integer, Long> lengths = new TreeMap<>();
-    if (Files.isDirectory(directory)) {
-      try (Stream<Path> files = Files.list(directory)) {
-        files.forEach(
-            file ->
-                lengths.put(
-                    Integer.valueOf(file.getFileName().toString()), file.toFile().length()));
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+    try {
+      for (Path file : disk.list(directory)) {
+        lengths.put(Integer.valueOf(file.getFileName().toString()), disk.length(file));
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return lengths;
   }
@@ -225,12 +210,12 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
     try {
       for (int part : lengths().keySet()) {
         if (!parts.test(part)) {
-          FileChannel channel = channels.remove(part);
+          OpenFile channel = channels.remove(part);
           if (channel != null) {
             unsynced.remove(channel);
             channel.close();
           }
-          Files.deleteIfExists(fileOf(part));
+          disk.delete(fileOf(part));
         }
       }
     } catch (IOException e) {
@@ -240,7 +225,7 @@ public final class DiskPageFile implements PageFile, AutoCloseable {
 
   @Override
   public synchronized void close() throws IOException {
-    for (FileChannel channel : channels.values()) {
+    for (OpenFile channel : channels.values()) {
       channel.close();
     }
     channels.clear();

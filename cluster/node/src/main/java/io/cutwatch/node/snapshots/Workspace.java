@@ -2,12 +2,9 @@ package io.cutwatch.node.snapshots;
 
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.ledger.Codec;
-import io.cutwatch.os.CheckedFile;
-import io.cutwatch.os.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
@@ -26,20 +23,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Workspace {
 
+  private final CacheDisk disk;
   private final Path directory;
   private final Path manifestFile;
 
   public Workspace(Path directory) {
+    this(CacheDisk.LOCAL, directory);
+  }
+
+  public Workspace(CacheDisk disk, Path directory) {
+    this.disk = disk;
     this.directory = directory;
     manifestFile = directory.resolve("snapshot");
   }
 
   public DiskPageFile pages(long number) {
-    return new DiskPageFile(pagesDirectory(number));
+    return new DiskPageFile(disk, pagesDirectory(number));
   }
 
   public DiskPageFile waiting() {
-    return new DiskPageFile(directory.resolve("waiting"));
+    return new DiskPageFile(disk, directory.resolve("waiting"));
   }
 
   private Path pagesDirectory(long number) {
@@ -47,16 +50,16 @@ public final class Workspace {
   }
 
   public long freeBytes() throws IOException {
-    return Files.createDirectories(directory).toFile().getUsableSpace();
+    return disk.freeBytes(directory);
   }
 
   public boolean hasSnapshot() {
-    return Files.exists(manifestFile);
+    return disk.exists(manifestFile);
   }
 
   /** The wall time at which the snapshot was stored, or 0. */
   public long storedMicros() {
-    return manifestFile.toFile().lastModified() * 1_000;
+    return disk.modifiedMicros(manifestFile);
   }
 
   /** Returns null if there is none of this version, and throws if it is damaged. */
@@ -64,7 +67,7 @@ public final class Workspace {
     if (!hasSnapshot()) {
       return null;
     }
-    byte[] file = CheckedFile.read(manifestFile);
+    byte[] file = disk.readWhole(manifestFile);
     if (!Loader.isOfThisVersion(file)) {
       return null;
     }
@@ -74,8 +77,7 @@ public final class Workspace {
   /** The snapshot is on disk when this returns. A crash before then leaves the last one. */
   public void store(Manifest manifest) throws IOException {
     byte[] body = Codec.encode(manifest);
-    Files.createDirectories(directory);
-    CheckedFile.write(
+    disk.replace(
         manifestFile,
         ByteBuffer.allocate(Integer.BYTES + body.length)
             .put(manifest.state(), 0, Integer.BYTES)
@@ -84,15 +86,15 @@ public final class Workspace {
   }
 
   public void deletePages(long number) throws IOException {
-    Directories.deleteTree(pagesDirectory(number));
+    disk.delete(pagesDirectory(number));
   }
 
   /** Deletes all but the snapshot that has this manifest. */
   public void keepOnly(Manifest stored) throws IOException {
     Set<Path> kept = Set.of(manifestFile, pagesDirectory(stored.pages()));
-    for (Path entry : Directories.list(directory)) {
+    for (Path entry : disk.list(directory)) {
       if (!kept.contains(entry)) {
-        Directories.deleteTree(entry);
+        disk.delete(entry);
       }
     }
   }
@@ -116,9 +118,9 @@ public final class Workspace {
   /** The manifest goes first, and for good, so that it never meets pages of a later checker. */
   public void erase() throws IOException {
     if (hasSnapshot()) {
-      Files.delete(manifestFile);
-      Directories.sync(directory);
+      disk.delete(manifestFile);
+      disk.syncDirectory(directory);
     }
-    Directories.deleteTree(directory);
+    disk.delete(directory);
   }
 }
