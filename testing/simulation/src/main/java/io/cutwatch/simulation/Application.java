@@ -25,14 +25,28 @@ final class Application {
 
   /** Schedules all of it, to end within so long. */
   void schedule(long millis) {
-    for (int i = 0; i < steps.size(); i++) {
-      int step = i;
-      world.time.after(millis * i / steps.size(), () -> play(step));
-    }
+    scheduleSteps(millis);
     long finishMillis = millis * (earliestFinish() + 1) / steps.size();
     finishMillis += world.random.nextBoolean() ? 0 : millis - finishMillis;
     // The run may start after its processes, so their spools have to wait for it.
     long startMillis = world.random.nextBoolean() ? 0 : world.random.nextLong(finishMillis + 1);
+    scheduleRun(startMillis, millis, finishMillis);
+  }
+
+  /** The run has all its watches at once, and outlasts the program. So it is trimmed often. */
+  void scheduleWithinARun(long millis) {
+    scheduleSteps(3 * millis / 4);
+    scheduleRun(0, 0, millis);
+  }
+
+  private void scheduleSteps(long millis) {
+    for (int i = 0; i < steps.size(); i++) {
+      int step = i;
+      world.time.after(millis * i / steps.size(), () -> play(step));
+    }
+  }
+
+  private void scheduleRun(long startMillis, long lastWatchMillis, long finishMillis) {
     List<WatchSpec> watches = Judge.watches(world.scenario);
     int early = world.random.nextInt(watches.size() + 1);
     List<String> roster = world.scenario.roster();
@@ -49,7 +63,7 @@ final class Application {
             world.retention.millis()));
     if (early < watches.size()) {
       command(
-          world.random.nextLong(startMillis, millis + 1),
+          world.random.nextLong(startMillis, lastWatchMillis + 1),
           new Command.AddWatches(World.RUN, watches.subList(early, watches.size())));
     }
     command(finishMillis, new Command.FinishRun(World.RUN, roster, List.of(), 0));

@@ -21,10 +21,10 @@ final class RunRetention {
   private final Map<String, Long> declaredBy = new HashMap<>();
   private Base oldest = Base.START;
 
-  RunRetention(World world, long seed) {
+  RunRetention(World world, long seed, Story story) {
     this.world = world;
     var random = new SplittableRandom(~seed);
-    enabled = random.nextInt(3) == 0 && world.bug == PlantedBug.NONE;
+    enabled = (random.nextInt(3) == 0 || story == Story.TRIMMING) && world.bug == PlantedBug.NONE;
     haste = 16 << random.nextInt(5);
     for (int step = 0; step < world.scenario.steps().size(); step++) {
       declaredBy.putIfAbsent(

@@ -41,16 +41,20 @@ final class Simulation {
   }
 
   private static void runUnderFaults(World world, Story story, Saboteur saboteur) {
-    long applicationMillis = 500L + world.random.nextInt(4_000);
+    long applicationMillis = (story == Story.TRIMMING ? 6_000L : 500L) + world.random.nextInt(4_000);
     long faultMillis = applicationMillis + world.random.nextInt(story.isGeneral() ? 2_000 : 20_000);
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
-    new Application(world).schedule(applicationMillis);
+    if (story == Story.TRIMMING) {
+      new Application(world).scheduleWithinARun(applicationMillis);
+    } else {
+      new Application(world).schedule(applicationMillis);
+    }
     if (world.random.nextBoolean()) {
       world.neighbour.schedule(faultMillis);
     }
     saboteur.schedule(faultMillis, applicationMillis + 2_000);
-    if (story == Story.SPREADING) {
+    if (story == Story.SPREADING || (story == Story.TRIMMING && world.random.nextBoolean())) {
       world.spreading.schedule(applicationMillis, saboteur::followWithFaults);
     }
     for (int i = 0; i < DURABILITY_CHECKS; i++) {

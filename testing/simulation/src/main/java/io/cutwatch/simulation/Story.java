@@ -8,6 +8,9 @@ enum Story {
   /** The same, while shares are split and snapshots pass from node to node. */
   SPREADING,
 
+  /** The same for a longer run with a retention, whose shares are split in half of the seeds. */
+  TRIMMING,
+
   /** Members keep joining and leaving, dead or alive, while disks fail and hosts are lost. */
   CHANGING_MEMBERS,
 
@@ -18,6 +21,6 @@ enum Story {
   SILENT_HOLDERS;
 
   boolean isGeneral() {
-    return this == ANY_FAULT || this == SPREADING;
+    return this == ANY_FAULT || this == SPREADING || this == TRIMMING;
   }
 }

@@ -20,6 +20,7 @@ final class StrainedResumption implements Resumption {
   private record Open(Checker checker, Outbox outbox) {}
 
   private final World world;
+  private final String who;
   private final Resumption real;
   private final Histories histories;
   private final Runnable finishBackground;
@@ -27,8 +28,9 @@ final class StrainedResumption implements Resumption {
   private int looksSinceDeclared;
   private long nextLookMillis;
 
-  StrainedResumption(World world, Resumption real, Histories histories, Runnable finishBackground) {
+  StrainedResumption(World world, String who, Resumption real, Histories histories, Runnable finishBackground) {
     this.world = world;
+    this.who = who;
     this.real = real;
     this.histories = histories;
     this.finishBackground = finishBackground;
@@ -107,6 +109,7 @@ final class StrainedResumption implements Resumption {
         || cause instanceof TrimmedUnreadException)) {
       throw new AssertionError("a checker failed: " + cause, cause);
     }
+    world.note(who + " must start again: " + cause.getMessage());
     real.failed(cause);
   }
 }

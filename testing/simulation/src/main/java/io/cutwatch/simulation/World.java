@@ -92,7 +92,7 @@ final class World {
     promises = new Promises(this);
     custody = new Custody(this);
     neighbour = new Neighbour(this);
-    retention = new RunRetention(this, seed);
+    retention = new RunRetention(this, seed, story);
 
     boolean large = story == Story.SILENT_HOLDERS;
     int size = pick(large ? LARGE_CLUSTER_SIZES : CLUSTER_SIZES);

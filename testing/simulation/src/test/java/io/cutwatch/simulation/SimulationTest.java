@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.oracle.Scenarios;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,29 @@ class SimulationTest {
   @Test
   void noMoveOfAShareOrASnapshotChangesAnAnswer() {
     runSeeds(Story.SPREADING, 40);
+  }
+
+  /** Its seeds are longer, so it plays a quarter as many. */
+  @Test
+  void noTrimChangesAnAnswer() {
+    long seeds = (Long.getLong("simulation.seeds", 80) + 3) / 4;
+    runExactly(Story.TRIMMING, 0, seeds);
+  }
+
+  @Test
+  @Tag("slow")
+  void thatStoryMakesBasesTrimsKeepsEvidenceAndBorrowsSnapshots() {
+    List<World> ends =
+        LongStream.range(0, 20)
+            .parallel()
+            .mapToObj(seed -> Simulation.play(seed, Story.TRIMMING, PlantedBug.NONE))
+            .toList();
+
+    assertThat(ends)
+        .filteredOn(world -> world.retention.oldest().number() > 0)
+        .hasSizeGreaterThanOrEqualTo(10)
+        .anyMatch(world -> world.ledger.run().retention().evidenceBytes() > 0)
+        .anyMatch(world -> world.diary().contains("borrows a snapshot"));
   }
 
   @Test
@@ -64,8 +88,11 @@ class SimulationTest {
   }
 
   private static void runSeeds(Story story, long from, long usually) {
+    runExactly(story, from, Long.getLong("simulation.seeds", usually));
+  }
+
+  private static void runExactly(Story story, long from, long seeds) {
     long first = Long.getLong("simulation.first", from);
-    long seeds = Long.getLong("simulation.seeds", usually);
 
     Campaign.Outcome outcome = Campaign.run(first, seeds, story, PlantedBug.NONE);
 
