@@ -1,6 +1,5 @@
 package io.cutwatch.node;
 
-
 /** What a node tells others of its disk. */
 public interface DiskUse {
   long freeBytes();

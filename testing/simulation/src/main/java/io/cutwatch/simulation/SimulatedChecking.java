@@ -108,7 +108,9 @@ final class SimulatedChecking {
 
   /** Call it whenever the node's ledger has changed. */
   void trimIfDue() {
-    if (retainer == null && world.retention.enabled && world.retention.hasAllWatches(ledger.view())) {
+    if (retainer == null
+        && world.retention.enabled
+        && world.retention.hasAllWatches(ledger.view())) {
       var requests = new LocalDebugger.Parts(ledger, new LedgerChanges(), peers, (id, left) -> {});
       var parts =
           new Retainer.Parts(

@@ -70,7 +70,13 @@ final class SimulatedSnapshots implements Resumption.SavedJobs {
 
   @Override
   public Resumption of(Job job, Runnable wake) {
-    var made = new StrainedResumption(world, life.machine + " on " + job.origin(), real.of(job, wake), histories, this::finishBackground);
+    var made =
+        new StrainedResumption(
+            world,
+            life.machine + " on " + job.origin(),
+            real.of(job, wake),
+            histories,
+            this::finishBackground);
     open.put(job, made);
     return made;
   }

@@ -1,6 +1,5 @@
 package io.cutwatch.simulation;
 
-
 /**
  * One seed's story. A program runs while faults strike, and every promise is checked all along.
  * Then the faults end, and the system must reach the oracle's verdicts and three copies. The
@@ -41,7 +40,8 @@ final class Simulation {
   }
 
   private static void runUnderFaults(World world, Story story, Saboteur saboteur) {
-    long applicationMillis = (story == Story.TRIMMING ? 6_000L : 500L) + world.random.nextInt(4_000);
+    long applicationMillis =
+        (story == Story.TRIMMING ? 6_000L : 500L) + world.random.nextInt(4_000);
     long faultMillis = applicationMillis + world.random.nextInt(story.isGeneral() ? 2_000 : 20_000);
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);

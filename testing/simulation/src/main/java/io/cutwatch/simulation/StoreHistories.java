@@ -12,80 +12,79 @@ import java.util.concurrent.CompletableFuture;
 
 /** A simulated node's store, as its checking and trimming use it. */
 record StoreHistories(World world, SimulatedNode node, Store store) implements TrimmableHistories {
-    @Override
-    public void mirror(String run, boolean wanted) {
-      store.mirror(run, wanted);
-    }
-
-    @Override
-    public void list(String run, GrowthListener into) {
-      store.histories(run, into);
-    }
-
-    @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // A fetch may fail.
-    public void read(String run, long history, long offset, byte[] into, int length) {
-      try {
-        store.read(run, history, offset, into, length);
-      } catch (UncheckedIOException notHere) {
-        CompletableFuture<byte[]> fetched = store.fetch(run, history, offset, length);
-        if (fetched == null) {
-          throw notHere;
-        }
-        fetched.thenAccept(
-            bytes -> world.time.after(0, () -> world.promises.checkBytes(history, offset, bytes)));
-        if (world.nodes.stream()
-            .noneMatch(peer -> readsFrom(peer, history, offset, into, length))) {
-          throw notHere;
-        }
-      }
-    }
-
-    /** A node waits for its fetch. The one thread here cannot, so it looks at the peer directly. */
-    private boolean readsFrom(
-        SimulatedNode peer, long history, long offset, byte[] into, int length) {
-      Store other = peer.store();
-      if (other == null || !node.reaches(peer)) {
-        return false;
-      }
-      try {
-        other.read(World.RUN, history, offset, into, length);
-        return true;
-      } catch (UncheckedIOException notThere) {
-        return false;
-      }
-    }
-
-    @Override
-    public void listKept(String run, GrowthListener into) {
-      store.kept(run, into);
-    }
-
-    @Override
-    public List<Copy> copies(String run) {
-      return store.copies(run);
-    }
-
-    @Override
-    public List<Copy> confirmedCopies(String run) {
-      return store.account().copies(run);
-    }
-
-    @Override
-    public void trim(String run, Map<Long, Long> offsets) {
-      node.life.execute(() -> store.trim(run, offsets));
-    }
-
-    @Override
-    public void trimBehind(String run, Map<Long, Long> holes) {
-      node.life.execute(() -> store.trimBehind(run, holes));
-    }
-
-    @Override
-    public StoreStatus status() {
-      return store.status();
-    }
-
-    @Override
-    public void close() {}
+  @Override
+  public void mirror(String run, boolean wanted) {
+    store.mirror(run, wanted);
   }
+
+  @Override
+  public void list(String run, GrowthListener into) {
+    store.histories(run, into);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // A fetch may fail.
+  public void read(String run, long history, long offset, byte[] into, int length) {
+    try {
+      store.read(run, history, offset, into, length);
+    } catch (UncheckedIOException notHere) {
+      CompletableFuture<byte[]> fetched = store.fetch(run, history, offset, length);
+      if (fetched == null) {
+        throw notHere;
+      }
+      fetched.thenAccept(
+          bytes -> world.time.after(0, () -> world.promises.checkBytes(history, offset, bytes)));
+      if (world.nodes.stream().noneMatch(peer -> readsFrom(peer, history, offset, into, length))) {
+        throw notHere;
+      }
+    }
+  }
+
+  /** A node waits for its fetch. The one thread here cannot, so it looks at the peer directly. */
+  private boolean readsFrom(
+      SimulatedNode peer, long history, long offset, byte[] into, int length) {
+    Store other = peer.store();
+    if (other == null || !node.reaches(peer)) {
+      return false;
+    }
+    try {
+      other.read(World.RUN, history, offset, into, length);
+      return true;
+    } catch (UncheckedIOException notThere) {
+      return false;
+    }
+  }
+
+  @Override
+  public void listKept(String run, GrowthListener into) {
+    store.kept(run, into);
+  }
+
+  @Override
+  public List<Copy> copies(String run) {
+    return store.copies(run);
+  }
+
+  @Override
+  public List<Copy> confirmedCopies(String run) {
+    return store.account().copies(run);
+  }
+
+  @Override
+  public void trim(String run, Map<Long, Long> offsets) {
+    node.life.execute(() -> store.trim(run, offsets));
+  }
+
+  @Override
+  public void trimBehind(String run, Map<Long, Long> holes) {
+    node.life.execute(() -> store.trimBehind(run, holes));
+  }
+
+  @Override
+  public StoreStatus status() {
+    return store.status();
+  }
+
+  @Override
+  public void close() {}
+}

@@ -28,7 +28,8 @@ final class StrainedResumption implements Resumption {
   private int looksSinceDeclared;
   private long nextLookMillis;
 
-  StrainedResumption(World world, String who, Resumption real, Histories histories, Runnable finishBackground) {
+  StrainedResumption(
+      World world, String who, Resumption real, Histories histories, Runnable finishBackground) {
     this.world = world;
     this.who = who;
     this.real = real;

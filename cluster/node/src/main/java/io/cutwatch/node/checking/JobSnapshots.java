@@ -42,7 +42,14 @@ public final class JobSnapshots implements Resumption.SavedJobs, SnapshotSource,
       Executor background,
       boolean saves,
       CacheDisk disk) {
-    public Config(Ledger ledger, Histories histories, Path directory, Lenders lenders, Scheduler scheduler, Executor background, boolean saves) {
+    public Config(
+        Ledger ledger,
+        Histories histories,
+        Path directory,
+        Lenders lenders,
+        Scheduler scheduler,
+        Executor background,
+        boolean saves) {
       this(ledger, histories, directory, lenders, scheduler, background, saves, CacheDisk.LOCAL);
     }
 

@@ -61,7 +61,11 @@ public final class Peers implements AutoCloseable {
   }
 
   /** {@code threads} put the questions that go to several nodes at once. */
-  public Peers(Address self, Function<Address, Peer> byAddress, Supplier<List<Address>> members, Executor threads) {
+  public Peers(
+      Address self,
+      Function<Address, Peer> byAddress,
+      Supplier<List<Address>> members,
+      Executor threads) {
     this.threads = threads;
     this.self = self;
     this.byAddress = byAddress;

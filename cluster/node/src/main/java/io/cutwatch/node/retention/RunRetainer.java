@@ -12,7 +12,6 @@ import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.os.Headroom;
-import io.cutwatch.probe.Hold;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.HostId;
 import java.lang.System.Logger.Level;

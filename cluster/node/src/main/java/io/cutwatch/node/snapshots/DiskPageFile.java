@@ -1,9 +1,5 @@
 package io.cutwatch.node.snapshots;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.cutwatch.checker.PageFile;
 import io.cutwatch.node.snapshots.CacheDisk.OpenFile;
 import java.io.IOException;
