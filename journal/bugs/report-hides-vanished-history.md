@@ -8,6 +8,6 @@ Found by the tester of the operator's tools, a model.
 
 **Fix.** Each report compares the stores with the ledger's lengths. If all nodes answer and bytes are missing, every watch gets a gap for that history, and none is `never-held`. The gap is not stored, so it goes if the bytes come back.
 
-**Cost.** A node that lacks some of the run asks all others for each report, and waits a second for one that is paused. While a node is silent, the report gives the ledger's verdict, as the list of runs always does.
+**Cost.** A node that lacks some of the run asks all others for each report, and waits a second for one that is paused. While a node is silent, the report gives the ledger's verdict.
 
 **Test.** `AbandoningTest.aHistoryThatWasCheckedAndThenLostCanBeAbandoned`.

@@ -84,6 +84,10 @@ class AbandoningTest extends HostFixture {
     cluster.emptyStore(0);
     cluster.start(0, NodeConfig.Start.RESTART);
 
+    eventually(
+        "the list of runs agrees",
+        () -> cluster.client.runs().get(0).result() == Result.INCOMPLETE);
+    assertThat(cluster.client.runs().get(0).verdict()).isEqualTo(Verdict.INCOMPLETE);
     var reported = cluster.client.report(RUN, 0).watches().get(0);
     assertThat(reported.verdict()).isEqualTo(Verdict.INCOMPLETE);
     assertThat(reported.result()).isEqualTo(Result.INCOMPLETE);

@@ -49,6 +49,17 @@ public record Remains(String run, Map<Long, Long> confirmed, Map<Long, List<Copy
     return Copy.jointLength(copies.getOrDefault(history, List.of()));
   }
 
+  /** Of the lost histories, from the first byte that no node has to the last that any has. */
+  public long bytesCutOff(LedgerView ledger) {
+    return copies.entrySet().stream()
+        .filter(each -> ledger.isLost(run, each.getKey()))
+        .mapToLong(
+            each ->
+                each.getValue().stream().mapToLong(Copy::end).max().orElse(0)
+                    - jointLength(each.getKey()))
+        .sum();
+  }
+
   /** Brings the ledger up to date, as a loss should count from the end of what the stores have. */
   public List<Command> recording(LedgerView ledger, String node) {
     List<HistoryLength> lengths = new ArrayList<>();

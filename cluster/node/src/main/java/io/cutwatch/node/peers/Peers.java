@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts questions to the nodes of the cluster, this one included. Thread-safe. */
 public final class Peers implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Peers.class.getName());
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  public static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Address self;
   private final Function<Address, Peer> byAddress;

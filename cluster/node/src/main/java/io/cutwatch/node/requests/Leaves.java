@@ -7,13 +7,13 @@ import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.handover.Leave;
 import io.cutwatch.node.handover.LossAcceptance;
 import io.cutwatch.node.handover.Remains;
+import io.cutwatch.node.handover.RemainsSurvey;
 import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.node.waiting.Threads;
 import io.cutwatch.wire.Address;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -57,8 +57,7 @@ public final class Leaves {
   }
 
   private void refuseIfShort(Address node) {
-    var survey = new Survey();
-    Shortage shortage = survey.ofRemoving(node).shortage(survey.silentNodes());
+    Shortage shortage = shortageWithout(node);
     List<String> lines = shortage.lines();
     if (!lines.isEmpty()) {
       String named =
@@ -90,13 +89,12 @@ public final class Leaves {
 
   Shortage shortage(Address node) {
     requireLeaving(node);
-    var survey = new Survey();
-    return survey.ofRemoving(node).shortage(survey.silentNodes());
+    return shortageWithout(node);
   }
 
   void acceptLoss(Address node, Shortage shown, Consumer<Command> commit) {
     requireLeaving(node);
-    LossAcceptance loss = new Survey().ofRemoving(node);
+    LossAcceptance loss = lossOfRemoving(node, newSurvey());
     if (!loss.isWithin(shown)) {
       throw new BadInputException(
           "more would be lost by now than was shown, so nothing was given up; ask again");
@@ -116,7 +114,7 @@ public final class Leaves {
    * given up only if every node answers.
    */
   void abandon(String run, Runnable commitLoss, Consumer<Command> commit) {
-    var survey = new Survey();
+    RemainsSurvey survey = newSurvey();
     Remains remains = survey.of(run);
     remains.recording(ledger, peers.self().toString()).forEach(commit);
     commitLoss.run();
@@ -125,38 +123,24 @@ public final class Leaves {
     }
   }
 
-  /** Asks the nodes for their copies. One that fails to answer is not asked again. */
-  private final class Survey {
-    private final List<Address> nodes = peers.addresses();
-    private Set<Address> answering = Set.copyOf(nodes);
+  private RemainsSurvey newSurvey() {
+    return new RemainsSurvey(ledger, peers, SURVEY_PATIENCE);
+  }
 
-    Remains of(String run) {
-      return Remains.survey(
-          ledger,
-          run,
-          () -> {
-            var copies = peers.ask(answering, peer -> peer.copies(run), SURVEY_PATIENCE);
-            answering = copies.keySet();
-            return copies.values();
-          });
-    }
+  private Shortage shortageWithout(Address node) {
+    RemainsSurvey survey = newSurvey();
+    LossAcceptance loss = lossOfRemoving(node, survey);
+    return loss.shortage(survey.silentNodes().stream().map(Address::toString).toList());
+  }
 
-    LossAcceptance ofRemoving(Address node) {
-      List<Remains> runs = ledger.runs().stream().map(run -> of(run.name())).toList();
-      return new LossAcceptance(
-          ledger,
-          node.toString(),
-          runs,
-          run ->
-              peers.histories(run, answering).stream()
-                  .collect(Collectors.toMap(Peer.Held::history, Peer.Held::process)));
-    }
-
-    List<String> silentNodes() {
-      return nodes.stream()
-          .filter(node -> !answering.contains(node))
-          .map(Address::toString)
-          .toList();
-    }
+  private LossAcceptance lossOfRemoving(Address node, RemainsSurvey survey) {
+    List<Remains> runs = ledger.runs().stream().map(run -> survey.of(run.name())).toList();
+    return new LossAcceptance(
+        ledger,
+        node.toString(),
+        runs,
+        run ->
+            peers.histories(run, survey.answeringNodes()).stream()
+                .collect(Collectors.toMap(Peer.Held::history, Peer.Held::process)));
   }
 }

@@ -55,6 +55,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -90,6 +91,7 @@ public class LocalDebugger implements Debugger {
   private final Leaves leaves;
   private final WatchRequests watchRequests;
   private final IncidentCache incidents;
+  private final VanishedRuns vanished;
   private final Supplier<UUID> requestIds;
   private final String project;
   private final @Nullable Act act;
@@ -117,6 +119,7 @@ public class LocalDebugger implements Debugger {
             ? shared.watchRequests
             : new WatchRequests(ledger.view(), this::caughtUp, this::commit);
     incidents = shared != null ? shared.incidents : new IncidentCache();
+    vanished = shared != null ? shared.vanished : new VanishedRuns(ledger.view(), peers);
   }
 
   /** For one change that its client may send again, to this node or another. */
@@ -176,7 +179,12 @@ public class LocalDebugger implements Debugger {
 
   @Override
   public List<RunInfo> runs() {
-    return RunList.of(caughtUp(), this::lists);
+    return RunList.of(caughtUp(), this::lists, Map.of());
+  }
+
+  /** As {@link #runs}, but a run whose history no store has is as incomplete as in its report. */
+  public List<RunInfo> runsAsStored() {
+    return RunList.of(caughtUp(), this::lists, vanished.gaps());
   }
 
   @Override

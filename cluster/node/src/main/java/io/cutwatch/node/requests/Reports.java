@@ -46,12 +46,7 @@ final class Reports {
     return run.concluded() && run.facts().unconfirmedHosts().isEmpty();
   }
 
-  /** By the ledger alone. */
-  static Result resultOf(RunWatch watch, RunEnding ending) {
-    return resultOf(watch, ending, List.of());
-  }
-
-  private static Result resultOf(RunWatch watch, RunEnding ending, List<Gap> vanished) {
+  static Result resultOf(RunWatch watch, RunEnding ending, List<Gap> vanished) {
     Conclusion conclusion = watch.conclusion();
     return Result.of(
         verdictOf(watch, vanished),
@@ -61,7 +56,7 @@ final class Reports {
         ending.cutShort());
   }
 
-  private static Verdict verdictOf(RunWatch watch, List<Gap> vanished) {
+  static Verdict verdictOf(RunWatch watch, List<Gap> vanished) {
     Verdict stored = Verdict.valueOf(watch.verdict().name());
     return stored == Verdict.NEVER_HELD && !vanished.isEmpty() ? Verdict.INCOMPLETE : stored;
   }

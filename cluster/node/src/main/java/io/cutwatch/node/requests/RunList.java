@@ -6,29 +6,31 @@ import io.cutwatch.api.Verdict;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
 import io.cutwatch.ledger.RunWatch;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.Projects;
 import io.cutwatch.model.RunEnding;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HostId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the runs from the ledger alone, so that months of them cost no question to a store. */
+/** Lists the runs from the ledger and the given gaps, so that none costs a question to a store. */
 final class RunList {
   private RunList() {}
 
-  static List<RunInfo> of(LedgerView ledger, Predicate<String> showsProject) {
+  static List<RunInfo> of(LedgerView ledger, Predicate<String> showsProject, Map<String, List<Gap>> vanished) {
     return ledger.runs().stream()
         .filter(run -> showsProject.test(run.project()))
         .map(
             run ->
-                info(run, ledger.ending(run.name()), HostId.names(ledger.awaitedHosts(run.name()))))
+                info(run, ledger.ending(run.name()), HostId.names(ledger.awaitedHosts(run.name())), vanished.getOrDefault(run.name(), List.of())))
         .toList();
   }
 
-  private static RunInfo info(Run run, RunEnding ending, List<String> awaitedHosts) {
+  private static RunInfo info(Run run, RunEnding ending, List<String> awaitedHosts, List<Gap> vanished) {
     return new RunInfo(
         run.name(),
         Projects.nullIfNone(run.project()),
@@ -42,21 +44,21 @@ final class RunList {
         listedBytes(run),
         awaitedHosts,
         run.facts().clocks(),
-        run.facts().finished() ? verdictOf(run) : null,
-        run.facts().finished() ? resultOf(run, ending) : null);
+        run.facts().finished() ? verdictOf(run, vanished) : null,
+        run.facts().finished() ? resultOf(run, ending, vanished) : null);
   }
 
-  private static Result resultOf(Run run, RunEnding ending) {
+  private static Result resultOf(Run run, RunEnding ending, List<Gap> vanished) {
     return run.watches().stream()
-        .map(watch -> Reports.resultOf(watch, ending))
+        .map(watch -> Reports.resultOf(watch, ending, vanished))
         .max(Comparator.naturalOrder())
         .orElse(Result.PASSED)
         .after(ending);
   }
 
-  private static @Nullable Verdict verdictOf(Run run) {
+  private static @Nullable Verdict verdictOf(Run run, List<Gap> vanished) {
     return run.watches().stream()
-        .map(watch -> Verdict.valueOf(watch.verdict().name()))
+        .map(watch -> Reports.verdictOf(watch, vanished))
         .max(Comparator.naturalOrder())
         .orElse(null);
   }

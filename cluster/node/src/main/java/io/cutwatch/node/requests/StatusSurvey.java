@@ -15,6 +15,7 @@ import io.cutwatch.node.checking.Candidates;
 import io.cutwatch.node.checking.JobPlacement;
 import io.cutwatch.node.checking.Plan;
 import io.cutwatch.node.checking.Split;
+import io.cutwatch.node.handover.RemainsSurvey;
 import io.cutwatch.node.peers.Job;
 import io.cutwatch.node.peers.NodeHealth;
 import io.cutwatch.node.peers.Peer;
@@ -233,7 +234,7 @@ final class StatusSurvey {
         new Trimmings(ledger, run)
             .status(
                 () -> holds(run),
-                () -> peers.ask(health.keySet(), peer -> peer.copies(run.name())).values(),
+                new RemainsSurvey(ledger, peers).among(health.keySet()),
                 histories.stream().mapToLong(Peer.Held::length).sum(),
                 secondsUntilADiskIsFull()),
         run.facts().clocks(),

@@ -14,14 +14,12 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.HistoryIds;
-import io.cutwatch.node.handover.Remains;
+import io.cutwatch.node.handover.RemainsSurvey;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Question;
 import io.cutwatch.node.waiting.UnavailableException;
-import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.wire.Clock;
 import java.io.UncheckedIOException;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -109,7 +107,7 @@ final class Trimmings {
   /** Null if the run has no retention. */
   Status.@Nullable Retention status(
       Supplier<List<Needs.Hold>> survey,
-      Supplier<Collection<List<Copy>>> copies,
+      RemainsSurvey copies,
       long confirmedBytes,
       @Nullable Long diskFullSeconds) {
     Retention retention = run.retention();
@@ -136,16 +134,9 @@ final class Trimmings {
         holds.isEmpty() ? null : cost);
   }
 
-  /** Stores keep nothing of a lost history from its first hole on. */
-  private long bytesCutOff(Supplier<Collection<List<Copy>>> copies) {
-    Remains remains = Remains.survey(ledger, run.name(), copies);
-    return remains.copies().entrySet().stream()
-        .filter(each -> ledger.isLost(run.name(), each.getKey()))
-        .mapToLong(
-            each ->
-                each.getValue().stream().mapToLong(Copy::end).max().orElse(0)
-                    - remains.jointLength(each.getKey()))
-        .sum();
+  /** Stores keep nothing of a lost history from a hole on, once all have said they cannot fill it. */
+  private long bytesCutOff(RemainsSurvey copies) {
+    return copies.ofAll(run.name()).map(all -> all.bytesCutOff(ledger)).orElse(0L);
   }
 
   private @Nullable Long trimmedMicros() {

@@ -6,9 +6,9 @@ import io.cutwatch.ledger.Run;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.HistoryIds;
 import io.cutwatch.node.handover.Remains;
+import io.cutwatch.node.handover.RemainsSurvey;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.Peers;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,18 +33,9 @@ final class VanishedHistory {
         .isEmpty()) {
       return List.of();
     }
-    var silent = new ArrayList<>(peers.addresses());
     Map<Long, Long> cutShort =
-        Remains.survey(
-                ledger,
-                name,
-                () -> {
-                  var answers = peers.ask(silent, peer -> peer.copies(name));
-                  silent.removeAll(answers.keySet());
-                  return answers.values();
-                })
-            .cutShort();
-    if (!silent.isEmpty() || cutShort.isEmpty()) {
+        new RemainsSurvey(ledger, peers).ofAll(name).<Map<Long, Long>>map(Remains::cutShort).orElse(Map.of());
+    if (cutShort.isEmpty()) {
       return List.of();
     }
 

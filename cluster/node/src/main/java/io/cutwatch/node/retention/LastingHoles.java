@@ -1,6 +1,7 @@
 package io.cutwatch.node.retention;
 
 import io.cutwatch.node.handover.Remains;
+import io.cutwatch.node.handover.RemainsSurvey;
 import io.cutwatch.store.bytes.Copy;
 import java.util.HashMap;
 import java.util.List;
@@ -48,10 +49,8 @@ final class LastingHoles {
     if (broken.isEmpty()) {
       return;
     }
-    var nodes = parts.peers().addresses();
-    var answers = parts.peers().ask(nodes, peer -> peer.copies(run));
-    if (answers.size() == nodes.size()) {
-      Remains remains = Remains.survey(parts.ledger().view(), run, answers::values);
+    Remains remains = new RemainsSurvey(parts.ledger().view(), parts.peers()).ofAll(run).orElse(null);
+    if (remains != null) {
       broken.forEach(history -> holes.put(history, remains.jointLength(history)));
       parts.store().trimBehind(run, Map.copyOf(holes));
     }

@@ -252,7 +252,7 @@ public final class ApiRoutes implements Routes {
   }
 
   private List<RunInfo> runs(Context request) {
-    List<RunInfo> runs = inProject(request).runs();
+    List<RunInfo> runs = inProject(request).runsAsStored();
     return "false".equals(Routes.optionalText(request, "rosters"))
         ? runs.stream().map(RunInfo::withoutRoster).toList()
         : runs;
