@@ -111,6 +111,11 @@ final class RunChecker implements Agent {
 
   private boolean transferBroke;
 
+  /** Its problem is that it had to wait. That is over once a checker has gone on for a while. */
+  private boolean hadToWait;
+
+  private long openedNanos;
+
   /** While opening, when it may try. While leaving, when it gives up on the ledger. */
   private long dueNanos;
 
@@ -312,6 +317,7 @@ final class RunChecker implements Agent {
         .list(job.run(), (run, id, length, alive) -> inbox.historyGrew(id, length, alive));
     problem = transferBroke ? null : problem;
     transferBroke = false;
+    openedNanos = nowNanos;
     state = State.CHECKING;
     return 0;
   }
@@ -345,12 +351,16 @@ final class RunChecker implements Agent {
     }
     // A survey, a snapshot or a question may leave more to do for seconds, and is no backlog.
     levelNanos = open.isLevel() ? nowNanos : levelNanos;
+    if (hadToWait && nowNanos - openedNanos >= BEHIND_NANOS) {
+      hadToWait = false;
+      problem = problemOfWatches();
+    }
     if (more) {
       return 0;
     }
     if (open.isLevel()) {
       countTheLiving(open);
-      problem = Optional.ofNullable(admission.problem()).orElse(unchecked.problem());
+      problem = problemOfWatches();
       failures.checkerIsLevel(nowNanos);
       unchecked.jobGoesOn();
 
@@ -360,6 +370,10 @@ final class RunChecker implements Agent {
       }
     }
     return feed.waitNanos(context.scheduler().nanoTime());
+  }
+
+  private @Nullable String problemOfWatches() {
+    return Optional.ofNullable(admission.problem()).orElse(unchecked.problem());
   }
 
   private Optional<Run> run() {
@@ -541,6 +555,7 @@ final class RunChecker implements Agent {
     dueNanos = nowNanos + (RETRY_NANOS << Math.min(failures.ofJob(), MAX_RETRY_DOUBLINGS));
     dropChecker();
     inquest.closed(wake);
+    hadToWait = unreadable;
     if (unreadable) {
       problem =
           (cause instanceof HistoryUnreadable ? "waiting for the store: " : "")

@@ -21,16 +21,22 @@ import org.jspecify.annotations.Nullable;
 final class RunList {
   private RunList() {}
 
-  static List<RunInfo> of(LedgerView ledger, Predicate<String> showsProject, Map<String, List<Gap>> vanished) {
+  static List<RunInfo> of(
+      LedgerView ledger, Predicate<String> showsProject, Map<String, List<Gap>> vanished) {
     return ledger.runs().stream()
         .filter(run -> showsProject.test(run.project()))
         .map(
             run ->
-                info(run, ledger.ending(run.name()), HostId.names(ledger.awaitedHosts(run.name())), vanished.getOrDefault(run.name(), List.of())))
+                info(
+                    run,
+                    ledger.ending(run.name()),
+                    HostId.names(ledger.awaitedHosts(run.name())),
+                    vanished.getOrDefault(run.name(), List.of())))
         .toList();
   }
 
-  private static RunInfo info(Run run, RunEnding ending, List<String> awaitedHosts, List<Gap> vanished) {
+  private static RunInfo info(
+      Run run, RunEnding ending, List<String> awaitedHosts, List<Gap> vanished) {
     return new RunInfo(
         run.name(),
         Projects.nullIfNone(run.project()),

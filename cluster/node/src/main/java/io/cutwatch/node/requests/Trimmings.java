@@ -134,7 +134,9 @@ final class Trimmings {
         holds.isEmpty() ? null : cost);
   }
 
-  /** Stores keep nothing of a lost history from a hole on, once all have said they cannot fill it. */
+  /**
+   * Stores keep nothing of a lost history from a hole on, once all have said they cannot fill it.
+   */
   private long bytesCutOff(RemainsSurvey copies) {
     return copies.ofAll(run.name()).map(all -> all.bytesCutOff(ledger)).orElse(0L);
   }

@@ -34,7 +34,10 @@ final class VanishedHistory {
       return List.of();
     }
     Map<Long, Long> cutShort =
-        new RemainsSurvey(ledger, peers).ofAll(name).<Map<Long, Long>>map(Remains::cutShort).orElse(Map.of());
+        new RemainsSurvey(ledger, peers)
+            .ofAll(name)
+            .<Map<Long, Long>>map(Remains::cutShort)
+            .orElse(Map.of());
     if (cutShort.isEmpty()) {
       return List.of();
     }

@@ -49,7 +49,8 @@ final class LastingHoles {
     if (broken.isEmpty()) {
       return;
     }
-    Remains remains = new RemainsSurvey(parts.ledger().view(), parts.peers()).ofAll(run).orElse(null);
+    Remains remains =
+        new RemainsSurvey(parts.ledger().view(), parts.peers()).ofAll(run).orElse(null);
     if (remains != null) {
       broken.forEach(history -> holes.put(history, remains.jointLength(history)));
       parts.store().trimBehind(run, Map.copyOf(holes));

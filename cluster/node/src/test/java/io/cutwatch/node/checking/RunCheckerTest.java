@@ -7,6 +7,7 @@ import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.Timing;
 import io.cutwatch.api.Verdict;
+import io.cutwatch.checker.base.TrimmedUnreadException;
 import io.cutwatch.history.Provenance;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.model.ClockAccount;
@@ -523,6 +524,27 @@ class RunCheckerTest {
           .hasMessageContaining("a planted bug");
       assertThat(node.report("r", 0).verdict()).isEqualTo(Verdict.INCOMPLETE);
     }
+  }
+
+  @Test
+  void aCheckerThatGoesOnAfterAWaitSaysOnlyThatItIsBehind() {
+    ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
+    for (int change = 0; change < 2_000_000; change++) {
+      script.probe().flag("other").set(change % 2 == 0);
+    }
+    RunChecker checker = open("r", true);
+    time.settle();
+    histories.append("r", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
+
+    checker.failed(new TrimmedUnreadException(), time.nanoTime());
+    assertThat(checker.health().problem()).contains("retention");
+    for (int step = 0; step < 3; step++) {
+      time.passWithNoStep(Duration.ofMillis(1_500));
+      checker.step(time.nanoTime());
+    }
+
+    assertThat(checker.health().behind()).isTrue();
+    assertThat(checker.health().problem()).isNull();
   }
 
   private void start(String run) {

@@ -29,7 +29,12 @@ class TrimmingsTest {
   void bytesBehindAHoleCountAsTrimmedOnlyOnceNoNodeCanFillIt() {
     assertThat(trimmedBytes(() -> List.of(new Copy(1, 10, List.of())))).isEqualTo(90);
     assertThat(trimmedBytes(() -> List.of(new Copy(1, 50, List.of())))).isZero();
-    assertThat(trimmedBytes(() -> { throw new UncheckedIOException(new IOException("no answer")); })).isZero();
+    assertThat(
+            trimmedBytes(
+                () -> {
+                  throw new UncheckedIOException(new IOException("no answer"));
+                }))
+        .isZero();
   }
 
   private static long trimmedBytes(Supplier<List<Copy>> others) {
@@ -39,7 +44,9 @@ class TrimmingsTest {
             OTHER, having(others));
     try (LocalLedger ledger = LocalLedger.inMemory();
         var peers = new Peers(SELF, nodes::get, () -> List.of(OTHER), Runnable::run)) {
-      ledger.submit(new Command.StartRun("r", null, List.of(), List.of(), 1, false, 60_000L)).join();
+      ledger
+          .submit(new Command.StartRun("r", null, List.of(), List.of(), 1, false, 60_000L))
+          .join();
       ledger.submit(new Command.Lose("r", new RunFacts.Loss(1L, "a", "abandoned"))).join();
       Status.Retention status =
           new Trimmings(ledger.view(), ledger.view().run("r"))
@@ -51,6 +58,8 @@ class TrimmingsTest {
   private static Peer having(Supplier<List<Copy>> copies) {
     return (Peer)
         Proxy.newProxyInstance(
-            Peer.class.getClassLoader(), new Class<?>[] {Peer.class}, (self, method, given) -> copies.get());
+            Peer.class.getClassLoader(),
+            new Class<?>[] {Peer.class},
+            (self, method, given) -> copies.get());
   }
 }

@@ -10,6 +10,7 @@ import io.cutwatch.node.checking.Plans;
 import io.cutwatch.node.checking.Scheduler;
 import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,7 +178,10 @@ class RetainerTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Scheduler.class},
-                (self, method, args) -> method.getName().equals("nanoTime") ? nanos : wallMicros);
+                (self, method, args) ->
+                    method.isDefault()
+                        ? InvocationHandler.invokeDefault(self, method, args)
+                        : method.getName().equals("nanoTime") ? nanos : wallMicros);
     var plans = new Plans(SELF, ledger.view(), () -> List.of(SELF));
     retainer =
         new Retainer(
