@@ -61,7 +61,7 @@ final class SimulatedHost extends OneRunSpools {
             this,
             world.network.dialerOf(life),
             world.random::nextLong,
-            1_024 << world.random.nextInt(8),
+            Math.max(world.leastWindowBytes, 1_024 << world.random.nextInt(8)),
             world.random.nextInt(3));
     String onlyRun = run.equals(World.RUN) ? null : run;
     shipper = new Dispatcher(name, Projects.NONE, seeds, onlyRun, environment);

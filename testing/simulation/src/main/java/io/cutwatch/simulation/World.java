@@ -62,6 +62,9 @@ final class World {
   /** Those of the stores that start from now on. */
   StoreLimits limits;
 
+  /** Of the shippers that start from now on. */
+  int leastWindowBytes;
+
   /** True until the healing. */
   boolean faulty = true;
 

@@ -3,7 +3,10 @@ package io.cutwatch.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.store.disk.StoreLimits;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -16,6 +19,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A fault that never ends, on one node: the others must carry on without waiting for it. */
 @Tag("slow")
 class OneBadNodeTest {
+  /** A real one has 8 MiB. */
+  private static final int ROOMY_WINDOW_BYTES = 4_096;
+
+  /** The shipper takes a moment to turn to the third store. */
+  private static final long TURNING_MILLIS = 800;
+
   static Stream<Named<BiConsumer<World, SimulatedNode>>> faults() {
     return Stream.of(
         Named.of("power loss", (world, node) -> node.losePower()),
@@ -34,7 +43,7 @@ class OneBadNodeTest {
   @MethodSource("faults")
   void theOthersConfirmEverythingAsSoonAsTheyWouldHave(BiConsumer<World, SimulatedNode> fault) {
     int clusters = 0;
-    for (long seed = 0; seed < 30; seed++) {
+    for (long seed = 0; seed < 45; seed++) {
       if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
         clusters++;
         assertNoLater(seed, fault, UnaryOperator.identity());
@@ -65,11 +74,46 @@ class OneBadNodeTest {
     }
   }
 
+  /**
+   * A shipper of these seeds has pages of 8 or 16 bytes, and gets about one out at each tick of the
+   * stores. That sets the pace too, so what counts is that it never stands still for the bad node.
+   */
+  @ParameterizedTest
+  @MethodSource("faults")
+  void aShipperWithATinyWindowPausesNoLonger(BiConsumer<World, SimulatedNode> fault) {
+    for (long seed : List.of(2, 17, 31, 41)) {
+      assertThat(longestPauseMillis(seed, fault))
+          .as("seed %d, in simulated time", seed)
+          .isLessThanOrEqualTo(longestPauseMillis(seed, (world, node) -> {}) + TURNING_MILLIS);
+    }
+  }
+
+  /** Of any spool that has bytes to free. */
+  private static long longestPauseMillis(long seed, BiConsumer<World, SimulatedNode> fault) {
+    World world = start(seed, UnaryOperator.identity(), 0);
+    world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
+    Map<FakeSpool, Long> freed = new HashMap<>();
+    Map<FakeSpool, Long> movedMillis = new HashMap<>();
+    var longest = new AtomicLong();
+    world.time.afterEachEvent(
+        () -> {
+          for (FakeSpool spool : world.spools.values()) {
+            Long before = freed.put(spool, spool.everReleased());
+            if (before == null || before != spool.everReleased() || before == spool.length()) {
+              movedMillis.put(spool, world.time.millis());
+            }
+            longest.accumulateAndGet(world.time.millis() - movedMillis.get(spool), Math::max);
+          }
+        });
+    awaitRelease(world, seed);
+    return longest.get();
+  }
+
   @Test
   void aDisplacedStoreStandsInForANewcomerThatHasNotCaughtUp() {
     int clusters = 0;
     for (long seed = 0; seed < 60; seed++) {
-      World world = start(seed, UnaryOperator.identity());
+      World world = start(seed, UnaryOperator.identity(), 0);
       world.time.runFor(1_200);
       if (world.ledger.members().size() >= 3
           && world.spools.values().stream().allMatch(spool -> spool.everReleased() > 0)) {
@@ -87,23 +131,23 @@ class OneBadNodeTest {
   private static void assertNoLater(
       long seed, BiConsumer<World, SimulatedNode> fault, UnaryOperator<StoreLimits> limits) {
     long healthyMillis = millisUntilAllIsReleased(seed, (world, node) -> {}, limits);
-    // The shipper takes a moment to turn to the third store.
     assertThat(millisUntilAllIsReleased(seed, fault, limits))
         .as("seed %d, in simulated time", seed)
-        .isLessThanOrEqualTo(healthyMillis + 800);
+        .isLessThanOrEqualTo(healthyMillis + TURNING_MILLIS);
   }
 
   private static long millisUntilAllIsReleased(
       long seed, BiConsumer<World, SimulatedNode> fault, UnaryOperator<StoreLimits> limits) {
-    World world = start(seed, limits);
+    World world = start(seed, limits, ROOMY_WINDOW_BYTES);
     world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
     awaitRelease(world, seed);
     return world.time.millis();
   }
 
-  private static World start(long seed, UnaryOperator<StoreLimits> limits) {
+  private static World start(long seed, UnaryOperator<StoreLimits> limits, int leastWindowBytes) {
     World world = new World(seed, PlantedBug.NONE);
     world.limits = limits.apply(world.limits);
+    world.leastWindowBytes = leastWindowBytes;
     world.faulty = false;
     world.ledger.memberNodes().forEach(SimulatedNode::start);
     world.hosts.forEach(SimulatedHost::startShipper);
