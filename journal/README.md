@@ -70,6 +70,7 @@ snapshots and the transfer of a snapshot. The last column names any later decisi
 | | [bursts](bursts.md) | where the live fleet's time goes, and caches by rate | |
 | | [evidence](evidence.md), [retention-and-churn](retention-and-churn.md), [ended-processes](ended-processes.md) | explaining a detection after its trim, trimming while processes come and go, and what those keep | |
 | | [evidence-in-batches](evidence-in-batches.md) | why each slow trim made the next one slower | |
+| | [simulated-trimming](simulated-trimming.md) | the simulation runs the real trimming and resumption | |
 | teams | [projects](projects.md), [credentials](credentials.md) | hosts and runs kept apart; roles, revocation and the log of acts | |
 | | [nightly-jobs](nightly-jobs.md), [incidents](incidents.md), [exports](exports.md) | what a job expects, grouping detections, and a run in one file | |
 | cluster | [placement](placement.md) | two nodes race, and a third steps in | its loans, by [resuming](resuming.md); when to spread, by [shares](spreading.md#from-lanes-to-shares) |

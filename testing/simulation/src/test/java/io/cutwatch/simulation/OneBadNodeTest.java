@@ -91,7 +91,10 @@ class OneBadNodeTest {
   /** Of any spool that has bytes to free. */
   private static long longestPauseMillis(long seed, BiConsumer<World, SimulatedNode> fault) {
     World world = start(seed, UnaryOperator.identity(), 0);
-    world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
+    // A registration that the bad node had is repeated only after a second, whatever the window.
+    world.time.runUntil(() -> world.ledger.hosts().size() == world.hosts.size(), 60_000);
+    world.time.runFor(300);
+    fault.accept(world, world.nodes.get(0));
     Map<FakeSpool, Long> freed = new HashMap<>();
     Map<FakeSpool, Long> movedMillis = new HashMap<>();
     var longest = new AtomicLong();
