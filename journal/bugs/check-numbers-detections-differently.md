@@ -1,6 +1,6 @@
 # `check` numbered a trace's detections differently on each call
 
-Found by the tester of the command line, a model.
+Found by a tester, a model.
 
 **How it showed.** Two calls with a keyed watch gave the same detections in another order, so `--after` could not page
 through them.

@@ -1,6 +1,6 @@
 # A log's misspelt pattern gave a false alarm
 
-Found by the tester of logs, a model.
+Found by a tester, a model.
 
 **How it showed.** With `lower: droped`, two holders that took turns were reported. So was `NOT f` with a misspelt `raise`.
 
@@ -16,4 +16,4 @@ are for. A gap there would take away true detections that 0.4.0 gave, as
 
 **Cost.** A right pattern that matches nothing is refused beside a word like one of its own, until it ends in `|$.`.
 
-**Test.** `CheckLogTest.aMisspeltPatternIsNoFalseAlarm`.
+**Tests.** `CheckLogTest.aMisspeltPatternIsNoFalseAlarm`. `norIsOneThatNamesTheWrongWord` is expected to fail.

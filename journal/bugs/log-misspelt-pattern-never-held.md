@@ -16,5 +16,8 @@ spelling. A pattern that ends in `|$.` may match nothing. That alternative chang
 **Cost.** A job that searches healthy logs for an error exits with 3 until its pattern has that ending. A misspelt `lower`,
 or a misspelt `raise` under `NOT`, can still give a detection, since a log in which nothing is released is common.
 
+Later fixes keep the gap [to its own watches](log-second-watch-hides-detection.md), and
+[refuse a plain misspelling](log-misspelt-pattern-false-alarm.md).
+
 **Tests.** `CheckLogTest.aPatternThatMatchesNothingPassesOnlyIfItSaysThatItMay`. Tests of the reader whose patterns
 rightly match nothing now have the ending.

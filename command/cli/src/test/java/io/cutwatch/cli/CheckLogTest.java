@@ -2,6 +2,7 @@ package io.cutwatch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class CheckLogTest {
@@ -86,6 +88,51 @@ class CheckLogTest {
     assertThat(watches.at("/0/verdict").asText()).isEqualTo(verdict);
     assertThat(watches.at("/1/verdict").asText()).isEqualTo("incomplete");
     assertThat(watches.at("/1/gaps/0/reason").asText()).startsWith("no event matches the pattern");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a log in which no lock is released looks the same",
+      withExceptions = AssertionError.class)
+  void norIsOneThatNamesTheWrongWord() throws IOException {
+    String log = "a {'a':1}|took|a {'a':2}|dropped|b {'a':2,'b':1}|took|";
+
+    assertThat(checkWith(log, "raise: took, lower: released", "w: f@a AND f@b").status())
+        .isNotEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a history has no way to say that one flag is unknown",
+      withExceptions = AssertionError.class)
+  void anUnknownFlagUnderNotHidesNoOtherWatchsMatch() throws IOException {
+    String log = "a {'a':1}|done|a {'a':3}|took|b {'b':1}|took|";
+
+    checkWith(log, "raise: took", "w: f@a AND f@b\nother: f@b AND NOT done@a AND done@b").expect(1);
+  }
+
+  /** The echo might swap one flag for the other, for which no order suits both watches. */
+  @Test
+  void unreadTextIsNoReasonToRefuseAnEvent() throws IOException {
+    String log = "a {'a':1}|took|a {'a':2}|done|echo: dropped|";
+    String watches = "both: f@a AND done@a\nneither: NOT f@a AND NOT done@a";
+
+    JsonNode report = checkWith(log, "raise: took, lower: dropped|$.", watches).expect(1).json();
+
+    assertThat(report.findValuesAsText("verdict")).containsExactly("incomplete", "detected");
+  }
+
+  @Test
+  void norIsALastLineThatCannotBeTried() throws IOException {
+    String log = "took 1\na {\"a\":1}\ntook " + "k".repeat(1_100) + "\n";
+
+    Outcome.of(
+            "check",
+            file("run.log", log),
+            "--regex=(?<event>.*)\\n(?<host>\\S*) (?<clock>{.*})",
+            "--flags=" + file("flags.yaml", "f: {raise: 'took (?<key>.+)'}"),
+            "--watches=" + file("watches.yaml", "w: f[2]@a"))
+        .expect(3);
   }
 
   private Outcome checkWith(String log, String rule, String watches) throws IOException {

@@ -153,11 +153,19 @@ final class EventReader {
     int line = tail.lineAt(start);
     try {
       Regex.Match joined = section.events().find(lone + "\n" + clockLine + "\n", 0);
-      if (joined != null && joined.start() < lone.length() && setsAFlag(joined)) {
+      if (joined != null && joined.start() < lone.length() && maySetAFlag(joined)) {
         unread.lacksClock(lone, line);
       }
     } catch (BadInputException e) {
       throw InputFiles.refusal(section.source().file(), line, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean maySetAFlag(Regex.Match madeUp) {
+    try {
+      return setsAFlag(madeUp);
+    } catch (BadInputException e) {
+      return true; // Text of no event is no reason to refuse a log.
     }
   }
 

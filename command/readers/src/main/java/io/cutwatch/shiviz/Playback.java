@@ -101,7 +101,8 @@ final class Playback {
     if (!host.flags.areTrustworthy()) {
       beginGap(host);
     }
-    for (Change change : host.order.sort(List.copyOf(changes))) {
+    // No term holds in a gap, so any order is safe there.
+    for (Change change : host.inGap ? changes : host.order.sort(List.copyOf(changes))) {
       String note = origin(event) + effects.text();
       if (change.repeats()) {
         script.mark(change.flag(), note);
