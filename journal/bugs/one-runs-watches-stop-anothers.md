@@ -9,6 +9,9 @@ Matchers also kept their memory while their own run's processes and flag names g
 
 **Fix.** `FairPool` owes each run an equal part of the terms and of the matchers' memory, and a run that has more lets watches go. Matchers give way to processes and names. Busy runs that do not fit together take turns, by `MemoryTurns`.
 
-**Cost.** A watch that was let go is checked again from the base. Runs that take turns are each closed for 30 s or more at a time.
+**Two bugs of the first fix,** found by a model that reviewed it. A run was owed only the watches that fitted an equal part, so one larger watch lost everything; the watches are now dealt out one at a time.
+And a run with waiting watches never rested, so an idle one kept its part for ever; it now rests, and comes back when there is room or after five minutes.
 
-**Tests.** `RunCheckerTest.aRunWithTooManyWatchesGivesALaterOneItsFairPart` and `busyRunsThatDoNotFitTogetherTakeTurns`, and `MemoryAccountTest`.
+**Cost.** A watch that was let go is checked again from the base, and its run is not trimmed while it waits. Runs that take turns are each closed for 30 s or more at a time.
+
+**Tests.** `RunCheckerTest.aRunWithTooManyWatchesGivesALaterOneItsFairPart` and `busyRunsThatDoNotFitTogetherTakeTurns`, `anIdleRunWhoseWatchesWaitLeavesItsPartToALiveOneAndComesBackForThem`, and `MemoryAccountTest`.

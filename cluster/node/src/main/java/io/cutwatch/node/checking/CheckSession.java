@@ -234,9 +234,9 @@ final class CheckSession {
     return run != null && !outbox.isFlooded() && checker.isLevel();
   }
 
-  /** Whether the session would do nothing more unless input came. */
+  /** Whether the session would do nothing more unless input or memory came. */
   boolean isIdle() {
-    return admission.problem() == null && turns.isIdle() && outbox.isEmpty() && resumption.isIdle();
+    return turns.isIdle() && outbox.isEmpty() && resumption.isIdle();
   }
 
   boolean isFinished() {

@@ -3,12 +3,14 @@ package io.cutwatch.node.checking;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 
 /**
- * An amount that jobs take in pieces, one for each watch. Each job is owed the pieces that fit an
- * equal part, and may have more only while no other job is owed it. Not thread-safe.
+ * An amount that jobs take in pieces, one for each watch. The pieces are dealt out, each to the job
+ * that has least so far. A job is owed those, and may have more only while no other job is owed it.
+ * Not thread-safe.
  */
 final class FairPool {
   private static final long NOTHING_AWAITED = Long.MAX_VALUE;
@@ -23,29 +25,52 @@ final class FairPool {
 
   /** What is held may stay up to {@code mostKept}, since a watch that is let go loses its work. */
   void resize(long newCapacity, long newMostKept) {
-    capacity = newCapacity;
     mostKept = newMostKept;
-    divide();
+    if (newCapacity != capacity) {
+      capacity = newCapacity;
+      deal();
+    }
   }
 
   long free() {
     return capacity - allHeld;
   }
 
-  private void divide() {
-    List<Part> modestFirst =
-        parts.stream().sorted(Comparator.comparingLong(p -> p.needed)).toList();
-    long left = capacity;
-    allHeld = 0;
-    allClaimed = 0;
-    for (int i = 0; i < modestFirst.size(); i++) {
-      Part part = modestFirst.get(i);
-      long equalPart = left / (modestFirst.size() - i);
-      part.owed = part.needsWithin(equalPart);
-      left -= Math.min(part.needed, equalPart);
-      allHeld += part.held;
-      allClaimed += part.claimed();
+  /** What no job holds or is owed. */
+  long unclaimed() {
+    return capacity - allClaimed;
+  }
+
+  private void deal() {
+    boolean ample = parts.stream().mapToLong(part -> part.needed).sum() <= capacity;
+    Queue<Part> leastFirst =
+        new PriorityQueue<>(
+            Comparator.comparingLong((Part part) -> part.owed).thenComparingInt(part -> part.rank));
+    for (Part part : parts) {
+      part.owed = ample ? part.needed : 0;
+      part.dealt = 0;
+      part.rank = leastFirst.size();
+      if (!ample && part.needed > 0) {
+        leastFirst.add(part);
+      }
     }
+    for (long left = capacity; !leastFirst.isEmpty(); ) {
+      Part part = leastFirst.remove();
+      long piece = part.needs[part.dealt++];
+      if (piece <= left) {
+        part.owed += piece;
+        left -= piece;
+      }
+      if (part.dealt < part.needs.length) {
+        leastFirst.add(part);
+      }
+    }
+    addUp();
+  }
+
+  private void addUp() {
+    allHeld = parts.stream().mapToLong(Part::held).sum();
+    allClaimed = parts.stream().mapToLong(Part::claimed).sum();
   }
 
   /** One job's part. */
@@ -54,6 +79,10 @@ final class FairPool {
     private long needed;
     private long owed;
     private long held;
+
+    // While the pieces are dealt.
+    private int rank;
+    private int dealt;
 
     /** With this limit, a piece that was refused would fit. */
     private long awaited = NOTHING_AWAITED;
@@ -64,7 +93,7 @@ final class FairPool {
       needed = Arrays.stream(pieces).sum();
       awaited = NOTHING_AWAITED;
       parts.add(this);
-      divide();
+      deal();
       return limit();
     }
 
@@ -79,7 +108,7 @@ final class FairPool {
         parts.remove(this);
         owed = 0;
       }
-      divide();
+      addUp();
     }
 
     long held() {
@@ -88,6 +117,11 @@ final class FairPool {
 
     boolean waits() {
       return awaited != NOTHING_AWAITED;
+    }
+
+    /** How much it would take to have a further piece, or if none waits, to have these again. */
+    long wanted() {
+      return waits() ? awaited : held;
     }
 
     boolean couldHaveMore() {
@@ -109,17 +143,6 @@ final class FairPool {
 
     private long claimed() {
       return Math.max(owed, held);
-    }
-
-    private long needsWithin(long most) {
-      if (needed <= most) {
-        return needed;
-      }
-      long sum = 0;
-      for (long piece : needs) {
-        sum += sum + piece <= most ? piece : 0;
-      }
-      return sum;
     }
   }
 }

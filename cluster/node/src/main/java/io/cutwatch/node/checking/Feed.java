@@ -43,6 +43,7 @@ final class Feed {
   private long newsNanos;
   private long openedNanos;
   private long turnNanos;
+  private boolean timed;
 
   Feed(Inbox inbox, Runnable wake) {
     this.inbox = inbox;
@@ -101,13 +102,14 @@ final class Feed {
   void rests(long nowNanos) {
     boolean sighted = quietNanos(nowNanos) < LEAST_PAUSE_NANOS;
     long pauseNanos = Math.max(LEAST_PAUSE_NANOS, (nowNanos - newsNanos) / 4);
-    long mostNanos = hasTimedWatch() ? MOST_TIMED_PAUSE_NANOS : MOST_PAUSE_NANOS;
+    timed = hasTimedWatch();
+    long mostNanos = timed ? MOST_TIMED_PAUSE_NANOS : MOST_PAUSE_NANOS;
     turnNanos = sighted ? nowNanos + Math.min(pauseNanos, mostNanos) : nowNanos - DEFERENCE_NANOS;
   }
 
   /** Whether a checker that has rested may have something to report. */
   boolean isPressing() {
-    return inbox.hasNews() || hasTimedWatch();
+    return inbox.hasNews() || timed;
   }
 
   private boolean hasTimedWatch() {

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Divides a fixed amount of memory among the open checkers of a node. Each has a floor, and a part
@@ -321,6 +322,20 @@ public final class MemoryAccount {
             || matchers.couldHaveMore()
             || terms.hasTooMuch()
             || matchers.hasTooMuch();
+      }
+    }
+
+    /** Once it has given all back, this says whether more of its watches would fit than do now. */
+    BooleanSupplier roomForMore() {
+      synchronized (MemoryAccount.this) {
+        long termCount = terms.wanted();
+        long matcherBytes = matchers.waits() ? matchers.wanted() + floorBytes() : matchers.held();
+        return () -> {
+          synchronized (MemoryAccount.this) {
+            return Math.max(0, termPool.unclaimed()) >= termCount
+                && Math.max(0, matcherPool.unclaimed()) >= matcherBytes;
+          }
+        };
       }
     }
 

@@ -239,7 +239,8 @@ final class RunChecker implements Agent {
   }
 
   private long rest(long nowNanos) {
-    long restNanos = feed.restNanos(memory::isCoveted, nowNanos);
+    long restNanos =
+        turns.restNanos(feed.restNanos(memory::isCoveted, nowNanos), feed.isPressing(), nowNanos);
     if (stopping || restNanos == 0 || questions.hasAny() || !resumption.isIdle()) {
       dueNanos = nowNanos;
       state = State.OPENING;
@@ -366,6 +367,7 @@ final class RunChecker implements Agent {
 
       if (mayRest(open, nowNanos)) {
         feed.rests(nowNanos);
+        turns.rests(admission.hasWaitingWatch(), nowNanos);
         return beginToLeave(open, nowNanos);
       }
     }
@@ -443,7 +445,7 @@ final class RunChecker implements Agent {
   }
 
   private boolean mayRest(CheckSession open, long nowNanos) {
-    return (feed.quietNanos(nowNanos) > REST_NANOS
+    return ((feed.quietNanos(nowNanos) > REST_NANOS && admission.problem() == null)
             || (feed.idleNanos(nowNanos) > BEHIND_NANOS && memory.isCoveted()))
         && context.saved().saves()
         && open.isIdle()

@@ -148,6 +148,10 @@ final class WatchAdmission {
         && run.watches().stream().allMatch(watch -> admits(watch) || !saved.contains(watch.id()));
   }
 
+  boolean hasWaitingWatch() {
+    return waiting > 0;
+  }
+
   /** For {@code status}; null if nothing waits. */
   @Nullable String problem() {
     if (waiting > 0) {

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryAccountTest {
   private static final long TOTAL_BYTES = 512L << 20;
@@ -93,12 +95,29 @@ class MemoryAccountTest {
     assertThat(List.of(first, second)).noneMatch(Grant::shouldReserveAgain);
 
     ending.giveBack();
-    assertThat(List.of(first, second)).allMatch(Grant::shouldReserveAgain);
-    assertThat(second.reserveTerms(TERMS * 7 / 10).stream()).containsExactly(0);
-    assertThat(first.shouldReserveAgain()).isFalse();
-
-    second.giveBack();
     assertThat(first.shouldReserveAgain()).isTrue();
+    assertThat(first.reserveTerms(TERMS * 8 / 10).stream()).containsExactly(0);
+    assertThat(second.shouldReserveAgain()).isFalse();
+
+    first.giveBack();
+    assertThat(second.shouldReserveAgain()).isTrue();
+    assertThat(second.reserveTerms(TERMS * 7 / 10).stream()).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWatchOfOverHalfTheTermsIsCheckedBesideManySmallOnes(boolean comesFirst) {
+    long[] many = LongStream.generate(() -> TERMS / 64).limit(100).toArray();
+    Grant large = ask(10);
+    Grant other = ask(10);
+    if (comesFirst) {
+      large.reserveTerms(TERMS * 40 / 64);
+    }
+    other.reserveTerms(many);
+    large.reserveTerms(TERMS * 40 / 64);
+
+    assertThat(other.reserveTerms(many).cardinality()).isEqualTo(24);
+    assertThat(large.reserveTerms(TERMS * 40 / 64).stream()).containsExactly(0);
   }
 
   @Test

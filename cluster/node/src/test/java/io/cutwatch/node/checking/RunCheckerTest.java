@@ -57,6 +57,7 @@ class RunCheckerTest {
   private Path root;
   private Workspace workspace;
   private JobSnapshots saved;
+  private int shipped;
 
   @BeforeEach
   void startRun(@TempDir Path root) {
@@ -358,6 +359,26 @@ class RunCheckerTest {
   }
 
   @Test
+  void anIdleRunWhoseWatchesWaitLeavesItsPartToALiveOneAndComesBackForThem() {
+    memory = new MemoryAccount(32 << 20);
+    RunChecker idle = openWithKeyedWatches("idle", 400);
+    time.settle();
+    RunChecker live = openWithKeyedWatches("live", 400);
+    ScriptedProbe script = ScriptedProbe.open("live", "a", 1, StampKind.DIRECT);
+    for (int second = 0; second < 10; second++) {
+      script.probe().flag("busy").set(second % 2 == 0);
+      ship("live", script, live);
+      time.pass(Duration.ofSeconds(1));
+    }
+    assertThat(live.health().problem()).isNull();
+    assertThat(idle.health().problem()).contains("of its watches wait for memory");
+
+    time.pass(Duration.ofSeconds(40));
+
+    assertThat(idle.health().problem()).isNull();
+  }
+
+  @Test
   void busyRunsThatDoNotFitTogetherTakeTurns() {
     memory = new MemoryAccount(4 << 20);
     start("other");
@@ -366,13 +387,10 @@ class RunCheckerTest {
     ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
     write("other", other);
 
-    for (int second = 0, shipped = 0; second < 300; second++) {
+    for (int second = 0; second < 300; second++) {
       script.probe().flag("busy").set(second % 2 == 0);
       script.probe().flag("up").set(second >= 200);
-      byte[] bytes = script.bytes();
-      histories.append("r", 1, "a", ByteBuffer.wrap(bytes, shipped, bytes.length - shipped), 0);
-      shipped = bytes.length;
-      busy.historyGrew(1, shipped, 0);
+      ship("r", script, busy);
       time.pass(Duration.ofSeconds(1));
       while (!ledger.held.isEmpty()) {
         ledger.commitNext();
@@ -383,6 +401,13 @@ class RunCheckerTest {
     }
 
     assertThat(ledger.view().run("r").detections()).isOne();
+  }
+
+  private void ship(String run, ScriptedProbe script, RunChecker told) {
+    byte[] bytes = script.bytes();
+    histories.append(run, 1, "a", ByteBuffer.wrap(bytes, shipped, bytes.length - shipped), 0);
+    shipped = bytes.length;
+    told.historyGrew(1, shipped, 0);
   }
 
   private RunChecker openWithKeyedWatches(String run, int count) {
