@@ -8,6 +8,8 @@ Found by the tester of the operator's tools, a model. These are twins of [the fo
 
 **Fix.** A copy waits for all of its `--peers`. Two disks wait as one does, if two or more nodes are silent, since two is the largest minority of voters. `cluster force` names those nodes.
 
+**A regression,** found by a tester of this fix: a healthy pair no longer started if one had joined after two of its `--peers` had left. A node now also notes the peers that the ledger says have left. `aPairStartsByItselfThoughOneJoinedAfterItsPeersHadLeft` shows it.
+
 **No fix.** A disk that is set back in place, whose `--peers` names only nodes that it saw leave, is as that of a cluster that shrank for good. That cluster must start by itself.
 
 **Open.** Once such disks have gone on, their new era beats the real ledger's term. The intact voters take it for a restore, and move their files aside. They cannot tell an era that a user forced from one that a node chose. No fix was tried. `intactVotersDoNotGiveWayToADiskThatWentOnUnforced` is expected to fail.

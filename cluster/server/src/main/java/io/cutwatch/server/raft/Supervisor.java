@@ -261,7 +261,12 @@ final class Supervisor implements Runnable {
     Identity identity = voter.identity();
     Set<Address> present =
         replica.state().members().stream().map(m -> Address.parse(m.name())).collect(toSet());
-    knownPeers.members().update(present, identity.founders().stream().map(Seat::address).toList());
+    knownPeers
+        .members()
+        .update(
+            present,
+            identity.founders().stream().map(Seat::address).toList(),
+            node -> replica.state().hasLeft(node.toString()));
   }
 
   /** Completes with false only if the leader says no. */

@@ -201,6 +201,27 @@ class OnlyVoterTest extends ClusterFixture {
     cluster.assertComplete(1);
   }
 
+  @Test
+  void aPairStartsByItselfThoughOneJoinedAfterItsPeersHadLeft() throws IOException {
+    cluster.found(3);
+    IntStream.range(0, 3).forEach(cluster::seated);
+    for (int node : List.of(1, 2)) {
+      cluster.leave(0, node);
+    }
+    cluster.enrol(0, cluster.address(3));
+    cluster.start(3, false);
+    cluster.record(0, 10);
+    cluster.assertStored(3);
+    cluster.until(() -> cluster.rememberedMembers(3).contains(cluster.address(3)));
+    cluster.stop(0, 3);
+    for (int node : List.of(0, 3)) {
+      cluster.reboot(node);
+      cluster.start(node, false);
+    }
+
+    cluster.assertComplete(3);
+  }
+
   private void foundAloneAndGrow(int nodes) throws IOException {
     cluster.found(1);
     cluster.backUp(0);

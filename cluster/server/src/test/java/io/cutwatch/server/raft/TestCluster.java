@@ -45,6 +45,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -438,6 +439,13 @@ final class TestCluster implements AutoCloseable {
       long era = evidence.seen().values().stream().mapToLong(Sighting::era).max().orElse(0);
       evidence.witness(voter, new Sighting(era, index));
       evidence.save();
+    }
+  }
+
+  Set<Address> rememberedMembers(int node) {
+    try (var unused = new Rpc(null, address -> address)) {
+      var config = new RaftLedgerConfig(address(node), directory(node), false, List.of(), null);
+      return new KnownPeers(config, unused).members().present();
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,12 +60,19 @@ public final class KnownMembers {
     }
   }
 
-  /** Writes what has changed. After a failure, the next call tries again. */
-  public synchronized void update(Set<Address> present, Collection<Address> founders) {
-    if (present.equals(stored.present())) {
+  /**
+   * Writes what has changed. After a failure, the next call tries again.
+   *
+   * @param hasLeft by the ledger, which knows of leaves since its version 8
+   */
+  public synchronized void update(
+      Set<Address> present, Collection<Address> founders, Predicate<Address> hasLeft) {
+    List<Address> gone = peers.stream().filter(hasLeft).toList();
+    if (present.equals(stored.present()) && stored.departed().containsAll(gone)) {
       return;
     }
     Set<Address> departed = new HashSet<>(founders);
+    departed.addAll(gone);
     departed.addAll(stored.departed());
     departed.addAll(stored.present());
     if (!present.containsAll(stored.present())) {
