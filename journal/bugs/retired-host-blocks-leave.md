@@ -10,10 +10,10 @@ refused, as if that host's last seconds might be on it.
 **Fix.** An empty place need not report: a retired shipper has listed all that it sent, and the next must register before
 it ships. The command that ends a leave says so, and one in an older log keeps its outcome.
 
-**Still open.** The shipper of `check --cluster` does not register. So in a run with `--only-these-hosts`, a host that
-has never had a shipper still holds up such a leave.
-
-**Cost.** A field in the ledger's command.
+The shipper of `check --cluster` does not register, so at first every host of a run with `--only-these-hosts` still had to
+report. Every release names that shipper's host `trace-` and more, and nothing else tells a released one from an absent
+host. So only such a name must now report without having registered.
 
 **Tests.** `OperatorSurprisesTest.aNamedHostThatHasRetiredHoldsUpNoLeave` and
-`HandoverRulesTest.aNamedHostMustReportOnlyWhileItMayHaveAShipper`.
+`HandoverRulesTest.aNamedHostMustReportOnlyWhileItMayHaveAShipper`, with
+`theHostOfAPlayedTraceMustReportThoughItNeverRegisters`.

@@ -538,7 +538,8 @@ final class RunRecord {
   boolean isVacant(HostId host) {
     return spools.isKeptForAny(host)
         && retiredHosts != null
-        && (!onlyNamedHosts || retiredHosts.contains(host.name()));
+        && (!(onlyNamedHosts && HostId.mayShipUnregistered(host.name()))
+            || retiredHosts.contains(host.name()));
   }
 
   List<HostId> awaitedHosts() {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes, a host, and a run with one history. */
@@ -262,7 +263,7 @@ class HandoverRulesTest {
     commit(
         new Command.StartRun("second", null, List.of("named"), List.of(), 1, only, null, 1L, ""));
     beginLeave("c");
-    assertThat(state.handover().knowsLengthsOn("c")).isEqualTo(!only);
+    assertThat(state.handover().knowsLengthsOn("c")).isTrue();
 
     commit(new Command.RegisterHost("named", SPOOL, List.of()));
     assertStays("c");
@@ -270,6 +271,18 @@ class HandoverRulesTest {
     commit(new Command.RetireHost("named", SPOOL, List.of("second"), false));
     assertThat(apply(new Command.FinishLeave("c", false))).contains(Refusals.UNVERIFIED);
     assertGoes("c");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"trace-1a2b, ''", "team/trace-1a2b, team"})
+  void theHostOfAPlayedTraceMustReportThoughItNeverRegisters(String host, String project) {
+    commit(new Command.DeleteRun(RUN));
+    commit(new Command.RetireHost("host", SPOOL, List.of(), false));
+    commit(
+        new Command.StartRun("played", null, List.of(host), List.of(), 1, true, null, 1L, project));
+    beginLeave("c");
+
+    assertThat(state.handover().knowsLengthsOn("c")).isFalse();
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.cutwatch.model.Projects;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.HostId;
 import io.cutwatch.wire.Transport;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -70,7 +71,8 @@ public final class Shipper implements AutoCloseable {
 
   /**
    * Ships histories from memory, as with {@link ShipperConfig#onlyRun}. It seals none of them.
-   * Those with a pace start to grow when the shipper first looks at the run.
+   * Those with a pace start to grow when the shipper first looks at the run. A leave waits for the
+   * host only if its name is that of a {@link HostId#PLAYER}.
    */
   public static Shipper ofRecorded(
       String host,

@@ -33,6 +33,7 @@ import io.cutwatch.watch.Watch;
 import io.cutwatch.watch.WatchesFile;
 import io.cutwatch.wire.Address;
 import io.cutwatch.wire.Credential;
+import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -157,7 +158,7 @@ final class CheckCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Credential secret = credential.load();
     String project = projectOption.name(secret);
-    String host = UniqueName.startingWith("trace");
+    String host = UniqueName.startingWith(HostId.PLAYER);
     try (Debugger debugger = new ClusterClient(cluster, secret, patience.duration, project)) {
       debugger.startRun(run, RunStart.onlyOn(host, played.roster(), played.watches()));
       Terminal.tell("the cluster keeps this check as run " + run);

@@ -2,6 +2,7 @@ package io.cutwatch.simulation;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.properties.Recording;
+import io.cutwatch.wire.HostId;
 import java.util.Collections;
 import java.util.List;
 
@@ -19,7 +20,7 @@ final class Neighbour {
 
   Neighbour(World world) {
     this.world = world;
-    host = new SimulatedHost("neighbour-host", RUN, world);
+    host = new SimulatedHost(HostId.PLAYER + "-neighbour", RUN, world);
   }
 
   void schedule(long millis) {

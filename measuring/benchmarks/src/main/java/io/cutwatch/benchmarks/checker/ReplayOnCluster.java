@@ -9,6 +9,7 @@ import io.cutwatch.model.WatchSpec;
 import io.cutwatch.shipper.RecordedHistory;
 import io.cutwatch.shipper.Shipper;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.HostId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ import java.util.regex.Pattern;
  */
 public final class ReplayOnCluster {
   private static final String RUN = "replay";
-  private static final String HOST = "replay";
+  private static final String HOST = HostId.PLAYER + "-replay";
   private static final long POLL_MILLIS = 200;
   private static final Duration PATIENCE = Duration.ofMinutes(30);
 
