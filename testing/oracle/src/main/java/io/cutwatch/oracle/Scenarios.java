@@ -46,6 +46,11 @@ public final class Scenarios {
     return new GaugeScenarios(random, plain).generate();
   }
 
+  /** Turns its changes of flags into the holds of several threads. */
+  public static Scenario withHolders(Scenario plain, Random random) {
+    return new HoldScenarios(random).withHolders(plain);
+  }
+
   private static Scenario generate(
       long seed, Shape shape, BiFunction<WatchGenerator, Integer, Watch> watches) {
     // Random's first values barely differ between neighbouring seeds.

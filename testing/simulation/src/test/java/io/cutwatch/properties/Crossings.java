@@ -78,6 +78,10 @@ final class Crossings {
   private Scenario ofSomeForm() {
     long seed = random.nextLong(WITH_TOKENS);
     Shape shape = pick(SHAPES);
+    if (oneIn(8)) {
+      Scenario locks = TimedHoldsTest.withVariables(seed, shape.steps());
+      return oneIn(3) ? locks : Scenarios.withHolders(locks, random);
+    }
     if (oneIn(5)) {
       return Scenarios.generate(WITH_HOLD_WATCHES + pick(List.of(0L, WITH_GAUGES)) + seed, shape);
     }

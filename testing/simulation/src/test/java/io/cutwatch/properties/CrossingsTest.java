@@ -181,6 +181,7 @@ class CrossingsTest {
           oracle.asksNoMoreUntil(entrance.micros(), watch, found);
         } else if (whole.gaps().isEmpty()) {
           oracle.asksNoMore(watch, found);
+          oracle.confirms(watch, found, recording);
         }
       }
     }

@@ -31,6 +31,13 @@ record SceneOracle(Scenario scenario, Staging staging) {
     assertThat(each.right).as("those that %s may find", watch.name()).containsAll(each.found);
   }
 
+  /** Each is the earliest match, with true numbers and clocks. A count has no earliest. */
+  void confirms(Watch watch, Collection<Detection> found, Recording recording) {
+    if (!staging.killed() && (watch.hasHolds() || !Crossings.counts(watch))) {
+      found.forEach(new Judge(new Scenario(scenario.steps(), List.of(watch)), recording)::detected);
+    }
+  }
+
   void asksNoMore(Watch watch, Collection<Detection> found) {
     Instances each = instances(watch, found, staging.killed() ? Oracle::certainAnswers : exact());
     assertThat(each.found).as("those that %s found", watch.name()).containsAll(each.right);
