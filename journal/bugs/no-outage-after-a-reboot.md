@@ -14,4 +14,6 @@ No history records a reboot. So `verify` goes by another history with the same s
 
 **Test.** `NamesakeOutagesTest.aProcessThatARebootKilledHidesNoLaterOutage` and those after it.
 
-**Open.** The tester of this fix, a model, showed that the outage is still only a gap if no process of that name opens after the new boot, and none raises the flag. `norOneWhoseSuccessorOpenedBeforeTheNewBoot` is expected to fail. To try: give the lost history an interval that starts at its death, as an ended one has.
+**A successor that opened before the new boot.** The tester of this fix, a model, showed that its outage was still only a gap. The first successor that had not raised the flag by the new boot now stands for the name, whenever it opened. A count had already passed that interval by then, so the watches that find outages are checked again when a loss gets its time. That costs a pass from their base for each reboot. The test is `norOneWhoseSuccessorOpenedBeforeTheNewBoot`.
+
+**Open.** The outage is still only a gap if the name has no such successor. `aRebootHidesNoOutageOfANameThatNeverReturns` is expected to fail. The lost history could get an interval that starts at its death, as an ended one has, but that was not tried. Its last clock is lost with its last records, so no clocks could prove the match.

@@ -249,15 +249,25 @@ public final class Checker {
   }
 
   /**
-   * If the clocks have changed, the watches that go by them are checked again from their base.
-   * Returns their names.
+   * If the clocks have changed, the watches that go by them are checked again from their base. So
+   * are those that find outages, when a lost process turns out to have died. Returns their names.
    */
   public List<String> factsChanged(RunFacts facts) {
     Clocks before = run.clocks();
+    RunFacts known = run.facts();
     run.setFacts(facts);
-    return before.equals(facts.clocks())
-        ? List.of()
-        : watches.restartThose(WatchChecker::dependsOnClocks);
+    boolean clocksDiffer = !before.equals(facts.clocks());
+    // A checker that was restored is told all the facts again.
+    boolean hasNewDeath = !known.equals(RunFacts.NONE) && datedLosses(facts) > datedLosses(known);
+    return clocksDiffer || hasNewDeath
+        ? watches.restartThose(
+            watch ->
+                (clocksDiffer && watch.dependsOnClocks()) || (hasNewDeath && watch.findsOutages()))
+        : List.of();
+  }
+
+  private static long datedLosses(RunFacts facts) {
+    return facts.losses().stream().filter(loss -> loss.deadByMicros() != null).count();
   }
 
   /**

@@ -168,13 +168,48 @@ class NamesakeOutagesTest {
     assertThat(startsOfOutages()).containsExactly(8 * SECOND + 10_000);
   }
 
+  @ParameterizedTest
+  @FieldSource("CONDITIONS")
+  void norOneWhoseSuccessorOpenedBeforeTheNewBoot(String condition) {
+    begin(condition);
+    run.sight(5 * SECOND, first);
+    ScriptedProbe successor = namesake(10);
+    ScriptedProbe standby = namesake(11);
+    run.sight(19 * SECOND, successor, standby, other, driver);
+    loseFirst(20 * SECOND);
+    run.sight(50 * SECOND, successor, standby, other, driver);
+
+    assertThat(startsOfOutages()).containsExactly(20 * SECOND + 10_000);
+  }
+
+  @Test
+  void butThatSuccessorMayEndIt() {
+    ScriptedProbe successor = reboot(20 * SECOND);
+    lead(successor, 15 * SECOND, true);
+    run.sight(50 * SECOND, successor, namesake(16), other, driver);
+
+    assertThat(run.detections).isEmpty();
+  }
+
+  @Test
+  void aCountTakesTheSuccessorsOfARebootOnce() {
+    begin("AT LEAST 3 NOT primary@db-* FOR 5s");
+    run.sight(5 * SECOND, first);
+    loseFirst(20 * SECOND);
+    run.sight(50 * SECOND, namesake(10), namesake(11), namesake(30), other, driver);
+
+    assertThat(run.detections).isEmpty();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "only a process that opens after the new boot stands for the name",
+      value = "a history that ends in a loss has no interval that starts at its death",
       withExceptions = AssertionError.class)
-  void norOneWhoseSuccessorOpenedBeforeTheNewBoot() {
-    ScriptedProbe successor = reboot(20 * SECOND);
-    run.sight(50 * SECOND, successor, other, driver);
+  void aRebootHidesNoOutageOfANameThatNeverReturns() {
+    begin(CONDITIONS[0]);
+    run.sight(5 * SECOND, first);
+    loseFirst(20 * SECOND);
+    run.sight(50 * SECOND, other, driver);
 
     assertThat(run.detections).hasSize(1);
   }
@@ -210,6 +245,11 @@ class NamesakeOutagesTest {
   private ScriptedProbe reboot(Long bootMicros) {
     begin(CONDITIONS[0]);
     run.sight(5 * SECOND, first);
+    loseFirst(bootMicros);
+    return namesake(10);
+  }
+
+  private void loseFirst(Long bootMicros) {
     var loss = new RunFacts.Loss(first.id(), "db-1", "its host rebooted", bootMicros);
     run.checker.factsChanged(
         new RunFacts(
@@ -220,7 +260,6 @@ class NamesakeOutagesTest {
             List.of(),
             List.of(loss),
             run.clocks));
-    return namesake(10);
   }
 
   private void begin(String condition) {

@@ -17,8 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,26 +178,11 @@ final class Lives {
             .anyMatch(loss -> deadBy(loss) <= wallMicros);
   }
 
-  /**
-   * By when the lost namesakes that came before a life were dead, if it is the first that its name
-   * has had since.
-   */
-  OptionalLong killingBefore(Lived first) {
-    String name = first.process.process();
+  /** By when each history of this name that ends in a loss was dead, where that is known. */
+  LongStream killings(String name) {
     return run.facts().losses().stream()
-        .filter(loss -> loss.process().equals(name))
-        .mapToLong(this::deadBy)
-        .filter(deadBy -> deadBy <= first.bornMicros)
-        .max()
-        .stream()
-        .filter(
-            deadBy ->
-                run.named(name).stream()
-                    .flatMap(namesake -> of(namesake).stream().limit(1))
-                    .noneMatch(
-                        other ->
-                            other.bornMicros >= deadBy && Lived.BY_BIRTH.compare(other, first) < 0))
-        .findAny();
+        .filter(loss -> loss.process().equals(name) && loss.deadByMicros() != null)
+        .mapToLong(this::deadBy);
   }
 
   private long deadBy(RunFacts.Loss loss) {

@@ -10,6 +10,7 @@ import io.cutwatch.history.HistoryFormat;
 import io.cutwatch.model.Clocks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,40 @@ final class Namesakes {
     }
     return new Start(
         own.earliest(), new Reading(head.timeline(), micros), own.opening(), own.death());
+  }
+
+  /**
+   * For a head whose process has never had a flag up: by when the lost namesakes were dead, if the
+   * head stands for the time since. That falls to the first of the others that had raised none by
+   * then, but not to the name's very first, which stands for the time before any raise.
+   */
+  OptionalLong killingBefore(Intervals head) {
+    String name = head.timeline().process();
+    return lives.killings(name).filter(deadBy -> heirOf(deadBy, head) == head.timeline()).max();
+  }
+
+  private @Nullable Timeline heirOf(long deadByMicros, Intervals head) {
+    List<Lived> firsts =
+        run.named(head.timeline().process()).stream()
+            .flatMap(each -> lives.of(each).stream().limit(1))
+            .sorted(Lived.BY_BIRTH)
+            .toList();
+    return firsts.stream()
+        .skip(firsts.get(0).bornMicros() < deadByMicros ? 1 : 0)
+        .map(Lived::process)
+        .filter(each -> !lives.wasKilledBy(each, deadByMicros))
+        .filter(each -> !hadRaisedBy(deadByMicros, each, head))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hadRaisedBy(long wallMicros, Timeline process, Intervals head) {
+    // Its own process's raise would have ended the head too soon to matter.
+    if (process == head.timeline() || process.wallAt(0) >= wallMicros) {
+      return false;
+    }
+    Raise raise = firstRaise(head, process, HistoryFormat.NO_WALL);
+    return raise != null && raise.micros < wallMicros;
   }
 
   /** What ends a head that held from its process's opening. */

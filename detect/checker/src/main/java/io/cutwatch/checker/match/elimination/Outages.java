@@ -143,7 +143,7 @@ public final class Outages {
     if (lived == null) {
       Lived first = lives.of(process).get(0);
       // A lost history has no last interval to stand for its name, so its successor's first does.
-      OptionalLong killing = lives.killingBefore(first);
+      OptionalLong killing = namesakes.killingBefore(head);
       return killing.isPresent()
           ? Start.at(new Reading(process, killing.getAsLong()))
           : new Start(first.born(), first.born(), true, null);
