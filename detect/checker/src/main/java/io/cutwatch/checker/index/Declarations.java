@@ -104,6 +104,10 @@ final class Declarations {
     return flags().changeCount(flag, raised);
   }
 
+  boolean hasFallBeforeRaise() {
+    return flags().hasFallBeforeRaise();
+  }
+
   /** All but the peers, which the {@link Summaries} save. */
   void saveFlags(Saver out) {
     flags().save(out);

@@ -29,6 +29,7 @@ final class DeclaredFlags {
   private int[] flagByPlace = {};
   private long[] changes = {};
   private int count;
+  private boolean hasFallBeforeRaise;
 
   int count() {
     return count;
@@ -74,7 +75,13 @@ final class DeclaredFlags {
 
   /** Returns whether it is the first change of its kind. */
   boolean countChange(int number, boolean keyed, boolean raised) {
-    return changes[counter(placeByNumber[number], keyed, raised)]++ == 0;
+    int place = placeByNumber[number];
+    hasFallBeforeRaise |= !raised && changes[counter(place, keyed, true)] == 0;
+    return changes[counter(place, keyed, raised)]++ == 0;
+  }
+
+  boolean hasFallBeforeRaise() {
+    return hasFallBeforeRaise;
   }
 
   long changeCount(int flag, boolean raised) {
@@ -88,11 +95,12 @@ final class DeclaredFlags {
 
   void save(Saver out) {
     out.put(IntStream.range(0, count).map(this::flag).toArray(), count);
-    out.put(changes, COUNTERS_PER_NAME * places.size());
+    out.put(changes, COUNTERS_PER_NAME * places.size()).put(hasFallBeforeRaise);
   }
 
   void load(Loader in) {
     Arrays.stream(in.nextInts()).forEach(this::add);
     changes = Arrays.copyOf(in.nextLongs(), changes.length);
+    hasFallBeforeRaise = in.nextBoolean();
   }
 }

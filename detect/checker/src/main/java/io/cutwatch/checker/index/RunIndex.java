@@ -600,6 +600,7 @@ public final class RunIndex {
   }
 
   public void load(Loader in) {
+    trimming.restored();
     flagNames.load(in);
     clocks = SavedClocks.load(in);
     attendance.load(in);

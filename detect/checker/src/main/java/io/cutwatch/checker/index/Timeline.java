@@ -166,6 +166,11 @@ public final class Timeline extends IndexedRecords {
     return declared.changeCount(flag, raised);
   }
 
+  /** Whether any flag fell before its first raise, as one can in a prelude. */
+  public boolean hasFallBeforeRaise() {
+    return declared.hasFallBeforeRaise();
+  }
+
   /** As {@link #changeCount}, with the changes in history that it never read, being trimmed. */
   public long totalChanges(int flag, boolean raised) {
     return changeCount(flag, raised) + omittedByFlag.get(indexOf(flag, raised));

@@ -10,6 +10,7 @@ public final class Trimming {
 
   private final RunIndex run;
   private Base base;
+  private boolean hasMoved;
 
   /** The timelines from this one on have yet to free their trimmed history's scratch. */
   private int unfreed;
@@ -21,6 +22,16 @@ public final class Trimming {
 
   Base base() {
     return base;
+  }
+
+  /** If not, all that the index has decoded can still be read. */
+  public boolean hasMoved() {
+    return hasMoved;
+  }
+
+  /** A snapshot may have been of an index that began at an earlier base. */
+  void restored() {
+    hasMoved = !base.isEmpty();
   }
 
   /** Throws {@link TrimmedUnreadException} unless the index has read all of the base's cut. */
@@ -36,6 +47,7 @@ public final class Trimming {
   /** Forgets the history before a later base, whose preludes stand for it from now on. */
   public void moveTo(Base later) {
     requireRead(later);
+    hasMoved |= !later.isEmpty();
     base = later;
     later.cutoffs().forEach(cutoff -> run.timeline(cutoff.history()).trimmed(cutoff));
     later.untraced().keySet().forEach(run::timeline);

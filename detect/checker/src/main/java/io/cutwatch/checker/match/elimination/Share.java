@@ -109,6 +109,11 @@ public final class Share {
         : bucket == 0;
   }
 
+  /** Whether no other checker has any of the instances. */
+  public boolean isWhole() {
+    return watch.assignment().shares() == 1;
+  }
+
   /** Whether each change of the flag goes to only one share. */
   public boolean divides(int flag) {
     return sharedOut.get(flag);

@@ -2,6 +2,7 @@ package io.cutwatch.checker.match.keys;
 
 import io.cutwatch.checker.index.Interest;
 import io.cutwatch.checker.index.RunIndex;
+import io.cutwatch.checker.index.Timeline;
 import io.cutwatch.checker.match.changes.Change;
 import io.cutwatch.checker.match.elimination.Share;
 import io.cutwatch.checker.scratch.Loader;
@@ -9,67 +10,80 @@ import io.cutwatch.checker.scratch.Saver;
 import java.util.List;
 
 /**
- * Counts the raises that a matcher takes, to hold them against those that the index has decoded.
- * The index counts whole flags, so a flag of which only some keys are wanted is left out. So are
- * falls, since a matcher passes over any that come before a first raise.
+ * Counts the changes that a matcher takes, to hold them against those that the index has decoded.
+ * The index counts whole flags, so a flag of which only some keys are wanted is left out. So is one
+ * whose keys are divided among the shares of a spread run.
  */
 public final class Balance {
   private final RunIndex run;
   private final Share share;
   private final Interest[] interests;
+
+  /** For each interest, its falls and then its raises. */
   private long[] taken;
 
-  /** If not, the index may have counted changes that were trimmed before the matcher began. */
-  private boolean fromTheStart;
+  /** Until then, the index may have counted changes that were trimmed before the matcher began. */
+  private boolean isOpened;
 
   public Balance(RunIndex run, List<Interest> all, Share share) {
     this.run = run;
     this.share = share;
     interests = all.stream().filter(Interest::coversEveryKey).toArray(Interest[]::new);
-    taken = new long[interests.length];
-    fromTheStart = run.base().isEmpty();
+    taken = new long[2 * interests.length];
+    isOpened = !run.trimming().hasMoved();
   }
 
   public void count(Change change) {
-    boolean counts = change.raises() && run.flagNames().isChange(change.flag(), change.hasValue());
+    boolean counts =
+        !change.clearsFlags() && run.flagNames().isChange(change.flag(), change.hasValue());
     for (int i = 0; counts && i < interests.length; i++) {
-      taken[i] += interests[i].flag() == change.flag() ? 1 : 0;
+      taken[2 * i + (change.raises() ? 1 : 0)] += interests[i].flag() == change.flag() ? 1 : 0;
     }
   }
 
-  /** For all parts of one matcher, which have every key between them and no change left to take. */
+  /**
+   * For all parts of one matcher, which have every key between them and no change left to take. If
+   * one began after a trim, the first call only opens the accounts.
+   */
   public static boolean lacksChanges(List<Balance> parts) {
-    if (!parts.stream().allMatch(part -> part.fromTheStart)) {
-      return false;
-    }
+    boolean areOpened = parts.stream().allMatch(part -> part.isOpened);
     Balance any = parts.get(0);
-    for (int i = 0; i < any.interests.length; i++) {
-      long sum = 0;
+    boolean lacks = false;
+    for (int account = 0; account < any.taken.length; account++) {
+      long missing = any.due(any.interests[account / 2], account % 2 == 1, parts.size());
       for (Balance part : parts) {
-        sum += part.taken[i];
+        missing -= part.taken[account];
       }
-      Interest interest = any.interests[i];
-      if (sum < any.decoded(interest) * (any.share.divides(interest.flag()) ? 1 : parts.size())) {
-        return true;
-      }
+      lacks |= areOpened && missing > 0;
+      any.taken[account] += areOpened ? 0 : Math.max(0, missing);
     }
-    return false;
+    parts.forEach(part -> part.isOpened = true);
+    return lacks;
   }
 
-  /** A history that is cut short is a gap already. */
-  private long decoded(Interest interest) {
+  private long due(Interest interest, boolean raised, int parts) {
+    boolean isDivided = share.divides(interest.flag());
+    if (isDivided && !share.isWhole()) {
+      return 0;
+    }
     return run.opened().stream()
-        .filter(process -> process.lossCause() == null && interest.covers(process))
-        .mapToLong(process -> process.changeCount(interest.flag(), true))
-        .sum();
+            .filter(process -> interest.covers(process) && isAccountable(process, raised))
+            .mapToLong(process -> process.changeCount(interest.flag(), raised))
+            .sum()
+        * (isDivided ? 1 : parts);
+  }
+
+  /** A history that is cut short is a gap already, and a matcher begins at a first raise. */
+  private static boolean isAccountable(Timeline process, boolean raised) {
+    return process.lossCause() == null && (raised || !process.hasFallBeforeRaise());
   }
 
   public void save(Saver out) {
-    out.put(fromTheStart).put(taken, taken.length);
+    out.put(isOpened).put(taken, taken.length);
   }
 
   public void load(Loader in) {
-    fromTheStart = in.nextBoolean();
+    isOpened = in.nextBoolean();
     taken = in.nextLongs();
   }
 }

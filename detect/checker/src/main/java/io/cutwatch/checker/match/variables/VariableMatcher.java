@@ -482,7 +482,7 @@ public final class VariableMatcher implements Matcher {
 
   @Override
   public @Nullable Balance balance() {
-    return changes.isDrained() && watch.assignment().shares() == 1 ? balance : null;
+    return changes.isDrained() ? balance : null;
   }
 
   @Override
