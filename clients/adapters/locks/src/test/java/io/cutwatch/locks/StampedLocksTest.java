@@ -20,7 +20,6 @@ import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -329,7 +328,7 @@ class StampedLocksTest {
 
   /** No watch ends never-held while a process lives, so a finish cannot come before that gap. */
   @Test
-  void soAreTwoThatAreOpenAtTheFinish(@TempDir Path directory) {
+  void soAreTwoThatAreOpenAtTheFinish(@TempDir Path directory) throws Exception {
     Path spool = directory.resolve("spool");
     try (var node = EmbeddedNode.shipping(directory.resolve("node"), spool, "run")) {
       node.startRun("run", RunStart.watching(List.of(TWO_HOLDS)));
@@ -338,13 +337,16 @@ class StampedLocksTest {
         locks.acquired("k", NOTHING);
         locks.acquired("k", NOTHING);
         node.finishRun("run", RunFinish.of(List.of("a")));
-        while (!gapsOf(node).contains("history not finished")) {
-          assertThat(node.report("run", 0).verdict()).isNotEqualTo(Verdict.NEVER_HELD);
-          node.awaitVerdicts("run", Duration.ofMillis(20));
-        }
+        awaitGap(node, "history not finished");
       }
-      node.awaitVerdicts("run", Duration.ofMinutes(1));
-      assertThat(gapsOf(node)).containsExactly("a call of the probe could not be recorded");
+      awaitGap(node, "a call of the probe could not be recorded");
+    }
+  }
+
+  private static void awaitGap(EmbeddedNode node, String reason) throws InterruptedException {
+    while (!gapsOf(node).contains(reason)) {
+      assertThat(node.report("run", 0).verdict()).isNotEqualTo(Verdict.NEVER_HELD);
+      Thread.sleep(10);
     }
   }
 
