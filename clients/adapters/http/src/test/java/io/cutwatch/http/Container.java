@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.EnumSet;
 import java.util.function.Supplier;
 import java.util.logging.Level;
@@ -111,8 +112,10 @@ enum Container {
 
   abstract Site start(@Nullable Probe probe, Servlet servlet, Filter... others) throws Exception;
 
+  /** A test in another JVM may be serving it meanwhile. */
   static void writeFile() throws IOException {
-    Files.write(FILES.resolve(FILE), new byte[200_000]);
+    Path draft = Files.write(Files.createTempFile(FILES, FILE, null), new byte[200_000]);
+    Files.move(draft, FILES.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** As the manual says. */
