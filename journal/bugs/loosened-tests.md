@@ -32,7 +32,7 @@ The audit gained a mark for scenarios that are [expected to fail](../../docs/aud
 | --- | --- |
 | If a cut had any bound, the oracle let an open `TWICE` hold claim any `until` (`b5f06fec`) | It may now pass its process's last event only as far as a bound on that very process needs |
 | `MissingHistoryTest` and `DamageTest` skipped every watch that compares two processes | Without the excuse they fail, because such a match waits until its processes have been seen after its last start. `Runs.needsASighting` excuses just that |
-| `UnheardLives` excuses outages before the finish, and never asks whether a host is unheard (`6d15a57f`) | Those recordings are traces, where any process may yet appear, so the excuse is right there. `LiveOutagesTest` now demands every outage of a live run before the finish |
+| `UnheardLives` excuses outages before the finish, and never asks whether a host is unheard (`6d15a57f`) | Those recordings are traces, where any process may yet appear, so the excuse is right there. `LiveOutagesTest` now demands every outage before the finish, in live runs with no fault whose histories have all ended. No property does so with faults |
 | `DeletedUnseenTest` dropped a 0.3.0 probe's history that no shipper saw (`1fbd6b45`) | Kept. The run's directory is made and deleted while the shipper is away, which leaves the disk as if the process had never run. A gap for that would be a gap for every restart of a shipper |
 | `HostIdentityTest` dropped a host that never had a shipper (`632a88c4`) | Kept, since such a host leaves no record in the cluster. [The guarantees](../../docs/guarantees.md) list it |
 | `NodeProcess` gives a node two minutes to listen (`cf29d357`) | Kept. Counting from `main` would still time the loading of classes on a busy machine |

@@ -70,8 +70,7 @@ final class Removal {
   private boolean finish(UUID request) {
     // Otherwise the request is a repeat, or the node has joined again. The ledger knows which.
     if (ledger.view().leaving().contains(node.toString())) {
-      succession.await(node);
-      askLeader(new Request.Dismiss(node, false));
+      takeVote();
     }
     try {
       Threads.await(ledger.submit(request, new Command.FinishLeave(node.toString())), PATIENCE);
@@ -81,6 +80,21 @@ final class Removal {
         return false;
       }
       throw e;
+    }
+  }
+
+  /** A client would ask the next node, whose wait would begin again, and so on without end. */
+  private void takeVote() {
+    long startNanos = System.nanoTime();
+    while (true) {
+      succession.await(node, startNanos);
+      try {
+        askLeader(new Request.Dismiss(node, false));
+        return;
+      } catch (UnavailableException e) {
+        Threads.await(ledger.barrier(), PATIENCE); // If this node is cut off, another may do it.
+        Succession.refuseIfLate(node, startNanos, "the voters cannot be changed");
+      }
     }
   }
 

@@ -42,20 +42,24 @@ final class Succession {
   /**
    * Returns once no live member is due a seat. A dead spare keeps nobody from leaving.
    *
+   * @param startNanos when the leave began to wait for its vote to move
    * @throws BadInputException if a live spare does not take its seat
    */
-  void await(Address leaver) {
-    long startNanos = System.nanoTime();
+  void await(Address leaver, long startNanos) {
     while (!endsSoon(leaver)) {
       Optional<String> obstacle = obstacle(callTheRoll());
       if (obstacle.isEmpty()) {
         return;
       }
-      if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
-        throw new BadInputException(
-            "%s is still a member, since %s. Keep every other node up, see `status`, and repeat the leave"
-                .formatted(leaver, obstacle.get()));
-      }
+      refuseIfLate(leaver, startNanos, obstacle.get());
+    }
+  }
+
+  static void refuseIfLate(Address leaver, long startNanos, String obstacle) {
+    if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+      throw new BadInputException(
+          "%s is still a member, since %s. Keep every other node up, see `status`, and repeat the leave"
+              .formatted(leaver, obstacle));
     }
   }
 

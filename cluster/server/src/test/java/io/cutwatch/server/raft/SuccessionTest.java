@@ -2,16 +2,26 @@ package io.cutwatch.server.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Member;
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.node.waiting.UnavailableException;
 import io.cutwatch.os.Directories;
+import io.cutwatch.server.raft.disk.VoterDisk;
+import io.cutwatch.server.raft.log.Request;
+import io.cutwatch.server.raft.log.Rpc;
+import io.cutwatch.server.raft.log.Seat;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -43,6 +53,40 @@ class SuccessionTest extends ClusterFixture {
     Directories.deleteTree(cluster.directory(1));
     cluster.record(0, 10);
     cluster.assertComplete(3);
+  }
+
+  /** As one with a full disk does. A client would begin a leave that is unavailable again. */
+  @Test
+  void aLeaveEndsOrIsRefusedWhileASilentSpareKeepsApplying() throws Exception {
+    foundThree();
+    cluster.enrol(0, cluster.address(3));
+    var leader = cluster.address(cluster.leader(0));
+    int leaver = (cluster.leader(0) + 1) % 3;
+    UUID group = new VoterDisk(cluster.directory(0).resolve("voter")).identity().group();
+    var application = new Request.Apply(group, cluster.address(3), Seat.fresh(leader).id());
+    ScheduledExecutorService spare = Executors.newSingleThreadScheduledExecutor();
+    try (var rpc = new Rpc(null, Address::ledger)) {
+      Runnable apply = () -> rpc.call(leader, application, Boolean.class, Duration.ofMillis(10));
+      Runnable handOver =
+          () -> {
+            String name = cluster.address(leaver).toString();
+            long epoch = cluster.node(0).view().epoch();
+            cluster.done(cluster.node(0).submit(new Command.RecordLengths(name, Map.of(), epoch)));
+            spare.scheduleWithFixedDelay(apply, 0, 5, TimeUnit.MILLISECONDS);
+          };
+
+      Throwable outcome =
+          catchThrowable(
+              () ->
+                  cluster.node(0).removeNode(UUID.randomUUID(), cluster.address(leaver), handOver));
+
+      assertThat(outcome)
+          .satisfiesAnyOf(
+              none -> assertThat(none).isNull(),
+              refusal -> assertThat(refusal).isInstanceOf(BadInputException.class));
+    } finally {
+      spare.shutdownNow();
+    }
   }
 
   @Test
