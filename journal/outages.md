@@ -81,7 +81,7 @@ These two leave the same records until every host has been heard from:
 2. A namesake, whose history has yet to arrive, had the flag up until just before. The interval starts at that fall.
 
 A detection gives that start and is never retracted. With a second term, the start can also decide whether there is a match, and an earlier namesake that never led can make a shorter, earlier interval long enough.
-The two tests dated from before outages, and their scenarios seldom have `NOT` with `FOR`. They now excuse a match only if `UnheardLives` finds that such a life could change it, and only while history is still to come.
+The two tests dated from before outages, and their scenarios seldom have `NOT` with `FOR`. They now excuse a match only if `UnheardLives` finds that such a life could change it, and only while history is still to come. Since an outage is judged by all processes of a name, that is any outage before the finish.
 After a loss, `DamageTest` also excuses an outage whose time counts only because a process outside the cut lived. Leaving out every watch with `NOT` and `FOR` would have been shorter, but would have stopped testing them.
 
 Giving `DamageTest` scenarios that are rich in outages then found two real faults, both with logs:

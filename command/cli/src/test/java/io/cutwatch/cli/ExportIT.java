@@ -138,10 +138,17 @@ class ExportIT {
     assertRefused("cutwatch export 2\n".getBytes(UTF_8), "a later Cutwatch");
     for (int at = whole.length - 1; at >= header; at -= 37) {
       assertRefused(Arrays.copyOf(whole, at), "cut short");
+      assertRefused(withContentChanged(whole, at), "damaged");
+    }
+  }
+
+  /** Flips the first bit from this byte on that changes what the file holds. */
+  private static byte[] withContentChanged(byte[] whole, int from) {
+    for (int bit = from * Byte.SIZE; ; bit++) {
       byte[] changed = whole.clone();
-      changed[at] ^= 1;
+      changed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
       if (!Arrays.equals(unpacked(changed), unpacked(whole))) {
-        assertRefused(changed, "damaged");
+        return changed;
       }
     }
   }
