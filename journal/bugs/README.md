@@ -103,10 +103,12 @@ their file names.
 - [A response under OpenTelemetry is a false alarm](W5-opentelemetry-response.md)
 - [OpenTelemetry erased the mark of a streamed request](agent-erases-mark-of-streamed-request.md)
 - [`Client.Timeout` turned detections into gaps at random](go-client-timeout-is-a-doubt.md)
+- [A Go handler that polled `CloseNotify` never learned that its client had gone](go-close-notify.md)
 - [Go's `Handler` hid a size limit, undeclared trailers and `Pusher`](go-handler-hides-limit-trailers-push.md)
 - [Go's `Handler` held back a copied body and a refusal](go-handler-holds-back-copied-body.md)
 - [A Go handler did not see that its request was cancelled](go-handler-misses-cancellation.md)
 - [Go's `Handler` closed connections whose request was within its limit](go-limit-guess-closes-connections.md)
+- [The Go adapter erased a header that an outer middleware had added](go-outer-middleware-header-erased.md)
 - [The stamp of an HTTP body was often not accepted](http-body-stamp-skipped-false-alarm.md)
 - [On JDK 25, a flag that fell between a body's `write` and `close` was a false alarm](http-buffered-body-stamped-too-early.md)
 - [Closing the wrapped `HttpClient` did nothing](http-client-close-does-nothing.md)
@@ -139,8 +141,10 @@ their file names.
 - [A message that was published in a transaction gave a false alarm](telemetry-transaction-false-alarm.md)
 - [On Tomcat 10 the filter turned a 500 into a 200](tomcat-10-failure-after-forward-becomes-200.md)
 - [A flushed page was called covered although its end left later](tomcat-flushed-page-ends-later.md)
+- [A compressed response that closes its connection was called covered](tomcat-gzip-close-false-alarm.md)
 - [On Tomcat, a long page that is dropped or compressed has a stale stamp](tomcat-head-false-alarm.md)
 - [A flag that fell in `onComplete` was a false alarm on Tomcat](tomcat-on-complete-false-alarm.md)
+- [The servlet filter turned off Tomcat's sendfile](tomcat-sendfile-turned-off.md)
 
 ## Python
 
@@ -184,11 +188,15 @@ their file names.
 - [A line of no event that could not be tried gave `never-held`](log-line-that-cannot-be-tried.md)
 - [Lines of no event caused needless gaps and refusals, and some were missed](log-lines-of-no-event.md)
 - [A missed line with a clock left no gap](log-missed-clock-line-never-held.md)
+- [A log's misspelt pattern gave a false alarm](log-misspelt-pattern-false-alarm.md)
 - [A log's misspelt pattern gave `never-held`](log-misspelt-pattern-never-held.md)
 - [A pattern that matched no event gave `never-held`](log-pattern-matches-no-event.md)
+- [Unread text made `check` refuse a log](log-refused-for-unread-text.md)
 - [A message's second line was taken for an echo of the next event](log-second-line-taken-for-echo.md)
+- [On a log, a second watch took away the first one's detection](log-second-watch-hides-detection.md)
 - [`TWICE` went wrong where a log's flag was unknown](log-twice-beside-unknown-text.md)
 - [TWICE missed a repeat in one host's log](log-twice-on-one-host-never-held.md)
+- [Open: on a damaged log, one watch's unknown flag hides another's match](log-unknown-flag-hides-other-watches.md)
 - [A note could pass for a mark in a ShiViz export](note-passes-for-a-shiviz-mark.md)
 - [`--since` with a date hid every match of a log that has none](since-on-dayless-log-never-held.md)
 
@@ -222,7 +230,10 @@ their file names.
 - [A short breach wedged a count with a limit on the wall clock](breach-wedges-a-count.md)
 - [A replaced store vouched while the only other copy lay behind a hole](bytes-behind-a-hole-vouch.md)
 - [Watches that kept changing stopped trimming](changing-watches-stop-trimming.md)
+- [`check` numbered a trace's detections differently on each call](check-numbers-detections-differently.md)
+- [A checker's files stayed at their peak](checker-files-never-shrink.md)
 - [A checker never heard that unreadable history had come back](checker-never-hears-of-salvaged-bytes.md)
+- [A checker said that it was waiting, long after it had gone on](checker-says-it-waits-after-a-wait.md)
 - [A checker waited for good for history that other nodes had](checker-stuck-after-partition-with-retention.md)
 - [A checker that started at a base had a gap where the running one had a match](checkers-disagree-on-a-trimmed-doubt.md)
 - [A change of owner discarded a user's word](chown-discards-is-current.md)
@@ -238,12 +249,14 @@ their file names.
 - [In a flood, the `commit` stage read too long](commit-stage-reads-too-long.md)
 - [A container's own boot id passed for a reboot](container-boot-id-taken-for-reboot.md)
 - [A count's match depended on when it was checked](count-from-start-differs.md)
+- [The manual promised more of a count under `FOR` than the language means](count-under-for-needs-the-same-processes.md)
 - [A count missed an outage in which a process moved away and back](counted-outage-missed-after-move.md)
 - [`AT LEAST` beside `ALL` reported one instance several times](counted-watch-reports-one-instance-twice.md)
 - [Resting cursors keep blocks that the cache has dropped](cursors-keep-dropped-blocks.md)
 - [A damaged piece of the cache was never replaced](damaged-cache-piece-is-never-replaced.md)
 - [A voter sent its snapshot unchecked](damaged-snapshot-is-sent.md)
 - [A damaged snapshot was copied to a new voter](damaged-snapshot-spreads.md)
+- [What a death began before a re-arming belonged to neither arming](death-before-a-rearming-lost.md)
 - [A run that fitted the heap was given up as too large](declared-flags-give-up-a-run.md)
 - [Deleting a run made `open` throw in processes that still used its name](delete-crashes-starting-processes.md)
 - [A history whose backlog was deleted stayed late for ever](deleted-backlog-late-for-ever.md)
@@ -265,14 +278,17 @@ their file names.
 - [`explain` denied a watch that had just been confirmed](explain-denies-a-confirmed-watch.md)
 - [`explain` failed when the last near miss was a restart](explain-fails-after-restart.md)
 - [`explain` failed on a near miss of a process with no event](explain-fails-before-any-event.md)
+- [`explain` failed beside a salvaged hole](explain-fails-beside-a-hole.md)
 - [`explain` did not seek the later ends of some intervals](explain-omits-later-ends.md)
 - [An export numbered detections otherwise than its cluster](export-while-checking-renumbers.md)
 - [With `CUTWATCH_CREDENTIAL` exported, no local cluster came up](exported-credential-stops-local-clusters.md)
+- [With the recipes for facts, a baseline called last night's bug gone and the same bug new](fact-recipes-defeat-baseline.md)
 - [A failed `stat` in the spool was taken for a deletion](failed-stat-is-taken-for-deleted-spools.md)
 - [A confirmed page whose sync failed counts as a copy after a restart](failed-sync-counts-after-a-restart.md)
 - [A job that fails is tried again for ever](failing-job-is-tried-for-ever.md)
 - [Lost history counted as proof of an outage](false-outage-after-host-reboot.md)
 - [Time on an abandoned host was reported as an outage](false-outage-before-a-restart.md)
+- [A new share, or a checker that is behind, waits for another node once for each history](far-history-is-read-one-trip-at-a-time.md)
 - [The finish of a large run with absent processes ran the nodes out of heap](finish-of-large-run-kills-nodes.md)
 - [Changes after close() vanished](flag-changes-after-close-vanish.md)
 - [One bad bit deleted the rest of a store's log](flipped-bit-deletes-the-rest-of-a-log.md)
@@ -288,6 +304,7 @@ their file names.
 - [A disk that had once filled was never trimmed again](full-disk-is-never-trimmed.md)
 - [After a reboot, a voter with a full disk kept the other two waiting](full-disk-voter-blocks-the-healthy-two.md)
 - [Disks that history had filled left no way to delete a run](full-disks-refuse-delete.md)
+- [A run with a retention that fills the disks may never recover](full-disks-wedge-retention.md)
 - [Beside a full node, histories kept two copies](full-node-leaves-two-copies.md)
 - [A spool that fills before it is shipped loses history](full-spool-is-a-gap.md)
 - [Full stores waited for each other before they dropped moved copies](full-stores-wait-for-each-other.md)
@@ -317,6 +334,7 @@ their file names.
 - [A host's loss of power undid a final verdict](host-power-loss-undoes-final-verdict.md)
 - [A host with no registered shipper can hide a history](host-with-no-shipper.md)
 - [A hundred idle runs left the next run unchecked](idle-runs-starve-other-teams.md)
+- [Thousands of idle watches keep a checker busy for ever](idle-watches-keep-a-checker-busy.md)
 - [An interrupted Python call stopped the sightings of its process](interrupted-call-stops-sightings.md)
 - [An error early in a Java call left its flag up, with no gap](java-error-in-lowering-leaves-no-gap.md)
 - [A stack overflow left a hold that nobody could close](java-stack-overflow-leaves-phantom-hold.md)
@@ -363,6 +381,7 @@ their file names.
 - [A leave counted bytes that its heir had only in memory](leave-counts-bytes-in-memory.md)
 - [A leave ended before the spare had its vote](leave-ends-before-the-spare-votes.md)
 - [A silent node left though the second copy was found damaged meanwhile](leave-goes-by-stale-doubts.md)
+- [A leave neither ended nor was refused while the only spare had a full disk](leave-hangs-beside-full-node.md)
 - [A hole that nobody could fill refused every leave](leave-refused-for-ever-by-a-hole.md)
 - [A leave with a dead voter ended the ledger](leave-with-a-dead-voter-ends-the-ledger.md)
 - [Three leaves in a row lost confirmed history](leaves-in-a-row-lose-history.md)
@@ -372,6 +391,7 @@ their file names.
 - [A follower took entries in a term that it had not stored](ledger-lost-with-two-intact-disks.md)
 - [A node that had left rejoined a cluster with no runs](left-node-rejoins-an-unused-cluster.md)
 - [A leftover `is-current` vouched for a later restore](leftover-is-current-retracts-a-detection.md)
+- [The list of runs called a run passed when its report was incomplete](list-of-runs-ignores-vanished-history.md)
 - [A shipper deleted its spools though it had not marked them as listed](listed-mark-not-retried.md)
 - [No cluster formed where a machine's own name is 127.0.1.1](listen-name-is-loopback.md)
 - [Thousands of literal keys delayed a watch's verdict by minutes](literal-keys-delay-the-verdict.md)
@@ -385,6 +405,7 @@ their file names.
 - [A serializable database made a correct service incomplete](locks-postgres-serializable.md)
 - [A stalled Redis held up a program with a pool](locks-redis-stall-blocks-program.md)
 - [A re-entry was reported as two holders](locks-reentry-false-alarm.md)
+- [One stall of Redis breaks a Jedis that the program shares with the wrapper](locks-stall-still-breaks-jedis.md)
 - [Two grants that were open at the exit ended never-held](locks-two-grants-open-at-exit.md)
 - [Two runs erased each other's stamps](locks-two-runs-erase-each-other.md)
 - [Two versions of the lock wrapper miss each other's stamps](locks-upgrade-false-alarm.md)
@@ -404,6 +425,8 @@ their file names.
 - [`/metrics` waited for a silent node once for each run](metrics-time-out-while-node-silent.md)
 - [The runs that a node checks could outgrow a frame](mirrored-runs-outgrow-frame.md)
 - [The count of missing copies ignored the ledger](missing-copies-ignore-the-ledger.md)
+- [A run's named hosts have no limit](named-hosts-have-no-limit.md)
+- [A namesake on an abandoned host made a false outage](namesake-on-abandoned-host-false-outage.md)
 - [Two instances over namesakes had the same bindings and cut](namesakes-with-the-same-bindings.md)
 - [A re-arming hid the gaps of the arming before it](never-held-after-rearm-hides-strangers-match.md)
 - [A host's new boot vouched for its old boot's clock](new-boot-vouches-for-old-clock.md)
@@ -429,8 +452,11 @@ their file names.
 - [A node that is no voter waited seconds for a paused one](observer-waits-for-a-paused-voter.md)
 - [An upgrade made each checker fail once](old-checker-snapshot-logged-as-error.md)
 - [Another cluster's finish mark turned probes off](old-finish-mark-hides-process.md)
+- [Old disks of a cluster that had been small went on without the rest](old-small-cluster-goes-on.md)
 - [With one node down, nodes could not read each other's inventories](one-dead-node-hides-connected-shippers.md)
+- [The 131,073rd history stops a run's checker for good](one-history-too-many.md)
 - [The keys of a dead holder stopped trimming for good](one-kill-stops-trimming-for-good.md)
+- [One run keeps the memory that another needs](one-runs-watches-stop-anothers.md)
 - [A term with the wrong number of key parts matched under `NOT`, or passed after a trim](other-parts-under-not-or-trimmed.md)
 - [An outage watch stopped a run that had 5,000 restarts](outage-after-restarts-wedges.md)
 - [An outage from the start did not say that it overlapped](outage-from-start-lacks-overlap.md)
@@ -478,6 +504,7 @@ their file names.
 - [A replaced store vouched while what it had lost still had one copy](replaced-store-vouches-before-the-second-copy.md)
 - [A store that was replaced and put back vouched for bytes that it lacked](replaced-store-vouches.md)
 - [The replicas' recipe missed a replica that replaces its own entry](replicas-recipe-misses-one-life.md)
+- [With full disks, a report showed nothing](report-fails-on-full-disks.md)
 - [A report called a run whole when no store had its history](report-hides-vanished-history.md)
 - [Two reports of a finished run gave one interval different ends](reports-give-different-ends.md)
 - [A history that was listed during a run was taken to have ended for good](restart-after-listing.md)
@@ -526,6 +553,7 @@ their file names.
 - [A shipper's restart turned an old jump into a long breach](shipper-restart-spreads-an-old-jump.md)
 - [A backlog that was too short kept an application from starting](short-backlog-stopped-restarts.md)
 - [One flipped bit in a snapshot's manifest erased all detections](short-manifest-retracts-detections.md)
+- [A signal that only its sender knew to lack a stamp was a false alarm](signal-that-only-its-sender-knows-of.md)
 - [One silent node made a report take minutes](silent-node-stalls-reports.md)
 - [A story of the simulation timed out beside the property tests](simulation-starved-beside-properties.md)
 - [Nodes whose clocks differ stopped trimming, or trimmed too soon](skewed-nodes-stop-trimming.md)
@@ -562,6 +590,7 @@ their file names.
 - [A checker that falls behind on over three nodes may not catch up](trailing-checker-waits-for-other-nodes.md)
 - [A trim hid a counted outage that began with a life](trim-hides-counted-outage.md)
 - [Once trimmed, a change after a close hid the matches of other processes](trimmed-change-after-close-hides-matches.md)
+- [A base counted one interval twice](trimmed-comparisons-counted-twice.md)
 - [A false alarm once a gap that had dropped a damaged stamp was trimmed](trimmed-gap-hides-damage.md)
 - [A history whose backlog was truncated stayed late for ever](truncated-backlog-late-for-ever.md)
 - [A TWICE that was added again missed a trimmed pair](twice-added-with-since-never-held.md)
@@ -579,14 +608,17 @@ their file names.
 - [A shipper vouched on SIGTERM for a directory that it could not read](unreadable-spool-vouched-on-sigterm.md)
 - [One unreadable block in the store's log kept a node from starting](unreadable-store-log-stops-the-node.md)
 - [A restart matched a predecessor that it could not see](unseen-predecessor-false-alarm.md)
+- [Bytes behind a hole counted as trimmed while a node was silent](untrimmed-bytes-count-as-trimmed.md)
 - [A breach that lasted across the upgrade never ended](upgrade-breach-never-ends.md)
 - [An upgrade changed the JSON of detections that had been shown](upgrade-changes-shown-detections.md)
 - [An upgrade counts a clock's jump again](upgrade-counts-a-jump-again.md)
 - [An upgrade accepted a request that had been refused](upgrade-replays-refused-request.md)
 - [An upgrade gave verdicts to the wrong watches](upgrade-shifts-watch-ids.md)
 - [The probes of 0.4.0 and later ones spell some keys differently](upgrade-splits-keys.md)
+- [After an upgrade, a run passed on one node and failed on the others](upgrade-splits-known.md)
 - [An upgrade with one full disk stopped the ledger](upgrade-with-one-full-disk-stops-cluster.md)
 - [An upgraded cluster of one node waited for nodes that had left](upgraded-last-node-waits-for-leavers.md)
+- [verify could not prove an outage under both FOR and WITHIN](verify-doubts-outage-under-within.md)
 - [`verify` refuted a true detection on two processes of one name](verify-refutes-namesakes.md)
 - [verify refuted a proof that numbered holds in two ways](verify-refutes-star-beside-key.md)
 - [A repeated `finish` or `watch add` had another outcome](vetting-breaks-repeats.md)
