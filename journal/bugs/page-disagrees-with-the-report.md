@@ -14,7 +14,7 @@ Found by the tester of the page, a model. `AgreeingPageTest` and `CurrentPageTes
 | "Try ..." lost the project | The link had no query | It has |
 | A detection did not lead to its incident | There was no link | There is one |
 | A key with outer spaces could not be found | The filter trimmed it | It also matches as typed, and the list quotes such a key |
-| An outage's "held until" was too early | That time is only what was known at the detection | It reads "held at least until". The later end is not sought |
+| An outage's "held until" was too early | That time is only what was known at the detection | It reads "held at least until". An explanation, which the page shows, also has the [later end](explain-omits-later-ends.md) |
 | A process that had long been dead had "last news 4.5 s ago" | Its shipper goes on reporting that it is down, so the figure is the lag of shipping | The column and the metric's text say so. This has no test |
 
 **Cost.** To open a detection that is not known, the page and `explain` read through a watch's known ones first.

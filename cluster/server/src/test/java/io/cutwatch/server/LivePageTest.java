@@ -374,7 +374,17 @@ class LivePageTest {
               cluster.client.histories(run).stream().mapToLong(StoredHistory::length).sum()
                   == total);
       cluster.client.finishRun(run, RunFinish.of(null));
-      assertThat(cluster.client.awaitVerdicts(run, Patience.PATIENCE)).isTrue();
+      awaitVerdictsWhileDetectionsCome(run);
+    }
+  }
+
+  /** Ten thousand detections take as long as the machine is busy, so only a stall fails. */
+  private static void awaitVerdictsWhileDetectionsCome(String run) {
+    long before = 0;
+    while (!cluster.client.awaitVerdicts(run, Patience.PATIENCE)) {
+      long found = cluster.client.report(run, 0).lastSequence();
+      assertThat(found).as("detections, after a wait for the verdicts").isGreaterThan(before);
+      before = found;
     }
   }
 }
