@@ -12,6 +12,7 @@ share. It left the flag undeclared, or put a gap in the host's history.
 **Fix.** The flag is declared, and so is a marker that says which of its patterns matched nothing. The checker gives a gap
 to each watch with a term that needs that pattern, and to no other.
 
-**Cost.** A term with `NOT` has the gap of an unmatched `lower` even if the flag rose only on other hosts.
+**Cost.** None. A first form marked an unmatched `lower` for the whole flag, and a tester showed its needless gap on a host
+where the flag never rose. That marker is now for each term.
 
 **Test.** `CheckLogTest.aPatternThatMatchesNothingCostsOnlyTheWatchThatItCouldHide`.

@@ -51,20 +51,21 @@ class CheckLogTest {
       delimiterString = " => ",
       textBlock =
           """
-          raise: took, lower: droped => f@a AND f@b => 2
-          raise: took, lower: Dropped => f@a AND f@b => 2
-          raise: took, lower: 'dorpped (teh|that) lokc' => f@a AND f@b => 2
-          raise: toko, lower: dropped => done@b AND NOT f@b => 2
+          raise: took, lower: droped => f@a AND f@b => 3
+          raise: took, lower: Dropped => f@a AND f@b => 3
+          raise: took, lower: 'dorpped (teh|that) lokc' => f@a AND f@b => 3
+          raise: toko, lower: dropped => done@b AND NOT f@b => 3
           raise: took, lower: dropped => f@a AND f@b => 0
           raise: took, lower: dropped => done@b AND NOT f@b => 0
           raise: took, lower: droped|$. => f@a AND f@b => 1
+          raise: took, lower: droppes => f@a AND f@b => 1
           raise: took, lower: resigned => f@a AND f@b => 1
           """)
   void aMisspeltPatternIsNoFalseAlarm(String rule, String when, int status) throws IOException {
     String log = "a {'a':1}|took|a {'a':2}|dropped that lock|b {'a':2,'b':1}|took, done|";
     Outcome outcome = checkWith(log, rule, "w: " + when).expect(status);
 
-    if (status == 2) {
+    if (status == 3) {
       assertThat(outcome.err()).contains("flags.yaml:2: the pattern", "seems misspelt", "|$.");
     }
   }
@@ -77,6 +78,7 @@ class CheckLogTest {
           raise: handoff => done@a AND NOT f@a => detected => f@a AND f@b
           raise: handoff => done@a AND done@b => never-held => f@a AND f@b
           raise: took, lower: freed => done@a AND done@b => never-held => done@a AND NOT f@a
+          raise: took, lower: freed => done@b AND NOT f@b => never-held => done@$p AND NOT f@$p
           raise: took, lower: freed => f@a AND f@b => never-held => done@a AND NOT f@a
           """)
   void aPatternThatMatchesNothingCostsOnlyTheWatchThatItCouldHide(
@@ -88,6 +90,16 @@ class CheckLogTest {
     assertThat(watches.at("/0/verdict").asText()).isEqualTo(verdict);
     assertThat(watches.at("/1/verdict").asText()).isEqualTo("incomplete");
     assertThat(watches.at("/1/gaps/0/reason").asText()).startsWith("no event matches the pattern");
+  }
+
+  @Test
+  void aMisspeltPatternLeavesOtherFlagsWatchesTheirAnswers() throws IOException {
+    String log = "a {'a':1}|done, error=nil|b {'b':1}|done|";
+    String watches = "two: done@a AND done@b\nfailed: f@a";
+
+    JsonNode report = checkWith(log, "raise: ERROR", watches).expect(1).json();
+
+    assertThat(report.findValuesAsText("verdict")).containsExactly("detected", "incomplete");
   }
 
   @Test

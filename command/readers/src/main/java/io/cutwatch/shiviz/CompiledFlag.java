@@ -2,7 +2,6 @@ package io.cutwatch.shiviz;
 
 import io.cutwatch.model.BadInputException;
 import io.cutwatch.watch.FlagName;
-import io.cutwatch.watch.UnmatchedPattern;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -53,14 +52,17 @@ final class CompiledFlag {
     return triggers().flatMap(trigger -> trigger.checkMatched().stream()).toList();
   }
 
-  /** See {@link UnmatchedPattern}. A flag that never rose needs no lowering. */
-  Stream<String> markers() {
-    if (raise.mayBeMisspelt()) {
-      return Stream.of(UnmatchedPattern.RAISE.marker(rule.name()));
-    }
-    return lower != null && lower.mayBeMisspelt() && raise.hasMatched()
-        ? Stream.of(UnmatchedPattern.LOWER.marker(rule.name()))
-        : Stream.empty();
+  boolean mayMissRaisings() {
+    return raise.mayBeMisspelt();
+  }
+
+  boolean mayMissLowerings() {
+    return lower != null && lower.mayBeMisspelt();
+  }
+
+  /** If so, nothing is known of the flag. One that never rose needs no lowering. */
+  boolean seemsMisspelt() {
+    return raise.seemsMisspelt() || (lower != null && raise.hasMatched() && lower.seemsMisspelt());
   }
 
   /** An event of a host that is not watched still shows that a pattern is spelt right. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.mozilla.javascript.EcmaError;
 
@@ -35,6 +36,9 @@ final class CompiledPattern {
 
   /** Why it failed to match an event that it was plainly meant for. */
   private @Nullable String slip;
+
+  /** The same, where the event may as well be about something else. */
+  private @Nullable String misspelling;
 
   CompiledPattern(RegexEngine engine, FlagRule.Pattern pattern) {
     this.engine = engine;
@@ -105,8 +109,8 @@ final class CompiledPattern {
       slip =
           correction.cause() + "; '" + correction.source() + "' would match " + Names.excerpt(text);
     }
-    if (!matched && slip == null && !mayMatchNothing()) {
-      slip = misspellingOf(text, host);
+    if (!matched && misspelling == null && !mayMatchNothing()) {
+      misspelling = misspellingOf(text, host);
     }
     return matches;
   }
@@ -115,7 +119,7 @@ final class CompiledPattern {
     for (String source : respelling.after(text)) {
       try {
         if (withHost(source, host).find(text, 0) != null) {
-          return "it seems misspelt; '" + source + "' would match " + Names.excerpt(text) + ADVICE;
+          return ", and seems misspelt: '" + source + "' would match " + Names.excerpt(text);
         }
       } catch (BadInputException e) {
         // A pattern that the user did not write is no reason to refuse the log.
@@ -185,8 +189,12 @@ final class CompiledPattern {
     return pattern.source().endsWith(OR_NEVER);
   }
 
+  boolean seemsMisspelt() {
+    return misspelling != null;
+  }
+
   String perhapsMisspelt() {
-    return matchesNothing() + ADVICE;
+    return matchesNothing() + Objects.requireNonNullElse(misspelling, "") + ADVICE;
   }
 
   /** Refuses a pattern that only a slip has kept from matching. */

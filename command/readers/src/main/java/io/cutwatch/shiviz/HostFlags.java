@@ -54,6 +54,14 @@ final class HostFlags {
     return negatedAndUnknown.isEmpty();
   }
 
+  /** The terms that a pattern which matched nothing may have kept from holding here. */
+  Stream<Term> perhapsHidden() {
+    return trueFlags.entrySet().stream()
+        .filter(flag -> flag.getKey().mayMissLowerings())
+        .flatMap(flag -> flag.getValue().stream())
+        .flatMap(name -> negated.stream().filter(term -> term.isAbout(name)));
+  }
+
   /** Takes every flag as unknown, and returns the changes that make them all false. */
   Set<Change> forget() {
     Set<Change> changes = new LinkedHashSet<>();

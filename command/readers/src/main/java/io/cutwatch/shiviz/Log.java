@@ -6,7 +6,9 @@ import io.cutwatch.watch.Names;
 import io.cutwatch.watch.NearestName;
 import io.cutwatch.watch.RosterCheck;
 import io.cutwatch.watch.Term;
+import io.cutwatch.watch.UnmatchedPattern;
 import io.cutwatch.watch.Watch;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -75,18 +79,38 @@ public record Log(
     watches.forEach(watch -> watch.checkRoster(roster));
     watches.forEach(watch -> watch.checkCounts(List.copyOf(hosts.names())));
     List<LogText> files = sections.stream().map(Section::source).toList();
-    Playback playback = new Playback(files, hosts.names(), flagsOf, watches);
+    Playback playback =
+        new Playback(
+            files, hosts.names(), flagsOf, watches, namesOf(flags, CompiledFlag::seemsMisspelt));
     List<Event> order = causality.order();
     if (reader.hasDaylessTimes()) {
       Midnight.pass(order, watches.stream().anyMatch(w -> w.condition().wallKeyword() != null));
     }
     order.forEach(playback::play);
     return new Log(
-        playback.finish(flags.stream().flatMap(CompiledFlag::markers).toList()),
+        playback.finish(markers(flags, byHost.values(), watches)),
         reader.events().size(),
         Stream.concat(causality.gaps().stream(), playback.gaps().stream()).toList(),
         unmatched,
         reader.hasDaylessTimes());
+  }
+
+  /** See {@link UnmatchedPattern}. */
+  private static List<String> markers(
+      List<CompiledFlag> flags, Collection<HostFlags> hosts, List<Watch> watches) {
+    Set<String> neverRaised = namesOf(flags, CompiledFlag::mayMissRaisings);
+    return Stream.concat(
+            watches.stream()
+                .flatMap(watch -> watch.condition().terms().stream())
+                .filter(term -> !term.negated() && neverRaised.contains(term.flag())),
+            hosts.stream().flatMap(HostFlags::perhapsHidden))
+        .distinct()
+        .map(UnmatchedPattern::marker)
+        .toList();
+  }
+
+  private static Set<String> namesOf(List<CompiledFlag> flags, Predicate<CompiledFlag> test) {
+    return flags.stream().filter(test).map(flag -> flag.rule().name()).collect(Collectors.toSet());
   }
 
   /** Refuses a watch that could only ever be reported as never held. */

@@ -38,8 +38,9 @@ final class Playback {
       List<LogText> files,
       List<String> roster,
       IntFunction<HostFlags> flagsOf,
-      List<Watch> watches) {
-    script = new Script(files.get(0).file(), roster);
+      List<Watch> watches,
+      Set<String> unknownFlags) {
+    script = new Script(files.get(0).file(), roster, unknownFlags);
     severalFiles = files.size() > 1;
     for (String host : roster) {
       hosts.add(new Host(flagsOf.apply(hosts.size()), new ChangeOrder(host, watches)));

@@ -52,6 +52,12 @@ final class Respelling {
   private static boolean isSlip(String own, String other) {
     return own.equalsIgnoreCase(other)
         || (Math.min(own.length(), other.length()) >= MIN_LETTERS_FOR_A_TYPO
-            && NearestName.isOneEditFrom(own, other));
+            && NearestName.isOneEditFrom(own, other)
+            && !differsOnlyAtTheEnd(own, other));
+  }
+
+  /** As "release", "releases" and "released" do, which are all spelt right. */
+  private static boolean differsOnlyAtTheEnd(String own, String other) {
+    return own.regionMatches(true, 0, other, 0, Math.max(own.length(), other.length()) - 1);
   }
 }

@@ -89,6 +89,10 @@ final class Trigger {
     return patterns.stream().allMatch(CompiledPattern::hasMatched);
   }
 
+  boolean seemsMisspelt() {
+    return suspect().filter(CompiledPattern::seemsMisspelt).isPresent();
+  }
+
   boolean mayBeMisspelt() {
     return suspect().isPresent();
   }

@@ -4,6 +4,7 @@ import io.cutwatch.watch.FlagName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a trace for a reader of another format, which gives the steps in a possible order. */
@@ -12,6 +13,7 @@ public final class Script {
 
   private final String file;
   private final List<String> roster;
+  private final Set<String> unknownFlags;
   private final Steps steps = new Steps();
   private final Map<FlagName, Integer> flags = new LinkedHashMap<>();
   private int messageCount;
@@ -19,7 +21,9 @@ public final class Script {
   private int line;
   private long micros = NO_TIME;
 
-  public Script(String file, List<String> roster) {
+  /** The {@code unknownFlags} are left out, so a watch on one matches nothing and has a gap. */
+  public Script(String file, List<String> roster, Set<String> unknownFlags) {
+    this.unknownFlags = unknownFlags;
     this.file = file;
     this.roster = List.copyOf(roster);
   }
@@ -32,11 +36,16 @@ public final class Script {
   }
 
   public void set(FlagName flag, boolean value, @Nullable String note) {
-    add(value ? Op.RAISE : Op.LOWER, numberOf(flag), note);
+    if (!unknownFlags.contains(flag.name())) {
+      add(value ? Op.RAISE : Op.LOWER, numberOf(flag), note);
+    }
   }
 
   /** A hold that ends at once. */
   public void mark(FlagName flag, @Nullable String note) {
+    if (unknownFlags.contains(flag.name())) {
+      return;
+    }
     add(Op.BEGIN_HOLD, numberOf(flag), note);
     steps.addValue(0);
     add(Op.END_HOLD, numberOf(flag), null);
@@ -79,7 +88,14 @@ public final class Script {
   /** {@code markers} are flags to declare that no step sets. */
   public Trace build(List<String> markers) {
     return new Trace(
-        file, roster, List.copyOf(flags.keySet()), messageCount, steps, new Kinds(), markers);
+        file,
+        roster,
+        List.copyOf(flags.keySet()),
+        messageCount,
+        steps,
+        new Kinds(),
+        markers,
+        unknownFlags);
   }
 
   private void add(Op op, int subject, @Nullable String note) {

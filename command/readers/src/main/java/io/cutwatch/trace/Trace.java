@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 
 /** A trace that has been read to its end and could have happened. {@link TracePlayer} plays it. */
@@ -21,6 +22,7 @@ public final class Trace {
   private final Steps steps;
   private final Kinds kinds;
   private final List<String> markers;
+  private final Set<String> unknownFlags;
 
   Trace(
       String file,
@@ -29,7 +31,9 @@ public final class Trace {
       int messageCount,
       Steps steps,
       Kinds kinds,
-      List<String> markers) {
+      List<String> markers,
+      Set<String> unknownFlags) {
+    this.unknownFlags = unknownFlags;
     this.markers = markers;
     this.kinds = kinds;
     this.file = file;
@@ -85,6 +89,10 @@ public final class Trace {
   /** Refuses to limit watches to a later time if a process that they depend on has no times. */
   public void checkTimesForSince(List<Watch> watches) {
     watches.forEach(watch -> new NeededTimes(this, watch).checkForSince());
+  }
+
+  boolean declares(String flag) {
+    return !unknownFlags.contains(flag);
   }
 
   List<String> markers() {

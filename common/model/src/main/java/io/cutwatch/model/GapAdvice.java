@@ -71,7 +71,7 @@ final class GapAdvice {
           rule(
               "no process has declared the flag .*",
               "Check the flag's spelling in the watch, or declare it as the process starts, with"
-                  + " `probe.flag(NAME)`."),
+                  + " `probe.flag(NAME)`. For a log, check the pattern that standard error names."),
           rule(
               "no event matches the pattern that would .*",
               "Correct the pattern that standard error names. If the log rightly has no such event,"

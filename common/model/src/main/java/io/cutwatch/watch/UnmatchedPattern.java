@@ -22,10 +22,11 @@ public enum UnmatchedPattern {
     return term.negated() ? LOWER : RAISE;
   }
 
-  /** The name of a flag that is never raised. */
-  public String marker(String flag) {
-    int[] start = flag.codePoints().limit(MAX_NAME_CODE_POINTS).toArray();
-    return new String(start, 0, start.length) + " (no event to " + verb + " it)";
+  /** The name of a flag that is never raised, and says that this term may have been hidden. */
+  public static String marker(Term term) {
+    String subject = term.negated() ? term.toString() : term.flag();
+    int[] start = subject.codePoints().limit(MAX_NAME_CODE_POINTS).toArray();
+    return new String(start, 0, start.length) + " (no event to " + neededBy(term).verb + " it)";
   }
 
   public String gapReason(String flag) {

@@ -188,9 +188,8 @@ public final class HistoryChoices {
     List<Gap> all = new ArrayList<>(ofNames(runGaps));
     impossibleCount().ifPresent(reason -> all.add(Gap.late(Gap.WHOLE_RUN, reason)));
     for (Term term : condition.terms()) {
-      UnmatchedPattern pattern = UnmatchedPattern.neededBy(term);
-      Gap gap = Gap.late(Gap.WHOLE_RUN, pattern.gapReason(term.flag()));
-      if (run.flagNames().isDeclared(pattern.marker(term.flag()), false) && !all.contains(gap)) {
+      Gap gap = Gap.late(Gap.WHOLE_RUN, UnmatchedPattern.neededBy(term).gapReason(term.flag()));
+      if (run.flagNames().isDeclared(UnmatchedPattern.marker(term), false) && !all.contains(gap)) {
         all.add(gap);
       }
     }
