@@ -24,7 +24,12 @@ class OldKeysTest {
         "p".repeat(1007) + DIGEST,
         "row?,write" + DIGEST,
         "b'pay-7'",
-        "order,[200 1],write");
+        "order,[200 1],write",
+        "[B@6477463f",
+        "order,[B@1b,write",
+        "java.nio.HeapByteBuffer[pos=0 lim=5 cap=5]",
+        "order,java.nio.DirectByteBufferR[pos=1 lim=5 cap=8]",
+        "<memory at 0x7f3a5c1d2e40>,write");
   }
 
   @ParameterizedTest
@@ -57,7 +62,7 @@ class OldKeysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pay-7", "club's,write", "row?" + DIGEST, "[::1]:80"})
+  @ValueSource(strings = {"pay-7", "club's,write", "row?" + DIGEST, "[::1]:80", "[B@home]"})
   void aKeyThatKeepsItsSpellingIsNoGap(String key) {
     assertThat(gapsAfter(key, a)).isEmpty();
   }

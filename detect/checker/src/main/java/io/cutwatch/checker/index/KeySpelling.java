@@ -18,9 +18,14 @@ public final class KeySpelling {
 
   private static final Pattern DIGEST = Pattern.compile("~[0-9a-f]{16}\\z");
 
-  /** As Python and Go print them. */
+  private static final String PYTHON_BYTES = "(bytearray\\()?b['\"]|<memory at 0x";
+  private static final String GO_BYTES = "\\[[0-9 ]*+](,|\\z)";
+  private static final String JAVA_BYTES =
+      "\\[B@[0-9a-f]++(,|\\z)|java\\.nio\\.\\w+ByteBufferR?\\[";
+
+  /** A part that begins as one of these languages prints bytes. */
   private static final Pattern PRINTED_BYTES =
-      Pattern.compile("(^|,)((bytearray\\()?b['\"]|\\[[0-9 ]*+](,|\\z))");
+      Pattern.compile("(^|,)(" + String.join("|", PYTHON_BYTES, GO_BYTES, JAVA_BYTES) + ")");
 
   private boolean beganOld;
   private boolean hasOldKey;
