@@ -10,6 +10,8 @@ Found by the tester of the clients, a model.
 
 **Cost.** Steps that do not fit are doubts across hosts.
 
-**The stamp and the tag,** about 150 bytes, could do the same. They are now left off a call that they may take past 8 KiB, which is [a doubt at the sender](signal-that-only-its-sender-knows-of.md). That costs a count of each call's headers. A client is not told of any other limit, nor a server of its client's, so those stay open.
+**Still open.** The stamp and the tag, about 150 bytes, are always added, and can do the same.
 
-**Tests.** `BeneathTheAdapterTest.theStampsOfAReplayLeaveRoomForTheProgramsHeaders`, `soDoesTheStampOfACall` and `aCallWithNoRoomForItsStampIsADoubtOfItsClient`. `aCallIsTakenNearALimitOfTheServersOwn` is expected to fail.
+**Tried and undone.** They were left off a call that they might take past 8 KiB, with [a doubt at the sender](signal-that-only-its-sender-knows-of.md). The tester showed a false alarm behind a gateway, since that doubt covers only the sender's own intervals. A client is not told of its server's limit, so the stamp was also dropped where it would have fitted. Even a mark of a lost stamp takes about 50 bytes, and would be a needless gap under a higher limit.
+
+**Tests.** `BeneathTheAdapterTest.theStampsOfAReplayLeaveRoomForTheProgramsHeaders` and `aCallWithLargeHeadersKeepsItsStamp`. `soDoesTheStampOfACall` is expected to fail.

@@ -38,7 +38,6 @@ final class Attempts extends ClientStreamTracer.Factory {
   private final Connections connections;
   private final Route route;
   private final String service;
-  private final int addressLength;
   private final CallTag call;
   private final @Nullable SentStamps sent;
   private final AtomicInteger begun = new AtomicInteger();
@@ -61,14 +60,12 @@ final class Attempts extends ClientStreamTracer.Factory {
       Connections connections,
       Route route,
       String service,
-      int addressLength,
       CallTag call,
       CallOptions options) {
     this.probe = probe;
     this.connections = connections;
     this.route = route;
     this.service = service;
-    this.addressLength = addressLength;
     this.call = call;
     this.sent = call.streams() && !call.always() ? new SentStamps() : null;
     this.deadline = options.getDeadline();
@@ -153,7 +150,6 @@ final class Attempts extends ClientStreamTracer.Factory {
     private final int fieldsBeforeCredentials;
     private final List<byte[]> news;
     private volatile byte @Nullable [] stampOfEnd;
-    private volatile Runnable atClose = () -> {};
 
     Attempt(int number, CallOptions options, int fieldsBeforeCredentials, List<byte[]> news) {
       this.number = number;
@@ -178,10 +174,7 @@ final class Attempts extends ClientStreamTracer.Factory {
       if (number > 0) {
         Headers.replace(headers, NUMBER, ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
       }
-      // A call that always has envelopes cannot do without its tag.
-      if (!call.always() && Headers.removeOwnIfTooLarge(headers, addressLength)) {
-        atClose = probe.announceSendLost(); // The server takes the call for an outsider's.
-      } else if (sent != null) {
+      if (sent != null) {
         // In this order, each step is in the headers or sees that it may have an envelope.
         connectionOpensEnvelopes = connections.opensEnvelopes(connection, service);
         sent.putIn(headers);
@@ -212,7 +205,6 @@ final class Attempts extends ClientStreamTracer.Factory {
 
     @Override
     public void streamClosed(Status status) {
-      atClose.run();
       if (!status.isOk()) {
         stampsOfEnded.add(Objects.requireNonNullElse(stampOfEnd, LOST));
       }

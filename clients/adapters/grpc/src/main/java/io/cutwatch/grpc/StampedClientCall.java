@@ -44,16 +44,9 @@ final class StampedClientCall<Q, R> extends ForwardingClientCall<Q, R> {
             !method.getType().clientSendsOneMessage(),
             envelopes == Envelopes.ALWAYS);
     String service = Objects.requireNonNullElse(method.getServiceName(), "");
-    int addressLength = channel.authority().length() + method.getFullMethodName().length();
     this.attempts =
         new Attempts(
-            probe,
-            connections,
-            connections.routeTo(channel.authority()),
-            service,
-            addressLength,
-            tag,
-            options);
+            probe, connections, connections.routeTo(channel.authority()), service, tag, options);
     this.wire =
         channel.newCall(
             EnvelopeMarshaller.around(method, probe), options.withStreamTracerFactory(attempts));
