@@ -144,7 +144,7 @@ their file names.
 - [A compressed response that closes its connection was called covered](tomcat-gzip-close-false-alarm.md)
 - [On Tomcat, a long page that is dropped or compressed has a stale stamp](tomcat-head-false-alarm.md)
 - [A flag that fell in `onComplete` was a false alarm on Tomcat](tomcat-on-complete-false-alarm.md)
-- [The servlet filter turned off Tomcat's sendfile](tomcat-sendfile-turned-off.md)
+- [The servlet filter turns off Tomcat's sendfile](tomcat-sendfile-turned-off.md)
 
 ## Python
 

@@ -1,4 +1,4 @@
-# The servlet filter turned off Tomcat's sendfile
+# The servlet filter turns off Tomcat's sendfile
 
 A known issue from the testing of the connectors, whose tester is a model.
 
@@ -6,10 +6,8 @@ A known issue from the testing of the connectors, whose tester is a model.
 
 **Cause.** Tomcat's own servlet uses sendfile only if the request and the response are not wrapped.
 
-**Fix.** If that servlet has a request for a file of over 48 KiB, and the application has no filter of its own, none of the program's code can run. The response is then stamped at once, and passed on unwrapped.
+**Still open.** A filter or a listener may change a flag before the response ends, and only a wrapper sees when its parts leave.
 
-**Still open.** Any other filter may change a flag and then send the headers, which only a wrapper sees. Unwrapped, that would be a false alarm, which is worse than another encoding.
+**Tried and undone.** A request to that servlet for a file of over 48 KiB, in an application with no filter of its own, was stamped at once as covered, and passed on unwrapped. That guessed that Tomcat would use sendfile. It does not for two ranges, or with another `sendfileSize`. The last chunk then leaves after the program's request listeners have run, and the tester showed a false alarm. That is worse than another encoding.
 
-**Cost.** In Tomcat, each GET looks up its servlet's class.
-
-**Tests.** `TomcatTest.aLargeFileHasTheEncodingThatItWouldWithoutTheFilter` and `suchAFileIsStamped`. `soHasOneBehindAFilterOfThePrograms` is expected to fail.
+**Tests.** `TomcatTest.suchAFileIsStamped` and `twoRangesOfItAreNotCoveredByThatStamp`. `aLargeFileHasTheEncodingThatItWouldWithoutTheFilter` is expected to fail.

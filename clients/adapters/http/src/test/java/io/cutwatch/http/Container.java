@@ -4,7 +4,6 @@ import io.cutwatch.http.servlet.StampFilter;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import jakarta.servlet.DispatcherType;
-import jakarta.servlet.Filter;
 import jakarta.servlet.ServletContainerInitializer;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 enum Container {
   JETTY {
     @Override
-    Site start(@Nullable Probe probe, Servlet servlet, Filter... others) throws Exception {
+    Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
       // By name, since each version of Jetty has its own package.
       String servlets =
           switch (Server.getVersion().substring(0, 4)) {
@@ -45,7 +44,7 @@ enum Container {
       Object context = type.getConstructor().newInstance();
       ServletContainerInitializer initializer =
           (types, at) -> {
-            register(at, probe, servlet, others);
+            register(at, probe, servlet);
             var files = at.addServlet("files", "org.eclipse." + servlets + ".DefaultServlet");
             files.setInitParameter(
                 servlets.contains("ee11") ? "baseResource" : "resourceBase", FILES.toString());
@@ -66,7 +65,7 @@ enum Container {
     private final Logger log = Logger.getLogger("org.apache");
 
     @Override
-    Site start(@Nullable Probe probe, Servlet servlet, Filter... others) throws Exception {
+    Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
       log.setLevel(Level.OFF);
       Path directory = Files.createTempDirectory("cutwatch-tomcat-");
       // Tomcat would keep the first directory as its home, and make it again at each start.
@@ -81,7 +80,7 @@ enum Container {
       context.setUnloadDelay(0);
       context.addServletContainerInitializer(
           (types, at) -> {
-            register(at, probe, servlet, others);
+            register(at, probe, servlet);
             at.addServlet("files", "org.apache.catalina.servlets.DefaultServlet")
                 .addMapping("/" + FILE);
           },
@@ -110,7 +109,7 @@ enum Container {
         throws IOException, ServletException;
   }
 
-  abstract Site start(@Nullable Probe probe, Servlet servlet, Filter... others) throws Exception;
+  abstract Site start(@Nullable Probe probe, Servlet servlet) throws Exception;
 
   /** A test in another JVM may be serving it meanwhile. */
   static void writeFile() throws IOException {
@@ -119,8 +118,7 @@ enum Container {
   }
 
   /** As the manual says. */
-  static void register(
-      ServletContext context, @Nullable Probe probe, Servlet servlet, Filter... others) {
+  static void register(ServletContext context, @Nullable Probe probe, Servlet servlet) {
     context.addListener(
         new ServletRequestListener() {
           @Override
@@ -134,9 +132,6 @@ enum Container {
       var filter = context.addFilter("cutwatch", new StampFilter(probe));
       filter.setAsyncSupported(true);
       filter.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), false, "/*");
-    }
-    for (int i = 0; i < others.length; i++) {
-      context.addFilter("other" + i, others[i]).addMappingForUrlPatterns(null, true, "/*");
     }
     var registration =
         context.addServlet(

@@ -11,7 +11,6 @@ import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
-import jakarta.servlet.Filter;
 import jakarta.servlet.Servlet;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -153,23 +152,13 @@ class TomcatTest extends ServletVerdicts {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Tomcat uses sendfile, which it does not compress, only for an unwrapped response",
+      withExceptions = AssertionError.class)
   void aLargeFileHasTheEncodingThatItWouldWithoutTheFilter() throws Exception {
     Container.writeFile();
     try (TestRun run = TestRun.start(List.of())) {
       assertThat(encodingOfTheFile(run.probe("site"))).isEqualTo(encodingOfTheFile(null));
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Another filter may change a flag, so the response must be wrapped",
-      withExceptions = AssertionError.class)
-  void soHasOneBehindAFilterOfThePrograms() throws Exception {
-    Container.writeFile();
-    try (TestRun run = TestRun.start(List.of())) {
-      Filter passing = (request, response, chain) -> chain.doFilter(request, response);
-      assertThat(encodingOfTheFile(run.probe("site"), passing))
-          .isEqualTo(encodingOfTheFile(null, passing));
     }
   }
 
@@ -188,9 +177,24 @@ class TomcatTest extends ServletVerdicts {
     }
   }
 
-  private static List<String> encodingOfTheFile(@Nullable Probe probe, Filter... others)
-      throws Exception {
-    try (Site site = Container.TOMCAT.start(probe, (request, response) -> {}, others)) {
+  /** Tomcat copies them in chunks, and the last leaves only after the request's listeners. */
+  @Test
+  void twoRangesOfItAreNotCoveredByThatStamp() throws Exception {
+    Container.writeFile();
+    try (TestRun run = TestRun.start(List.of());
+        Site site = Container.TOMCAT.start(run.probe("site"), (request, response) -> {})) {
+      HttpRequest request =
+          HttpRequest.newBuilder(site.uri().resolve("/" + Container.FILE))
+              .header("Range", "bytes=0-29999,100000-129999")
+              .build();
+      var response = Site.client(run.probe("user")).send(request, BodyHandlers.discarding());
+      assertThat(response.statusCode()).isEqualTo(206);
+      assertThat(response.headers().allValues("cutwatch-body")).doesNotContain("covered");
+    }
+  }
+
+  private static List<String> encodingOfTheFile(@Nullable Probe probe) throws Exception {
+    try (Site site = Container.TOMCAT.start(probe, (request, response) -> {})) {
       HttpRequest request =
           HttpRequest.newBuilder(site.uri().resolve("/" + Container.FILE))
               .header("Accept-Encoding", "gzip")

@@ -69,11 +69,6 @@ public final class StampFilter implements Filter {
             : new Completion(earlier.request, earlier.stamps, httpResponse);
     completion.header.renew(() -> false); // In case no later call can reach the headers.
     RequestEnd.tell(request, completion);
-    if (TomcatFiles.areServedByTomcatAlone(httpRequest)) {
-      completion.returningToContainer(); // No code that is left to run can change a flag.
-      chain.doFilter(request, response);
-      return;
-    }
     StampedResponse stamped =
         new StampedResponse(httpResponse, completion, BodyEnd.ofAnswerTo(httpRequest));
     boolean threw = true;
