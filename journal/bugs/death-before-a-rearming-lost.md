@@ -10,4 +10,4 @@ The gauge's half was a lead from the fix of [dying gauges](gauge-keeps-value-aft
 
 **Cost.** An outage that lasts across both a re-arming and a restart can now be reported for each arming, as other overlaps are.
 
-**Tests.** `RearmedDeathsTest`, and `CrossingsTest`, which holds each earlier arming to what had matched by its end.
+**Tests.** `RearmedDeathsTest`. `CrossingsTest` holds each earlier arming to what had matched by its end, but 1,200 of its scenes passed without this fix.
