@@ -11,10 +11,11 @@ would notice, and for namesakes with different terms. An overlap on the wall clo
 which has no test.
 
 A dead process's outage was left as it was detected. It now ends where a later check would end it: at the restart, or on
-the wall clock at a namesake's raise.
+the wall clock at a namesake's raise. One that began at the death is the next life's first interval, and goes on until
+the raise. A first form ended that at the restart too, which a tester showed to be wrong.
 
 **Cost.** An explanation of an outage also reads the process's namesakes, within the same 100,000 events. Past those, or
 if one of them is lost, it gives only the time that the detection knew.
 
-**Tests.** `LaterEndsTest`, `OutagesTest.anExplanationEndsADeadProcesssIntervalAtItsRestart` and
+**Tests.** `LaterEndsTest`, `OutagesTest.anExplanationEndsAnOutageThatBeganAtADeathAtTheNextRaise` and
 `orWhenAnotherProcessOfItsNameLeads`.

@@ -77,7 +77,7 @@ class OutagesTest {
   }
 
   @Test
-  void anExplanationEndsADeadProcesssIntervalAtItsRestart() {
+  void anExplanationEndsAnOutageThatBeganAtADeathAtTheNextRaise() {
     run.sight(KILLED + 31 * SECOND, primary, standby, client);
     primary.setWall(KILLED + 40 * SECOND);
     primary.restart();
@@ -86,7 +86,7 @@ class OutagesTest {
 
     assertThat(explainedEntriesOf("db-1"))
         .hasSameSizeAs(CONDITIONS)
-        .allMatch(entry -> !entry.open() && entry.endMicros() == KILLED + 40 * SECOND);
+        .allMatch(entry -> !entry.open() && entry.endMicros() == KILLED + 41 * SECOND);
   }
 
   @ParameterizedTest

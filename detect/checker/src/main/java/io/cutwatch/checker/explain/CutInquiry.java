@@ -178,6 +178,9 @@ public final class CutInquiry extends Inquiry {
         }
         long time = cursor.time();
         Comparisons.Effect effect = comparisons.take(cursor);
+        if (isItsOwnRestart(time)) {
+          continue;
+        }
         if (effect == Comparisons.Effect.ENDS || isEndedBy(cursor)) {
           boolean exited = timeline.breaks().isRestart(time);
           // An outage goes on while its process is down.
@@ -193,6 +196,14 @@ public final class CutInquiry extends Inquiry {
         }
       }
       return true;
+    }
+
+    /** An outage that began at a death is the first interval of the next life. */
+    private boolean isItsOwnRestart(long time) {
+      return timeline.breaks().isRestart(time)
+          && timeline.positionAt(time) == entry.until()
+          && isOutage()
+          && beganAtDeath();
     }
 
     private long raisedMicros() {
@@ -226,7 +237,7 @@ public final class CutInquiry extends Inquiry {
       }
       return !Objects.equals(entry.startMicros(), last.wall())
           || (last.raises() && !last.hasValue())
-          || comparisons.take(last) == Comparisons.Effect.ENDS;
+          || new Comparisons(part, timeline, run.flagNames()).take(last) == Comparisons.Effect.ENDS;
     }
 
     private CutEntry changed(long until, boolean open, boolean exited, long endWall) {
