@@ -29,13 +29,9 @@ func turnOffCopyOnWrite(file *os.File) {
 	_, _, _ = syscall.Syscall(syscall.SYS_IOCTL, file.Fd(), setAttributes, uintptr(unsafe.Pointer(&bits)))
 }
 
-func isNearlyFull(path string) bool {
-	free, isKnown := freeBytes(path)
-	return isKnown && free < leastFreeBytes
-}
+func isNearlyFull(path string) bool { return hasLessFree(path, leastFreeBytes) }
 
-func freeBytes(path string) (bytes int64, isKnown bool) {
+func hasLessFree(path string, bytes uint64) bool {
 	var disk syscall.Statfs_t
-	isKnown = syscall.Statfs(path, &disk) == nil
-	return int64(disk.Bavail) * int64(disk.Frsize), isKnown
+	return syscall.Statfs(path, &disk) == nil && disk.Bavail*uint64(disk.Frsize) < bytes
 }

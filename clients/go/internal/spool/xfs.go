@@ -12,17 +12,15 @@ const (
 	xfsMagic     = 0x58465342
 	unshareRange = 0x40 // FALLOC_FL_UNSHARE_RANGE
 	reserveBytes = 1 << 20
-	leastToRenew = 3 * reserveBytes // On a fuller disk, the histories need the room more.
 )
 
 // On XFS a plain copy shares a file's blocks, and a store to a mapped page then needs a new one. So
 // a blockReserve keeps room in a file with no name, which no copy can share. When the disk is nearly
-// full it spends that on blocks of the main file's own, and again each time that the free space halves.
+// full it spends that on blocks of the main file's own.
 type blockReserve struct {
-	mainFile   string
-	isNeeded   bool
-	room       *os.File
-	spendBelow int64
+	mainFile string
+	isNeeded bool
+	room     *os.File
 }
 
 func newBlockReserve(mainFile string) *blockReserve {
@@ -33,30 +31,15 @@ func newBlockReserve(mainFile string) *blockReserve {
 }
 
 func (r *blockReserve) tend() {
-	if !r.isNeeded {
-		return
-	}
-	free, isKnown := freeBytes(r.mainFile)
 	switch {
-	case !isKnown:
-	case r.room != nil && free < r.spendBelow:
+	case r.room != nil && isNearlyFull(r.mainFile):
 		r.free()
 		_ = withFile(r.mainFile, os.O_WRONLY, func(file *os.File) error {
 			return syscall.Fallocate(int(file.Fd()), unshareRange, 0, fileBytes)
 		})
-	case r.room != nil:
-		r.spendBelow = greater(r.spendBelow, thresholdFor(free))
-	case free >= leastToRenew:
-		r.spendBelow = thresholdFor(free - reserveBytes)
+	case r.room == nil && r.isNeeded && !hasLessFree(r.mainFile, 2*leastFreeBytes):
 		r.renew()
 	}
-}
-
-func thresholdFor(free int64) int64 {
-	if free/2 < leastFreeBytes {
-		return free / 2
-	}
-	return leastFreeBytes
 }
 
 func (r *blockReserve) renew() {

@@ -54,6 +54,9 @@ class FullXfsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A probe keeps no room on a disk that is nearly full already",
+      withExceptions = AssertionError.class)
   void soDoesOneWhoseSpoolIsCopiedOnANearlyFullDisk() throws Exception {
     leaveFree(5);
     application = Application.PYTHON.start(spool);
@@ -62,16 +65,13 @@ class FullXfsTest {
     assertGoesOn();
   }
 
+  /** An idle one would never give it back, and later processes need it for their spools. */
   @Test
-  @ExpectedToFail(
-      value = "A probe keeps no room on a disk with under 3 MiB free",
-      withExceptions = AssertionError.class)
-  void orOnOneThatHasNoRoomForAReserve() throws Exception {
-    leaveFree(2);
+  void aProbeTakesNoReserveFromTheLastOfTheDisk() throws Exception {
+    leaveFree(15);
     application = Application.PYTHON.start(spool);
-    shell(COPY + "; " + FILL);
 
-    assertGoesOn();
+    assertThat(spool.toFile().getUsableSpace()).isGreaterThan(14 << 20);
   }
 
   private void leaveFree(int mebibytes) throws IOException {

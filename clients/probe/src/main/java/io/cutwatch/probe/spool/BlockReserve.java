@@ -12,18 +12,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * On XFS a plain copy shares a file's blocks, and a store to a mapped page then needs a new one. So
  * a probe keeps room in a file with no name, which no copy can share. When the disk is nearly full
- * it spends that on blocks of its own, and again each time that the free space halves.
+ * it spends that on blocks of its own.
  */
 final class BlockReserve {
   private static final int BYTES = 1 << 20;
 
-  /** On a fuller disk, the histories need the room more. */
-  private static final long LEAST_TO_RENEW = 3L * BYTES;
-
   private final File mainFile;
   private final Executor whileNoCallWrites;
   private @Nullable RandomAccessFile room;
-  private long spendBelow;
   private boolean closed;
 
   BlockReserve(Path mainFile, Executor whileNoCallWrites) {
@@ -39,20 +35,13 @@ final class BlockReserve {
 
   /** Returns whether it is time to {@link #spend}. Otherwise it renews the room, if it can. */
   private synchronized boolean isDue() {
-    long free = mainFile.getUsableSpace();
-    if (room != null) {
-      spendBelow = Math.max(spendBelow, thresholdFor(free));
-      return free < spendBelow && mainFile.exists();
+    if (CopyOnWrite.isNearlyFull(mainFile)) {
+      return room != null;
     }
-    if (!closed && free >= LEAST_TO_RENEW) {
-      spendBelow = thresholdFor(free - BYTES);
+    if (room == null && !closed && CopyOnWrite.hasRoomToSpare(mainFile)) {
       renew();
     }
     return false;
-  }
-
-  private static long thresholdFor(long freeBytes) {
-    return Math.min(CopyOnWrite.LEAST_FREE_BYTES, freeBytes / 2);
   }
 
   /** Nothing may write to the slots meanwhile. Unlike a store, a write can fail harmlessly. */

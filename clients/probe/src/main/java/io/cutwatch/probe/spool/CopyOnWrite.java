@@ -14,7 +14,7 @@ import java.nio.file.Path;
  * a gap while the disk is nearly full.
  */
 final class CopyOnWrite {
-  static final long LEAST_FREE_BYTES = 8 << 20;
+  private static final long LEAST_FREE_BYTES = 8 << 20;
 
   private CopyOnWrite() {}
 
@@ -45,6 +45,10 @@ final class CopyOnWrite {
 
   static boolean isNearlyFull(File file) {
     return file.getUsableSpace() < LEAST_FREE_BYTES && file.exists();
+  }
+
+  static boolean hasRoomToSpare(File file) {
+    return file.getUsableSpace() >= 2 * LEAST_FREE_BYTES;
   }
 
   static boolean isOnBtrfs(Path file) {
