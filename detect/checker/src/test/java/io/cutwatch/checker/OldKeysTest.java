@@ -6,9 +6,11 @@ import io.cutwatch.model.Gap;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The probes of 0.4.0 spell some keys differently from later ones. */
 class OldKeysTest {
@@ -65,6 +67,25 @@ class OldKeysTest {
   @ValueSource(strings = {"pay-7", "club's,write", "row?" + DIGEST, "[::1]:80", "[B@home]"})
   void aKeyThatKeepsItsSpellingIsNoGap(String key) {
     assertThat(gapsAfter(key, a)).isEmpty();
+  }
+
+  @Test
+  void aKeyThatKeepsItsSpellingMeetsALaterProbes() {
+    assertMeetsTodaysKey("pay-7");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Keys are compared as they are stored",
+      withExceptions = AssertionError.class)
+  void anOldSpellingMeetsTodays() {
+    assertMeetsTodaysKey("b'pay-7'");
+  }
+
+  private void assertMeetsTodaysKey(String keyOfOldProbe) {
+    b.probe().keyedFlag("lock").set("pay-7", true);
+    gapsAfter(keyOfOldProbe, a);
+    assertThat(run.detections).hasSize(1);
   }
 
   private List<Gap> gapsAfter(String keyOfA, ScriptedProbe... old) {
