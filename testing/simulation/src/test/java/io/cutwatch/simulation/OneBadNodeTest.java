@@ -75,16 +75,23 @@ class OneBadNodeTest {
   }
 
   /**
-   * A shipper of these seeds has pages of 8 or 16 bytes, and gets about one out at each tick of the
-   * stores. That sets the pace too, so what counts is that it never stands still for the bad node.
+   * A shipper with pages of 8 or 16 bytes gets about one out at each tick of the stores, so a third
+   * store sets its pace too. It may take a tenth longer, but never stands still for the bad node.
    */
   @ParameterizedTest
   @MethodSource("faults")
   void aShipperWithATinyWindowPausesNoLonger(BiConsumer<World, SimulatedNode> fault) {
-    for (long seed : List.of(2, 17, 31, 41)) {
-      assertThat(longestPauseMillis(seed, fault))
-          .as("seed %d, in simulated time", seed)
-          .isLessThanOrEqualTo(longestPauseMillis(seed, (world, node) -> {}) + TURNING_MILLIS);
+    BiConsumer<World, SimulatedNode> none = (world, node) -> {};
+    for (long seed = 0; seed < 45; seed++) {
+      if (new World(seed, PlantedBug.NONE).ledger.members().size() >= 3) {
+        assertThat(longestPauseMillis(seed, fault))
+            .as("the pause of seed %d, in simulated time", seed)
+            .isLessThanOrEqualTo(longestPauseMillis(seed, none) + TURNING_MILLIS);
+        long healthyMillis = millisUntilAllIsReleased(seed, none, UnaryOperator.identity(), 0);
+        assertThat(millisUntilAllIsReleased(seed, fault, UnaryOperator.identity(), 0))
+            .as("seed %d, in simulated time", seed)
+            .isLessThanOrEqualTo(healthyMillis + healthyMillis / 10 + TURNING_MILLIS);
+      }
     }
   }
 
@@ -133,15 +140,19 @@ class OneBadNodeTest {
 
   private static void assertNoLater(
       long seed, BiConsumer<World, SimulatedNode> fault, UnaryOperator<StoreLimits> limits) {
-    long healthyMillis = millisUntilAllIsReleased(seed, (world, node) -> {}, limits);
-    assertThat(millisUntilAllIsReleased(seed, fault, limits))
+    long healthyMillis =
+        millisUntilAllIsReleased(seed, (world, node) -> {}, limits, ROOMY_WINDOW_BYTES);
+    assertThat(millisUntilAllIsReleased(seed, fault, limits, ROOMY_WINDOW_BYTES))
         .as("seed %d, in simulated time", seed)
         .isLessThanOrEqualTo(healthyMillis + TURNING_MILLIS);
   }
 
   private static long millisUntilAllIsReleased(
-      long seed, BiConsumer<World, SimulatedNode> fault, UnaryOperator<StoreLimits> limits) {
-    World world = start(seed, limits, ROOMY_WINDOW_BYTES);
+      long seed,
+      BiConsumer<World, SimulatedNode> fault,
+      UnaryOperator<StoreLimits> limits,
+      int leastWindowBytes) {
+    World world = start(seed, limits, leastWindowBytes);
     world.time.after(500, () -> fault.accept(world, world.nodes.get(0)));
     awaitRelease(world, seed);
     return world.time.millis();

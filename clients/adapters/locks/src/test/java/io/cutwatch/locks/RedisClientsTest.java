@@ -87,6 +87,23 @@ class RedisClientsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The wrapper cannot tell a pool from a single connection, which it must await",
+      withExceptions = TimeoutException.class)
+  void soIsOneOfAPoolThatWasNotLent() throws Exception {
+    try (var pool = new JedisPooled(address, ENDLESS)) {
+      var call = new FutureTask<>(() -> exchange(new RedisStamps(pool::eval)));
+      Patience.real(
+          () -> {
+            new Thread(call).start();
+            try (Socket unused = server.accept()) {
+              assertThat(call.get(3, TimeUnit.SECONDS)).isNull();
+            }
+          });
+    }
+  }
+
+  @Test
   @ExpectedToFail("A call that times out breaks a single Jedis, which the wrapper cannot reopen")
   void aStallBreaksNoConnectionOfThePrograms() throws Exception {
     JedisClientConfig hasty =
