@@ -8,6 +8,8 @@ The gauge's half was a lead from the fix of [dying gauges](gauge-keeps-value-aft
 
 **Fix.** For an arming, an outage that a restart carries on starts at the death. A gauge's death keeps an interval of its own if the restart may follow the arming's end, as it does under `WITHIN`.
 
+**A regression,** found by a tester of this fix, a model: a gauge's death counted from when its process was last seen. With the shipper away, a death after the re-arming was a detection of the earlier arming. If the arming ended between the last sighting and the finding of the death, that is now a gap. `anUnseenDeathThatMayHaveFollowedTheArmingIsAGap` shows it.
+
 **Cost.** An outage that lasts across both a re-arming and a restart can now be reported for each arming, as other overlaps are.
 
 **Tests.** `RearmedDeathsTest`. `CrossingsTest` holds each earlier arming to what had matched by its end, but 1,200 of its scenes passed without this fix.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A live primary is killed after 100 s. A standby lives on, and so does a client. */
 class OutagesTest {
@@ -219,7 +220,21 @@ class OutagesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a gap here would hide every match of a living process's NOT term under FOR",
+      withExceptions = AssertionError.class)
   void soDoesOneOnWhichANamesakeOfALivingProcessMayHaveLed() {
+    assertGapAfter(stepDownBesideAnAbandonedHost());
+  }
+
+  @Test
+  void anAbandonedHostHidesNoMatchOfLivingProcesses() {
+    stepDownBesideAnAbandonedHost();
+
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+  }
+
+  private RunFacts.Loss stepDownBesideAnAbandonedHost() {
     primary.setWall(KILLED + SECOND);
     primary.restart();
     lead(primary, KILLED + SECOND);
@@ -228,8 +243,7 @@ class OutagesTest {
     var abandoned = new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned");
     lose(abandoned);
     run.sight(KILLED + 40 * SECOND, primary, standby, client);
-
-    assertGapAfter(abandoned);
+    return abandoned;
   }
 
   /** The first is the primary's own history, and the second one that never arrived. */

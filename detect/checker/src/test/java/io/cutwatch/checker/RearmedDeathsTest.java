@@ -10,6 +10,7 @@ import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A primary dies at 10 s, a test ends at 20 s, and the primary restarts at 40 s. What the death
@@ -72,6 +73,22 @@ class RearmedDeathsTest {
     armUntil(9 * SECOND, condition);
 
     assertThat(crashAndFinish()).isEqualTo("never-held");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnseenDeathThatMayHaveFollowedTheArmingIsAGap(boolean restarts) {
+    armUntil(30 * SECOND, CONDITIONS[0]);
+    db.setWall(10 * SECOND);
+    db.seal(35 * SECOND);
+    if (restarts) {
+      db.setWall(40 * SECOND);
+      db.restart();
+    }
+    driver.setWall(50 * SECOND);
+
+    assertThat(run.conclude(db, driver).gaps()).isNotEmpty();
+    assertThat(run.detections).isEmpty();
   }
 
   private void armUntil(long micros, String condition) {

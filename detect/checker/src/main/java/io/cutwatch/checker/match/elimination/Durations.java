@@ -201,6 +201,12 @@ final class Durations {
     if (until == null) {
       return Lasted.YES;
     }
+    if (head.startsAtDeath() && !outages.holdsWhileDown(head)) {
+      Start death = deathOf(head);
+      if (death.death() != null && death.latest().micros() > until) {
+        return Lasted.unknown(death.death());
+      }
+    }
     long started = watch.armedWallOf(head);
     return started <= onNodesClock(until).earliestOn(head.timeline())
         ? Lasted.YES

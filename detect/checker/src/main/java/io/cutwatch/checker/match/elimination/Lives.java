@@ -162,10 +162,10 @@ final class Lives {
 
   /**
    * Whether lost history may hide a life of this name between two times. A lost host names none of
-   * its processes, so it counts for any name.
+   * its processes, so it counts for any name that had to come back somewhere.
    */
-  boolean mayBeLostBetween(String name, long fromMicros, long toMicros) {
-    return run.hasLostAHost()
+  boolean mayBeLostBetween(String name, long fromMicros, long toMicros, boolean wasDown) {
+    return (wasDown && run.hasLostAHost())
         || run.facts().losses().stream()
             .anyMatch(loss -> deadBy(loss) > fromMicros && mayHideALife(loss, name, toMicros));
   }

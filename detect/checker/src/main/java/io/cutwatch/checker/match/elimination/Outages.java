@@ -176,7 +176,9 @@ public final class Outages {
     long since = start.opening() ? Long.MIN_VALUE : start.earliest().micros();
     Lasted known = namesakes.areKnownUntil(head, since, needed, ownEndOf(head));
     long until = Math.min(ownEndOf(head), needed.latestOn(process));
-    if (!process.isScripted() && lives.mayBeLostBetween(process.process(), since, until)) {
+    boolean followsADeath = beginsALife(head) && (head.start() > 0 || !start.opening());
+    boolean wasDown = followsADeath || head.aliveWall() < until;
+    if (!process.isScripted() && lives.mayBeLostBetween(process.process(), since, until, wasDown)) {
       known = known.and(Lasted.unknown(WallGaps.ofLostLife(process)));
     }
     Timeline late = unheardBy(process, until);
