@@ -395,6 +395,7 @@ their file names.
 - [A shipper deleted its spools though it had not marked them as listed](listed-mark-not-retried.md)
 - [No cluster formed where a machine's own name is 127.0.1.1](listen-name-is-loopback.md)
 - [Thousands of literal keys delayed a watch's verdict by minutes](literal-keys-delay-the-verdict.md)
+- [`LivePageTest.staysSmall…` failed on a busy machine](live-page-test-fails-when-busy.md)
 - [Locks with binary keys shared their stamps](locks-binary-keys-share-stamps.md)
 - [After 126 leftover claims, etcd refused every stamp of a lock](locks-etcd-too-many-operations.md)
 - [Locks on other keys hide a path that forgets its lock](locks-forgotten-path-hidden-by-other-keys.md)
