@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -29,6 +30,8 @@ import java.util.stream.LongStream;
  */
 final class Custody {
   private record Copy(SimulatedNode node, FakeSpool spool) {}
+
+  private record Span(long from, long to) {}
 
   private final World world;
 
@@ -151,7 +154,9 @@ final class Custody {
     List<SimulatedNode> sound =
         memberNodes.stream().filter(not(world.promises::isDamaged)).toList();
     int owedCopies = leastQuorum - world.promises.damagedDisks();
-    Map<Copy, BitSet> held = readBack(owedCopies > 0 ? sound : List.of());
+    // Each event may release a few more bytes, so reading all of them back would be quadratic.
+    Map<Copy, BitSet> held =
+        read(owedCopies > 0 ? sound : List.of(), FakeDisk::afterPowerLoss, this::newlyReleased);
     for (FakeSpool spool : world.spools.values()) {
       for (long at : owed(spool, checkedUpTo.getOrDefault(spool, 0L), spool.everReleased())) {
         List<String> holders = holders(held, spool, at);
@@ -162,6 +167,16 @@ final class Custody {
         }
       }
     }
+  }
+
+  private Span newlyReleased(FakeSpool spool) {
+    return new Span(
+        Math.max(world.promises.start(spool), checkedUpTo.getOrDefault(spool, 0L)),
+        spool.everReleased());
+  }
+
+  private Span untrimmed(FakeSpool spool) {
+    return new Span(world.promises.start(spool), spool.length());
   }
 
   /** The offsets to check, which then count as checked. */
@@ -188,22 +203,24 @@ final class Custody {
   /** The first untrimmed byte that none of these disks has. */
   long firstMissing(List<SimulatedNode> nodes, FakeSpool spool) {
     BitSet any = new BitSet();
-    read(nodes, FakeDisk::asItIs)
+    read(nodes, FakeDisk::asItIs, this::untrimmed)
         .forEach((copy, bytes) -> any.or(copy.spool() == spool ? bytes : new BitSet()));
     return any.nextClearBit((int) world.promises.start(spool));
   }
 
   private Map<Copy, BitSet> readBack(List<SimulatedNode> nodes) {
-    return read(nodes, FakeDisk::afterPowerLoss);
+    return read(nodes, FakeDisk::afterPowerLoss, this::untrimmed);
   }
 
-  private Map<Copy, BitSet> read(List<SimulatedNode> nodes, UnaryOperator<FakeDisk> copy) {
+  private Map<Copy, BitSet> read(
+      List<SimulatedNode> nodes, UnaryOperator<FakeDisk> copy, Function<FakeSpool, Span> wanted) {
     Map<Copy, BitSet> held = new LinkedHashMap<>();
     for (SimulatedNode node : nodes) {
       Store store = Autopsy.recover(copy.apply(node.disk), world);
       for (FakeSpool spool : world.spools.values()) {
         BitSet bytes = new BitSet();
-        read(store, spool, (int) world.promises.start(spool), (int) spool.length(), bytes);
+        Span span = wanted.apply(spool);
+        read(store, spool, (int) span.from(), (int) span.to(), bytes);
         held.put(new Copy(node, spool), bytes);
       }
     }
