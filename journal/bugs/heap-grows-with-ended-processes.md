@@ -30,4 +30,4 @@ With the default heap, most growth had [another cause](../retention-and-churn.md
 
 **Still open.** An ended history keeps its timeline, and the store's 500 bytes for each history are charged to nobody. [Over half of the rest](../ended-processes.md) is now freed.
 
-**Tests.** `ManyHistoriesTest.aBacklogKeepsNoBufferForEachHistory`, and the two of `RunCheckerTest` that start with `aRunThatOutgrows`. `ManyHistoriesTest.endedHistoriesStayWithinTheCheckersMemory` is expected to fail.
+**Tests.** `ManyHistoriesTest.aBacklogKeepsNoBufferForEachHistory`, and the two of `SharedMemoryTest` that start with `aRunThatOutgrows`. `ManyHistoriesTest.endedHistoriesStayWithinTheCheckersMemory` is expected to fail.

@@ -10,4 +10,4 @@ Found by the tester of `guards`, a model.
 
 **Cost.** On a node that is short of memory, a match that only time decides is late by a quarter of the idle time. That is at most 30 s with `FOR`, plus the wait for memory.
 
-**Test.** `RunCheckerTest.aRunWhoseProcessesHaveEndedGivesItsMemoryToAnother`, and the test after it.
+**Test.** `SharedMemoryTest.aRunWhoseProcessesHaveEndedGivesItsMemoryToAnother`, and the test after it.

@@ -8,6 +8,6 @@ Found by the tester of `guards`, a model, on real programs.
 
 **Fix.** Each history counts only the names that it has declared. Names, declarations and peers are charged to the run's grant, so caches shrink to make room, and a run that needs over half the heap waits.
 
-**Tests.** `UnchargedHeapTest.flagNamesOfEachProcessStayWithinTheCharge` and `RunCheckerTest.aRunWhoseFlagNamesOutgrowTheHeapStopsAndSaysSo`.
+**Tests.** `UnchargedHeapTest.flagNamesOfEachProcessStayWithinTheCharge` and `SharedMemoryTest.aRunWhoseFlagNamesOutgrowTheHeapStopsAndSaysSo`.
 
 **Cost.** Counting a change follows two more pointers, which was not timed. Snapshots have a new version.

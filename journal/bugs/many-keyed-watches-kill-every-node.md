@@ -8,6 +8,6 @@ Found by the tester of `guards`, a model, on real programs.
 
 **Fix.** Those arrays are maps. Each matcher is charged to the run's grant, and watches that do not fit wait. Watches with no verdict now go before those whose verdict is merely not final, which would otherwise keep them waiting for ever.
 
-**Tests.** `UnchargedHeapTest.aThousandKeyedWatchesStayWithinTheCharge` and `RunCheckerTest.keyedWatchesOnFewProcessesWaitForMemoryAndLeaveRoomForAnotherRun`.
+**Tests.** `UnchargedHeapTest.aThousandKeyedWatchesStayWithinTheCharge` and `SharedMemoryTest.keyedWatchesOnFewProcessesWaitForMemoryAndLeaveRoomForAnotherRun`.
 
 **Cost.** Runs with thousands of watches have smaller caches. Watches that share a matcher are charged as if they did not.

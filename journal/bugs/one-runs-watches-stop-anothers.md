@@ -12,8 +12,8 @@ Matchers also kept their memory while their own run's processes and flag names g
 **Two bugs of the first fix,** found by a model that reviewed it. A run was owed only the watches that fitted an equal part, so one larger watch lost everything; the watches are now dealt out one at a time.
 And a run with waiting watches never rested, so an idle one kept its part for ever; it now rests, and comes back when there is room or after five minutes.
 
-**Open,** as found by a tester of this fix, a model. A run that rests with waiting watches holds no grant, so nobody sees that it wants memory, and an idle run keeps it for five minutes. And a run whose watches wait is not trimmed, but its retention names no hold. Neither has a test yet, and no fix was tried.
+**Two more,** found by a tester of this fix, a model: [a resting run was overlooked](rested-run-waits-behind-idle-one.md), and [trimming stops](other-run-stops-trimming.md).
 
 **Cost.** A watch that was let go is checked again from the base, and its run is not trimmed while it waits. Runs that take turns are each closed for 30 s or more at a time.
 
-**Tests.** `RunCheckerTest.aRunWithTooManyWatchesGivesALaterOneItsFairPart` and `busyRunsThatDoNotFitTogetherTakeTurns`, `anIdleRunWhoseWatchesWaitLeavesItsPartToALiveOneAndComesBackForThem`, and `MemoryAccountTest`.
+**Tests.** `SharedMemoryTest.aRunWithTooManyWatchesGivesALaterOneItsFairPart` and `busyRunsThatDoNotFitTogetherTakeTurns`, `anIdleRunWhoseWatchesWaitLeavesItsPartToALiveOneAndComesBackForThem`, and `MemoryAccountTest`.

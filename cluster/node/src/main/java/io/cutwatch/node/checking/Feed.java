@@ -1,8 +1,6 @@
 package io.cutwatch.node.checking;
 
-import io.cutwatch.watch.ConditionParser;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * gets it in long rounds, which cost a third less, and only after a lag. By then it finds the
  * first's detections committed, so it neither proves nor sends them. A failure of the first adds at
  * most a round and a lag to the delay.
- *
- * <p>A checker that gets only sightings may give its memory to another. A sighting can still decide
- * a match, so it has another turn after a pause.
  */
 final class Feed {
   private static final long ROUND_NANOS = Duration.ofMillis(60).toNanos();
@@ -22,15 +17,6 @@ final class Feed {
   private static final long MIN_IDLE_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final long MAX_IDLE_NANOS = Duration.ofMillis(200).toNanos();
-
-  private static final long LEAST_PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long MOST_PAUSE_NANOS = Duration.ofMinutes(5).toNanos();
-
-  /** With FOR, a match may come however long nothing has happened. */
-  private static final long MOST_TIMED_PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
-
-  /** For so much longer, it lets those that wait for memory go first. */
-  private static final long DEFERENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final Inbox inbox;
   private final Runnable wake;
@@ -42,8 +28,7 @@ final class Feed {
   private long inputNanos;
   private long newsNanos;
   private long openedNanos;
-  private long turnNanos;
-  private boolean timed;
+  private long newsCount;
 
   Feed(Inbox inbox, Runnable wake) {
     this.inbox = inbox;
@@ -71,7 +56,10 @@ final class Feed {
     roundIsDue = held != null;
     if (batch != null) {
       inputNanos = nowNanos;
-      newsNanos = batch.hasNews ? nowNanos : newsNanos;
+      if (batch.hasNews) {
+        newsNanos = nowNanos;
+        newsCount++;
+      }
       if (!trail) {
         session.take(batch);
       }
@@ -92,44 +80,20 @@ final class Feed {
 
   /** How long this checker has had nothing but sightings. */
   long idleNanos(long nowNanos) {
-    return Math.min(nowNanos - newsNanos, nowNanos - openedNanos);
+    return Math.min(sinceNewsNanos(nowNanos), nowNanos - openedNanos);
   }
 
   void opened(long nowNanos) {
     openedNanos = nowNanos;
   }
 
-  void rests(long nowNanos) {
-    boolean sighted = quietNanos(nowNanos) < LEAST_PAUSE_NANOS;
-    long pauseNanos = Math.max(LEAST_PAUSE_NANOS, (nowNanos - newsNanos) / 4);
-    timed = hasTimedWatch();
-    long mostNanos = timed ? MOST_TIMED_PAUSE_NANOS : MOST_PAUSE_NANOS;
-    turnNanos = sighted ? nowNanos + Math.min(pauseNanos, mostNanos) : nowNanos - DEFERENCE_NANOS;
+  long sinceNewsNanos(long nowNanos) {
+    return nowNanos - newsNanos;
   }
 
-  /** Whether a checker that has rested may have something to report. */
-  boolean isPressing() {
-    return inbox.hasNews() || timed;
-  }
-
-  private boolean hasTimedWatch() {
-    return inbox.watches().stream()
-        .anyMatch(watch -> ConditionParser.parse(watch.spec().condition()).forMicros() != null);
-  }
-
-  /** How long a checker that rests may go on doing so before it asks again. */
-  long restNanos(BooleanSupplier othersWait, long nowNanos) {
-    if (!inbox.hasInput()) {
-      return Agent.UNTIL_WOKEN;
-    }
-    long leftNanos = turnNanos - nowNanos;
-    if (inbox.hasNews() || leftNanos <= -DEFERENCE_NANOS) {
-      return 0;
-    }
-    if (leftNanos > 0) {
-      return leftNanos;
-    }
-    return othersWait.getAsBoolean() ? MAX_IDLE_NANOS : 0;
+  /** How many batches had more than sightings. */
+  long newsCount() {
+    return newsCount;
   }
 
   boolean holdsInput() {

@@ -48,6 +48,7 @@ public final class MemoryAccount {
   private final FairPool matcherPool = new FairPool();
   private final Set<Grant> admitted = new LinkedHashSet<>();
   private final Set<Grant> waiting = new LinkedHashSet<>();
+  private final Set<Grant> coveting = new LinkedHashSet<>();
   private final Set<Grant> borrowers = new LinkedHashSet<>();
 
   /** {@code totalBytes} are for caches. The watches themselves may take half as much again. */
@@ -61,8 +62,7 @@ public final class MemoryAccount {
     this.totalBytes = totalBytes;
     largestRunBytes = heapBytes / 2;
     ceilingBytes = heapBytes / 16 * 9;
-    long terms = heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
-    termPool.resize(terms, terms);
+    termPool.resize(totalTerms(), totalTerms());
     divide();
   }
 
@@ -89,12 +89,20 @@ public final class MemoryAccount {
     return admitted.stream().mapToLong(Grant::floorBytes).sum();
   }
 
+  private long totalTerms() {
+    return heapBytes / WatchSizes.HEAP_BYTES_PER_TERM;
+  }
+
   /** Matchers take from the caches, but leave them an eighth. The floors leave matchers as much. */
+  private long matcherRoom(long bytesAboveFloors) {
+    long eighth = totalBytes / 8;
+    return Math.max(eighth, bytesAboveFloors - eighth);
+  }
+
   private void divide() {
     admit();
     long leftBytes = totalBytes - admittedFloorBytes();
-    long eighth = totalBytes / 8;
-    matcherPool.resize(Math.max(eighth, leftBytes - eighth), Math.max(eighth, leftBytes));
+    matcherPool.resize(matcherRoom(leftBytes), Math.max(totalBytes / 8, leftBytes));
     leftBytes -= admitted.stream().mapToLong(grant -> grant.matchers.held()).sum();
     long perWeight =
         Math.max(0, leftBytes) / Math.max(1, admitted.stream().mapToLong(Grant::weight).sum());
@@ -329,13 +337,35 @@ public final class MemoryAccount {
     BooleanSupplier roomForMore() {
       synchronized (MemoryAccount.this) {
         long termCount = terms.wanted();
-        long matcherBytes = matchers.waits() ? matchers.wanted() + floorBytes() : matchers.held();
+        long matcherBytes = wantedMatcherBytes();
         return () -> {
           synchronized (MemoryAccount.this) {
             return Math.max(0, termPool.unclaimed()) >= termCount
                 && Math.max(0, matcherPool.unclaimed()) >= matcherBytes;
           }
         };
+      }
+    }
+
+    /** Whether there would be {@link #roomForMore} once every checker had closed. */
+    boolean couldHaveMoreAlone() {
+      synchronized (MemoryAccount.this) {
+        return terms.wanted() <= totalTerms() && wantedMatcherBytes() <= matcherRoom(totalBytes);
+      }
+    }
+
+    private long wantedMatcherBytes() {
+      return matchers.waits() ? matchers.wanted() + floorBytes() : matchers.held();
+    }
+
+    /** Says whether it wants idle checkers to rest, although it asks for nothing itself. */
+    void covet(boolean wantsRoom) {
+      synchronized (MemoryAccount.this) {
+        if (wantsRoom) {
+          coveting.add(this);
+        } else {
+          coveting.remove(this);
+        }
       }
     }
 
@@ -355,6 +385,7 @@ public final class MemoryAccount {
     boolean isCoveted() {
       synchronized (MemoryAccount.this) {
         return !waiting.isEmpty()
+            || coveting.stream().anyMatch(g -> g != this)
             || admitted.stream().anyMatch(g -> g != this && g.hasWaitingWatch());
       }
     }

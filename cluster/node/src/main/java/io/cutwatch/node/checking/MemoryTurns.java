@@ -14,19 +14,11 @@ final class MemoryTurns {
   /** For a checker that has not caught up in its turn. */
   private static final long LONGEST_TURN_NANOS = Duration.ofMinutes(2).toNanos();
 
-  /** Each try for its waiting watches costs other runs some of theirs. */
-  private static final long LONGEST_REST_NANOS = Duration.ofMinutes(5).toNanos();
-
   private static final long POLL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final MemoryAccount.Grant memory;
   private @Nullable Long waitingSinceNanos;
   private @Nullable Long admittedNanos;
-
-  /** Null unless some watches waited as the job began to rest. */
-  private @Nullable BooleanSupplier roomForMore;
-
-  private long restedNanos;
 
   MemoryTurns(MemoryAccount.Grant memory) {
     this.memory = memory;
@@ -46,26 +38,6 @@ final class MemoryTurns {
   void admitted(long nowNanos) {
     waitingSinceNanos = null;
     admittedNanos = admittedNanos == null ? nowNanos : admittedNanos;
-  }
-
-  void rests(boolean watchesWait, long nowNanos) {
-    roomForMore = watchesWait ? memory.roomForMore() : null;
-    restedNanos = nowNanos;
-  }
-
-  /**
-   * How long to rest on, given how long its input lets it. A job whose watches wait comes back for
-   * room, or for input that is pressing.
-   */
-  long restNanos(long byInputNanos, boolean isPressing, long nowNanos) {
-    if (roomForMore == null) {
-      return byInputNanos;
-    }
-    boolean due =
-        (byInputNanos == 0 && isPressing)
-            || nowNanos - restedNanos >= LONGEST_REST_NANOS
-            || roomForMore.getAsBoolean();
-    return due ? 0 : POLL_NANOS;
   }
 
   void giveBack() {

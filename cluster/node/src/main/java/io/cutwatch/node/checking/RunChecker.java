@@ -70,6 +70,7 @@ final class RunChecker implements Agent {
   private final WatchAdmission admission;
   private final Inbox inbox = new Inbox();
   private final Feed feed;
+  private final Rest rest;
   private final Stopwatch stopwatch;
   private final PaceMeter pace;
   private final CacheWeight weight = new CacheWeight();
@@ -129,6 +130,7 @@ final class RunChecker implements Agent {
     resumption = context.saved().of(job, wake);
     memory = context.memory().newGrant(wake);
     turns = new MemoryTurns(memory);
+    rest = new Rest(inbox, feed, memory);
     unchecked = new UncheckedWatches(job, context.ledger());
     exhaustions = context.saved().exhaustionsOf(job);
     inquest = context.memory().inquest;
@@ -239,8 +241,7 @@ final class RunChecker implements Agent {
   }
 
   private long rest(long nowNanos) {
-    long restNanos =
-        turns.restNanos(feed.restNanos(memory::isCoveted, nowNanos), feed.isPressing(), nowNanos);
+    long restNanos = rest.leftNanos(nowNanos);
     if (stopping || restNanos == 0 || questions.hasAny() || !resumption.isIdle()) {
       dueNanos = nowNanos;
       state = State.OPENING;
@@ -250,6 +251,7 @@ final class RunChecker implements Agent {
   }
 
   private long open(long nowNanos) throws IOException {
+    rest.end();
     if (stopping) {
       turns.giveBack();
       state = State.ENDED;
@@ -291,7 +293,7 @@ final class RunChecker implements Agent {
     }
     if (memoryBytes == 0) {
       problem = "waiting for memory, all of which other runs have: raise CUTWATCH_NODE_HEAP";
-      return turns.waits(() -> !rested || feed.isPressing() || questions.hasAny(), nowNanos);
+      return turns.waits(() -> !rested || rest.isPressing() || questions.hasAny(), nowNanos);
     }
     turns.admitted(nowNanos);
     var outbox = new Outbox(context.ledger(), job.run(), () -> first, stopwatch::found, wake);
@@ -364,10 +366,9 @@ final class RunChecker implements Agent {
       problem = problemOfWatches();
       failures.checkerIsLevel(nowNanos);
       unchecked.jobGoesOn();
-
+      rest.checkerIsLevel(admission.hasWaitingWatch());
       if (mayRest(open, nowNanos)) {
-        feed.rests(nowNanos);
-        turns.rests(admission.hasWaitingWatch(), nowNanos);
+        rest.begin(admission.hasWaitingWatch(), nowNanos);
         return beginToLeave(open, nowNanos);
       }
     }

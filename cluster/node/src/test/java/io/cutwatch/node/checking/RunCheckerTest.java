@@ -20,10 +20,7 @@ import io.cutwatch.node.EmbeddedNode;
 import io.cutwatch.node.Patience;
 import io.cutwatch.node.Resources;
 import io.cutwatch.node.histories.Histories;
-import io.cutwatch.node.histories.ScriptedHistories;
 import io.cutwatch.node.peers.Job;
-import io.cutwatch.node.peers.NodeHealth;
-import io.cutwatch.node.snapshots.Workspace;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.io.IOException;
@@ -33,39 +30,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A job's checker on a made-up clock: when it commits, what it saves, and when it waits. */
+/** A job's checker on a made-up clock: when it commits, and what it saves. */
 @Timeout(60)
-class RunCheckerTest {
-  private final HeldLedger ledger = new HeldLedger();
-  private final ScriptedHistories histories = new ScriptedHistories();
-  private final ManualScheduler time = new ManualScheduler();
-  private MemoryAccount memory = new MemoryAccount(32 << 20);
-  private Lenders lenders = Lenders.NONE;
-  private Path root;
-  private Workspace workspace;
-  private JobSnapshots saved;
-  private int shipped;
-
-  @BeforeEach
-  void startRun(@TempDir Path root) {
-    this.root = root;
-    workspace = new Workspace(Job.whole("r").directory(root));
-    start("r");
-  }
-
+class RunCheckerTest extends RunCheckerFixture {
   @Test
   void theFirstRacerSendsADetectionWithNoTimePassing() {
     RunChecker checker = open("r", true);
@@ -217,248 +193,6 @@ class RunCheckerTest {
   }
 
   @Test
-  void aRunThatDoesNotFitWaitsByNameUntilAQuietOneHasRested() {
-    memory = new MemoryAccount(4 << 20);
-    start("other");
-    RunChecker quiet = open("r", true);
-    RunChecker other = open("other", true);
-    write("other", other);
-    time.pass(Duration.ofSeconds(1));
-    assertThat(other.health().problem()).contains("waiting for memory");
-    assertThat(ledger.held).isEmpty();
-
-    time.pass(Duration.ofSeconds(2));
-    time.settleUntil(() -> !ledger.held.isEmpty());
-
-    assertThat(other.health().problem()).isNull();
-    assertThat(quiet.health().behind()).isFalse();
-  }
-
-  /** A shipper renews its sighting of an ended process twice a second. */
-  @Test
-  void aRunWhoseProcessesHaveEndedGivesItsMemoryToAnother() {
-    memory = new MemoryAccount(4 << 20);
-    start("other");
-    RunChecker idle = open("r", true);
-    RunChecker other = open("other", true);
-    ScriptedProbe ended = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
-    ended.probe().close();
-    histories.append("r", 1, "a", ByteBuffer.wrap(ended.bytes()), 0);
-    write("other", other);
-
-    for (long micros = 500_000; micros <= 40_000_000; micros += 500_000) {
-      idle.historyGrew(1, ended.bytes().length, micros);
-      time.pass(Duration.ofMillis(500));
-    }
-
-    assertThat(other.health().problem()).isNull();
-  }
-
-  @Test
-  void soDoesOneWhoseProcessOnlyLivesOnAndWhatTheTimeDecidesIsStillFound() {
-    memory = new MemoryAccount(4 << 20);
-    var watches = List.of(new WatchSpec("w", "up@a FOR 100s", null));
-    ledger.real.submit(new Command.StartRun("stuck", List.of("a"), List.of(), watches, 0)).join();
-    ScriptedProbe script = ScriptedProbe.openLive("stuck", "a", "h", 1, StampKind.DIRECT, 1);
-    script.probe().flag("up").set(true);
-    histories.append("stuck", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
-    RunChecker idle = open("stuck", true);
-    write("r", open("r", true));
-
-    for (long micros = 500_000; micros <= 140_000_000; micros += 500_000) {
-      histories.append("stuck", 1, "a", ByteBuffer.allocate(0), micros);
-      idle.historyGrew(1, script.bytes().length, micros);
-      time.pass(Duration.ofMillis(500));
-      while (!ledger.held.isEmpty()) {
-        ledger.commitNext();
-      }
-      if (micros == 90_000_000) {
-        assertThat(ledger.view().run("r").detections()).isOne();
-        assertThat(ledger.view().run("stuck").detections()).isZero();
-      }
-    }
-
-    assertThat(ledger.view().run("stuck").detections()).isOne();
-  }
-
-  @Test
-  void aRunThatOutgrowsWhatIsLeftWaitsUntilAnotherHasRested() {
-    memory = new MemoryAccount(12 << 20);
-    start("other");
-    open("other", true);
-    RunChecker growing = open("r", true);
-    time.settle();
-    addIdleHistories(growing, 1_500);
-    time.settleUntil(() -> growing.health().problem() != null);
-    assertThat(growing.health().problem()).contains("waiting for memory");
-
-    write("r", growing);
-    time.pass(Duration.ofSeconds(3));
-    time.settleUntil(() -> !ledger.held.isEmpty());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRunThatOutgrowsTheWholeHeapStopsAndSaysSo(boolean beforeItOpens) {
-    memory = new MemoryAccount(4 << 20);
-    RunChecker checker = open("r", true);
-    if (!beforeItOpens) {
-      time.settle();
-    }
-    addIdleHistories(checker, 1_500);
-    time.settleUntil(() -> checker.health().problem() != null);
-    assertThat(checker.health().problem()).contains("1500 processes", "CUTWATCH_NODE_HEAP");
-    assertThat(checker.health().failures()).isEqualTo(NodeHealth.Checking.FOR_GOOD);
-
-    start("other");
-    write("other", open("other", true));
-    time.settleUntil(() -> !ledger.held.isEmpty());
-  }
-
-  @Test
-  void aRunWhoseFlagNamesOutgrowTheHeapStopsAndSaysSo() {
-    memory = new MemoryAccount(4 << 20);
-    ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
-    IntStream.range(0, 20_000).forEach(i -> script.probe().flag("job-" + i).set(true));
-    histories.append("r", 1, "a", ByteBuffer.wrap(script.bytes()), 0);
-    RunChecker checker = open("r", true);
-    time.pass(Duration.ofSeconds(2));
-    assertThat(checker.health().problem()).contains("flag names", "CUTWATCH_NODE_HEAP");
-
-    start("other");
-    write("other", open("other", true));
-    time.settleUntil(() -> !ledger.held.isEmpty());
-  }
-
-  @Test
-  void keyedWatchesOnFewProcessesWaitForMemoryAndLeaveRoomForAnotherRun() {
-    memory = new MemoryAccount(64 << 20);
-    RunChecker keys = openWithKeyedWatches("keys", 2_000);
-    time.settle();
-    assertThat(keys.health().problem()).contains("of its watches wait for memory");
-
-    write("r", open("r", true));
-    time.settle();
-    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
-  }
-
-  @Test
-  void aRunWithTooManyWatchesGivesALaterOneItsFairPart() {
-    memory = new MemoryAccount(64 << 20);
-    RunChecker big = openWithKeyedWatches("big", 2_000);
-    time.settle();
-
-    RunChecker small = openWithKeyedWatches("small", 100);
-    time.pass(Duration.ofSeconds(1));
-
-    assertThat(small.health().problem()).isNull();
-    var progress = small.progress(Duration.ofMinutes(1));
-    time.settle();
-    assertThat(progress.join()).hasSize(100);
-    assertThat(big.health().problem()).contains("of its watches wait for memory");
-  }
-
-  @Test
-  void anIdleRunWhoseWatchesWaitLeavesItsPartToALiveOneAndComesBackForThem() {
-    memory = new MemoryAccount(32 << 20);
-    RunChecker idle = openWithKeyedWatches("idle", 400);
-    time.settle();
-    RunChecker live = openWithKeyedWatches("live", 400);
-    ScriptedProbe script = ScriptedProbe.open("live", "a", 1, StampKind.DIRECT);
-    for (int second = 0; second < 10; second++) {
-      script.probe().flag("busy").set(second % 2 == 0);
-      ship("live", script, live);
-      time.pass(Duration.ofSeconds(1));
-    }
-    assertThat(live.health().problem()).isNull();
-    assertThat(idle.health().problem()).contains("of its watches wait for memory");
-
-    time.pass(Duration.ofSeconds(40));
-
-    assertThat(idle.health().problem()).isNull();
-  }
-
-  @Test
-  void busyRunsThatDoNotFitTogetherTakeTurns() {
-    memory = new MemoryAccount(4 << 20);
-    start("other");
-    RunChecker busy = open("r", true);
-    RunChecker other = open("other", true);
-    ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
-    write("other", other);
-
-    for (int second = 0; second < 300; second++) {
-      script.probe().flag("busy").set(second % 2 == 0);
-      script.probe().flag("up").set(second >= 200);
-      ship("r", script, busy);
-      time.pass(Duration.ofSeconds(1));
-      while (!ledger.held.isEmpty()) {
-        ledger.commitNext();
-      }
-      if (second == 199) {
-        assertThat(ledger.view().run("other").detections()).isOne();
-      }
-    }
-
-    assertThat(ledger.view().run("r").detections()).isOne();
-  }
-
-  private void ship(String run, ScriptedProbe script, RunChecker told) {
-    byte[] bytes = script.bytes();
-    histories.append(run, 1, "a", ByteBuffer.wrap(bytes, shipped, bytes.length - shipped), 0);
-    shipped = bytes.length;
-    told.historyGrew(1, shipped, 0);
-  }
-
-  private RunChecker openWithKeyedWatches(String run, int count) {
-    List<WatchSpec> watches =
-        IntStream.range(0, count)
-            .mapToObj(
-                i -> new WatchSpec("w" + i, "f%1$s[$k]@$a AND f%1$s[$k]@$b".formatted(i), null))
-            .toList();
-    ledger.real.submit(new Command.StartRun(run, List.of("a", "b"), List.of(), watches, 0)).join();
-    return open(run, true);
-  }
-
-  private void addIdleHistories(RunChecker told, int count) {
-    for (int id = 2; id < count + 2; id++) {
-      byte[] bytes = ScriptedProbe.open("r", "p" + id, id, StampKind.DIRECT).bytes();
-      histories.append("r", id, "p" + id, ByteBuffer.wrap(bytes), 0);
-      told.historyGrew(id, bytes.length, 0);
-    }
-  }
-
-  /**
-   * As after a restart with less heap: the ledger has watches that no request would now get past.
-   */
-  @Test
-  void aStoredRunWithMoreWatchesThanFitChecksSomeAndNamesTheRest() {
-    List<String> roster = IntStream.range(0, 600).mapToObj(i -> "p" + i).toList();
-    List<WatchSpec> watches =
-        IntStream.range(0, 10_000)
-            .mapToObj(i -> new WatchSpec("w" + i, "ALL up@* AND g@p1", null))
-            .toList();
-    ledger.real.submit(new Command.StartRun("large", roster, List.of(), watches, 0)).join();
-    RunChecker large = open("large", true);
-    time.pass(Duration.ofSeconds(1));
-    assertThat(large.health().problem()).startsWith("9973 of its watches wait for memory");
-
-    RunChecker small = open("r", true);
-    write("r", small);
-    time.pass(Duration.ofSeconds(1));
-    assertThat(ledger.commitNext()).isInstanceOf(Command.RecordDetections.class);
-
-    List<String> most = watches.stream().limit(9_980).map(WatchSpec::name).toList();
-    ledger.real.submit(new Command.RemoveWatches("large", most)).join();
-    large.runIsNow(ledger.view().run("large"), true);
-    time.pass(Duration.ofSeconds(1));
-    assertThat(large.health().problem()).isNull();
-    var progress = large.progress(Duration.ofMinutes(1));
-    time.settle();
-    assertThat(progress.join()).hasSize(20);
-  }
-
-  @Test
   void aSnapshotIsNotStoredAheadOfItsDetection() throws IOException {
     write("r");
     RunChecker checker = open("r", true);
@@ -572,19 +306,6 @@ class RunCheckerTest {
     assertThat(checker.health().problem()).isNull();
   }
 
-  private void start(String run) {
-    var watches = List.of(new WatchSpec("w", "up@a", null));
-    ledger.real.submit(new Command.StartRun(run, List.of("a"), List.of(), watches, 0)).join();
-  }
-
-  private void write(String run, RunChecker... told) {
-    ScriptedProbe script = ScriptedProbe.open(run, "a", 1, StampKind.DIRECT);
-    script.probe().flag("up").set(true);
-    script.probe().flag("other").set(true);
-    histories.append(run, 1, "a", ByteBuffer.wrap(script.bytes()), 0);
-    Arrays.stream(told).forEach(checker -> checker.historyGrew(1, script.bytes().length, 0));
-  }
-
   private void replaceWatch() {
     ledger.real.submit(new Command.RemoveWatches("r", List.of("w"))).join();
     ledger
@@ -598,15 +319,5 @@ class RunCheckerTest {
     time.settle();
     ledger.commitNext();
     time.settleUntil(checker.stop()::isDone);
-  }
-
-  private RunChecker open(String run, boolean first) {
-    saved =
-        new JobSnapshots(
-            new JobSnapshots.Config(ledger, histories, root, lenders, time, Runnable::run, true));
-    var context = new NodeContext(time, ledger, histories, saved, memory);
-    var checker = new RunChecker(Job.whole(run), context);
-    checker.runIsNow(ledger.view().run(run), first);
-    return checker;
   }
 }
