@@ -22,6 +22,7 @@ import io.cutwatch.node.peers.Peer;
 import io.cutwatch.node.peers.Peers;
 import io.cutwatch.store.StoreStatus;
 import io.cutwatch.wire.Address;
+import io.cutwatch.wire.Clock;
 import io.cutwatch.wire.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -294,8 +295,10 @@ final class StatusSurvey {
   }
 
   private List<Needs.Hold> holds(Run run) {
-    return peers.ask(health.keySet(), peer -> peer.holds(run.name())).values().stream()
-        .flatMap(List::stream)
+    return Stream.concat(
+            peers.ask(health.keySet(), peer -> peer.holds(run.name())).values().stream()
+                .flatMap(List::stream),
+            CheckerHolds.of(run, health.values(), Clock.SYSTEM.wallMicros()).stream())
         .toList();
   }
 
