@@ -8,4 +8,6 @@ Found by a model, while it weighed the heap of 2,000 `AT LEAST` watches in a che
 
 **Fix.** A turn that is left over counts only if its watch has asked for it, or something has happened since its last.
 
+**Cost.** A checker can be level while some idle watches still await their turns. Any cost in time was not measured.
+
 **Test.** `CostlyWatchesTest.thousandsOfIdleWatchesLeaveTheCheckerLevel`.

@@ -8,4 +8,6 @@ Found by the design review, by a model, from reading.
 
 **Fix.** A history with no number is not read, and counts as one of a lost host. A history that hears from it is unreadable from there on. Both are gaps, and the rest is checked.
 
+**Cost.** Matches with the histories past the limit, and with what follows a message from them, are missed, so such a run cannot end `never-held`. Any cost in time was not measured.
+
 **Tests.** `HistoryNumbersTest` and `TooManyHistoriesTest`.
