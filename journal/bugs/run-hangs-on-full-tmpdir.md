@@ -6,6 +6,6 @@ Found by the tester of `clients`, a model.
 
 **Cause.** The embedded store waits for space as a cluster's does.
 
-**Fix.** Once it has failed to write for 10 s of a wait for verdicts, the wait ends with the cause and status 4.
+**Fix.** Once it has failed to write for 10 s of a wait for verdicts, the wait ends with the cause. `run` then [gives its report](run-gives-no-report-after-a-failure.md).
 
 **Test.** `EmbeddedNodeTest.aStoreThatCannotWriteEndsTheWaitWithItsCause`.

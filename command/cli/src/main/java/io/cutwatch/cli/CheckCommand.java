@@ -9,6 +9,7 @@ import io.cutwatch.api.StoredHistory;
 import io.cutwatch.cli.console.Progress;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
+import io.cutwatch.cli.console.WaitEnd;
 import io.cutwatch.cli.options.CredentialOption;
 import io.cutwatch.cli.options.LogOptions;
 import io.cutwatch.cli.options.NameConverter;
@@ -196,7 +197,7 @@ final class CheckCommand implements Callable<Integer> {
 
   private int finish(Debugger debugger, String run) throws IOException {
     debugger.finishRun(run, RunFinish.of(null));
-    VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, report.stopAtFirst);
-    return new ReportWriter(report, debugger, run, null).print();
+    WaitEnd end = VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, report.stopAtFirst);
+    return end.exitStatus(new ReportWriter(report, debugger, run, null).print());
   }
 }

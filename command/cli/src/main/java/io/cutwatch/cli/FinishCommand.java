@@ -50,7 +50,9 @@ final class FinishCommand implements Callable<Integer> {
     try (Debugger debugger = cluster.connect()) {
       debugger.finishRun(run, new RunFinish(roster, hosts.names));
       if (rosterSeen) {
-        VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, false);
+        if (VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, false).failed()) {
+          return ExitStatus.FAILED;
+        }
         SeenRoster.of(debugger, run).ifPresent(seen -> debugger.finishRun(run, RunFinish.of(seen)));
       }
       boolean hasRoster =

@@ -1,17 +1,16 @@
 package io.cutwatch.cli;
 
 import io.cutwatch.api.Debugger;
-import io.cutwatch.api.DebuggerException;
 import io.cutwatch.api.Incident;
 import io.cutwatch.api.Incidents;
 import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
-import io.cutwatch.api.UnreachableException;
 import io.cutwatch.cli.console.Finality;
 import io.cutwatch.cli.console.FirstDetection;
 import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
+import io.cutwatch.cli.console.WaitEnd;
 import io.cutwatch.cli.options.ClusterOptions;
 import io.cutwatch.cli.options.NameConverter;
 import io.cutwatch.cli.options.ReportOptions;
@@ -100,47 +99,41 @@ final class ReportCommand implements Callable<Integer> {
     }
   }
 
-  /** What is committed is shown even if the checkers fail, as they do on full disks. */
   int print(Debugger debugger) throws IOException {
-    boolean failed = false;
-    try {
-      awaitVerdicts(debugger);
-    } catch (UnreachableException e) {
-      throw e;
-    } catch (DebuggerException e) {
-      Terminal.tell(String.valueOf(e.getMessage()));
-      failed = true;
-    }
+    WaitEnd end = awaitVerdicts(debugger);
     Incident only = incident == null ? null : Incidents.having(debugger, run, incident);
     int status =
         new ReportWriter(report, debugger, run, only == null ? watch : only.watch())
             .within(only)
             .print();
-    return failed && status == ExitStatus.INCOMPLETE ? ExitStatus.FAILED : status;
+    return end.exitStatus(status);
   }
 
-  private void awaitVerdicts(Debugger debugger) {
+  private WaitEnd awaitVerdicts(Debugger debugger) {
     BooleanSupplier sawFirst =
         () -> report.stopAtFirst && FirstDetection.exists(debugger, run, watch);
     if (wait != null) {
-      VerdictWait.awaitFinal(debugger, run, wait, sawFirst);
-    } else if (debugger.report(run, 0).finished()) {
-      VerdictWait.await(debugger, run, USUAL_WAIT, sawFirst);
+      return VerdictWait.awaitFinal(debugger, run, wait, sawFirst);
     }
+    return debugger.report(run, 0).finished()
+        ? VerdictWait.await(debugger, run, USUAL_WAIT, sawFirst)
+        : WaitEnd.UNSETTLED;
   }
 
-  private int follow(Debugger debugger) throws IOException {
+  int follow(Debugger debugger) throws IOException {
     long startNanos = System.nanoTime();
     var finality = new Finality(debugger, run);
     long after =
         report.stopAtFirst ? FirstDetection.skipRemoved(debugger, run, report.after) : report.after;
+    WaitEnd end = WaitEnd.UNSETTLED;
     try (LiveDetections live =
         new LiveDetections(debugger, run, after, report.stopAtFirst, this::print)) {
       while (!live.hasEnded()
           && !System.out.checkError()
           && (wait == null
               || wait.compareTo(Duration.ofNanos(System.nanoTime() - startNanos)) > 0)) {
-        if (finality.await(SLICE)) {
+        end = WaitEnd.of(() -> finality.await(SLICE)).tellFailure();
+        if (end.settled() || end.failed()) {
           live.drain();
           break;
         }
@@ -152,7 +145,7 @@ final class ReportCommand implements Callable<Integer> {
       last.errors().forEach(error -> System.out.print(TextReport.of(error)));
     }
     new ReportWriter(report, debugger, run, null).writeFiles();
-    return ExitStatus.of(last);
+    return end.exitStatus(ExitStatus.of(last));
   }
 
   private void print(Reported detection) {

@@ -8,6 +8,7 @@ import io.cutwatch.cli.console.FirstDetection;
 import io.cutwatch.cli.console.LiveDetections;
 import io.cutwatch.cli.console.Terminal;
 import io.cutwatch.cli.console.VerdictWait;
+import io.cutwatch.cli.console.WaitEnd;
 import io.cutwatch.cli.options.ClockToleranceOption;
 import io.cutwatch.cli.options.PortConverter;
 import io.cutwatch.cli.options.ReportOptions;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -111,30 +113,52 @@ final class RunCommand implements Callable<Integer> {
           new RunStart(roster, List.of(), watches.stream().map(Watch::spec).toList())
               .tolerating(clockTolerance.duration));
       OptionalInt programStatus = watchProgram(node, run, scratch.resolve("spool"));
-      node.finishRun(run, RunFinish.of(roster));
-      List<RunError> errors = new ArrayList<>();
-      if (awaitVerdicts(node, run)) {
-        errors.addAll(
-            roster == null
-                ? giveRoster(node, run, watches)
-                : refuseMisfits(node, run, roster, watches));
-      }
-      String failure = failure(programStatus.orElse(0));
-      if (failure != null) {
-        errors.add(0, new RunError(RunError.PROGRAM, failure));
-      }
-      node.recordEnding(run, new RunEnding(errors, signalledAt != null || programStatus.isEmpty()));
-      int status = new ReportWriter(report, node, run, null).print();
-      if (exportFile != null) {
-        awaitVerdictsForExport(node, run);
-        ExportCommand.write(node, run, exportFile);
-      }
-      if (errors.isEmpty() && status != ExitStatus.DETECTED && signalledAt != null) {
-        Terminal.tell("the run was cut short, so its verdicts cover only a part of the program");
-        return ExitStatus.INCOMPLETE;
-      }
-      return status;
+      return finish(
+          node, run, roster, watches, programStatus, ending -> node.recordEnding(run, ending));
     }
+  }
+
+  /** Reports on a run whose program has ended, and returns the exit status. */
+  int finish(
+      Debugger node,
+      String run,
+      @Nullable List<String> roster,
+      List<Watch> watches,
+      OptionalInt programStatus,
+      Consumer<RunEnding> recorder)
+      throws IOException {
+    node.finishRun(run, RunFinish.of(roster));
+    List<RunError> errors = new ArrayList<>();
+    WaitEnd end = awaitVerdicts(node, run);
+    if (end.settled() && roster != null) {
+      errors.addAll(refuseMisfits(node, run, roster, watches));
+    } else if (end.settled()) {
+      // The processes that appeared are taken as the roster.
+      List<String> seen = SeenRoster.of(node, run).orElse(null);
+      if (seen != null && !stopsEarly(node, run)) {
+        errors.addAll(refuseMisfits(node, run, seen, watches));
+        node.finishRun(run, RunFinish.of(seen));
+        end = awaitVerdicts(node, run);
+      }
+    }
+    String failure = failure(programStatus.orElse(0));
+    if (failure != null) {
+      errors.add(0, new RunError(RunError.PROGRAM, failure));
+    }
+    recorder.accept(new RunEnding(errors, signalledAt != null || programStatus.isEmpty()));
+    int status = new ReportWriter(report, node, run, null).print();
+    if (exportFile != null) {
+      if (end.failed() || awaitVerdictsForExport(node, run).failed()) {
+        Terminal.tell(exportFile + " is not written, since it might lack a part of the run");
+        return ExitStatus.FAILED;
+      }
+      ExportCommand.write(node, run, exportFile);
+    }
+    if (errors.isEmpty() && status != ExitStatus.DETECTED && signalledAt != null) {
+      Terminal.tell("the run was cut short, so its verdicts cover only a part of the program");
+      status = ExitStatus.INCOMPLETE;
+    }
+    return end.exitStatus(status);
   }
 
   private static EmbeddedServer servePage(EmbeddedNode node, int port) {
@@ -144,8 +168,8 @@ final class RunCommand implements Callable<Integer> {
   }
 
   /** The report may have stopped at the first detection, but the file is of the whole run. */
-  private void awaitVerdictsForExport(Debugger node, String run) {
-    VerdictWait.await(node, run, VerdictWait.FOR_EVER, this::hasWaitedAfterSignal);
+  private WaitEnd awaitVerdictsForExport(Debugger node, String run) {
+    return VerdictWait.await(node, run, VerdictWait.FOR_EVER, this::hasWaitedAfterSignal);
   }
 
   /**
@@ -197,18 +221,6 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  /** Takes the processes that appeared as the roster, and returns the watches that it refuses. */
-  private List<RunError> giveRoster(Debugger node, String run, List<Watch> watches) {
-    List<String> seen = SeenRoster.of(node, run).orElse(null);
-    if (seen == null || stopsEarly(node, run)) {
-      return List.of();
-    }
-    List<RunError> refused = refuseMisfits(node, run, seen, watches);
-    node.finishRun(run, RunFinish.of(seen));
-    awaitVerdicts(node, run);
-    return refused;
-  }
-
   /** A watch that does not fit the processes is refused alone, so the others keep their answers. */
   private static List<RunError> refuseMisfits(
       Debugger node, String run, List<String> roster, List<Watch> watches) {
@@ -228,7 +240,7 @@ final class RunCommand implements Callable<Integer> {
     return refused;
   }
 
-  private boolean awaitVerdicts(Debugger node, String run) {
+  private WaitEnd awaitVerdicts(Debugger node, String run) {
     return VerdictWait.await(node, run, VerdictWait.FOR_EVER, () -> stopsEarly(node, run));
   }
 

@@ -17,12 +17,15 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.StdIo;
 import org.junitpioneer.jupiter.StdOut;
 
@@ -71,6 +74,41 @@ class FailedCheckersTest {
   }
 
   @Test
+  @StdIo
+  void aFollowerShowsThemToo(StdOut printed) throws Exception {
+    assertThat(reportCommand().follow(failing)).isEqualTo(ExitStatus.FAILED);
+    detect();
+
+    assertThat(reportCommand().follow(failing)).isEqualTo(ExitStatus.DETECTED);
+    assertThat(printed.capturedString()).contains("Detection 1 of bad-state");
+  }
+
+  @Test
+  @StdIo
+  void runStillGivesItsReport(StdOut printed) throws Exception {
+    detect();
+
+    assertThat(finishRun(0, null)).isEqualTo(ExitStatus.DETECTED);
+    assertThat(printed.capturedString()).contains("bad-state: DETECTED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void withNoDetectionRunSaysThatTheDebuggerFailed(int programStatus) throws IOException {
+    assertThat(finishRun(programStatus, null)).isEqualTo(ExitStatus.FAILED);
+  }
+
+  @Test
+  @StdIo
+  void runWritesNoExport(StdOut printed, @TempDir Path directory) throws Exception {
+    detect();
+
+    assertThat(finishRun(0, directory.resolve("r.cutwatch"))).isEqualTo(ExitStatus.FAILED);
+    assertThat(printed.capturedString()).contains("bad-state: DETECTED");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void aNotifierDeliversThem() throws Exception {
     detect();
     var notifier = new AtomicReference<Notifier>();
@@ -80,11 +118,28 @@ class FailedCheckersTest {
   }
 
   private int report() throws IOException {
+    return reportCommand().print(failing);
+  }
+
+  private static ReportCommand reportCommand() {
     var command = new ReportCommand();
     command.run = "r";
     command.wait = Duration.ofMinutes(1);
     command.report = new ReportOptions();
-    return command.print(failing);
+    return command;
+  }
+
+  private int finishRun(int programStatus, Path export) throws IOException {
+    var command = new RunCommand();
+    command.report = new ReportOptions();
+    command.exportFile = export;
+    return command.finish(
+        failing,
+        "r",
+        null,
+        List.of(),
+        OptionalInt.of(programStatus),
+        ending -> node.recordEnding("r", ending));
   }
 
   private void detect() throws InterruptedException {

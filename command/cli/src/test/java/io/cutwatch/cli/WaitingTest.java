@@ -66,7 +66,7 @@ class WaitingTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Debugger.class}, away);
 
-    assertThat(VerdictWait.await(debugger, "r", VerdictWait.FOR_EVER, false)).isTrue();
+    assertThat(VerdictWait.await(debugger, "r", VerdictWait.FOR_EVER, false).settled()).isTrue();
   }
 
   @Test

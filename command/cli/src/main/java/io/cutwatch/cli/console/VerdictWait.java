@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** Waits for a run to settle, and says meanwhile what it waits for. */
+/** Waits for a run to settle, and says meanwhile what it waits for, or why it cannot. */
 public final class VerdictWait {
   public static final Duration FOR_EVER = Duration.ofNanos(Long.MAX_VALUE);
 
@@ -17,25 +17,34 @@ public final class VerdictWait {
 
   private VerdictWait() {}
 
-  /** Returns false if the time ran out first, or it was to stop at a detection and there is one. */
-  public static boolean await(
+  /** It is unsettled if the time ran out, or it was to stop at a detection and there is one. */
+  public static WaitEnd await(
       Debugger debugger, String run, Duration timeout, boolean stopAtFirst) {
     return await(
         debugger, run, timeout, () -> stopAtFirst && FirstDetection.exists(debugger, run, null));
   }
 
-  public static boolean await(
+  public static WaitEnd await(
       Debugger debugger, String run, Duration timeout, BooleanSupplier giveUp) {
     return await(debugger, run, timeout, slice -> debugger.awaitVerdicts(run, slice), giveUp);
   }
 
   /** As {@link #await}, but also for the late gaps that {@link Finality} waits for. */
-  public static void awaitFinal(
+  public static WaitEnd awaitFinal(
       Debugger debugger, String run, Duration timeout, BooleanSupplier giveUp) {
-    await(debugger, run, timeout, new Finality(debugger, run)::await, giveUp);
+    return await(debugger, run, timeout, new Finality(debugger, run)::await, giveUp);
   }
 
-  private static boolean await(
+  private static WaitEnd await(
+      Debugger debugger,
+      String run,
+      Duration timeout,
+      Predicate<Duration> isOver,
+      BooleanSupplier giveUp) {
+    return WaitEnd.of(() -> poll(debugger, run, timeout, isOver, giveUp)).tellFailure();
+  }
+
+  private static boolean poll(
       Debugger debugger,
       String run,
       Duration timeout,

@@ -12,6 +12,7 @@ import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunInfo;
 import io.cutwatch.cli.console.Finality;
 import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.console.WaitEnd;
 import io.cutwatch.model.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
@@ -103,21 +104,14 @@ public final class Notifier {
         if (System.nanoTime() - rereadAtNanos >= 0) {
           rereadAll();
         }
-        boolean isFinal;
-        try {
-          isFinal = finality != null && finality.await(Duration.ZERO);
-        } catch (DebuggerException e) {
-          // Checkers that fail, as on full disks, hold back nothing that is committed.
-          if (onlyRun != null && deliverSome(onlyRun, false, pause)) {
-            pauseMillis = 0;
-            continue;
-          }
-          throw e;
-        }
+        WaitEnd end = WaitEnd.of(() -> finality != null && finality.await(Duration.ZERO));
         boolean hadAny =
-            onlyRun == null ? deliverForEachRun() : deliverSome(onlyRun, isFinal, pause);
-        if (onlyRun != null && isFinal && !hadAny && reread(onlyRun)) {
-          return true;
+            onlyRun == null ? deliverForEachRun() : deliverSome(onlyRun, end.settled(), pause);
+        if (onlyRun != null && !hadAny) {
+          end.throwFailure();
+          if (end.settled() && reread(onlyRun)) {
+            return true;
+          }
         }
         pause.succeeded();
         pauseMillis = hadAny ? 0 : POLL_MILLIS;
