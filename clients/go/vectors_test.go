@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"regexp"
 	"strconv"
@@ -125,6 +126,19 @@ func TestMain(tests *testing.M) {
 
 func TestBytesAreTheSamePartAsTheirString(t *testing.T) {
 	if key := KeyOf([]byte("a,\xff"), 17); key != "a%2C\xff,17" {
+		t.Errorf("the key is %q", key)
+	}
+}
+
+func TestBytesOfANamedTypeOrAnArrayAreTheSamePartToo(t *testing.T) {
+	type rowKey []byte
+	if key := KeyOf(rowKey("row"), [2]byte{'i', 'd'}, nil); key != "row,id,<nil>" {
+		t.Errorf("the key is %q", key)
+	}
+}
+
+func TestBytesThatHaveATextOfTheirOwnKeepIt(t *testing.T) {
+	if key := KeyOf(net.IP{10, 0, 0, 7}); key != "10.0.0.7" {
 		t.Errorf("the key is %q", key)
 	}
 }

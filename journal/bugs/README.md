@@ -316,6 +316,7 @@ their file names.
 - [A GET could delete a run](get-with-method-override-deletes.md)
 - [A Go handler's own context missed a cancellation](go-derived-context-misses-cancellation.md)
 - [In Go, many gauge keys made a flag's holds a gap](go-gauges-crowd-out-flags.md)
+- [Go printed a key of named bytes as a list of numbers](go-named-bytes-key.md)
 - [The Go probe's warning killed its program](go-warning-kills-program.md)
 - [A founder's old disk elected itself](grown-founder-goes-on-alone.md)
 - [Tests of handovers failed on a busy machine](handover-tests-on-a-busy-machine.md)
@@ -556,6 +557,7 @@ their file names.
 - [One flipped bit in a snapshot's manifest erased all detections](short-manifest-retracts-detections.md)
 - [A signal that only its sender knew to lack a stamp was a false alarm](signal-that-only-its-sender-knows-of.md)
 - [One silent node made a report take minutes](silent-node-stalls-reports.md)
+- [Two seeds of the simulation kept its story of zones past ten minutes](simulation-rereads-all-history.md)
 - [A story of the simulation timed out beside the property tests](simulation-starved-beside-properties.md)
 - [Nodes whose clocks differ stopped trimming, or trimmed too soon](skewed-nodes-stop-trimming.md)
 - [A slewed timekeeper compared nothing, which counted as agreement](slewing-blinds-the-clock-check.md)

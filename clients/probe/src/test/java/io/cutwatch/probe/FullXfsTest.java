@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -72,6 +74,24 @@ class FullXfsTest {
     application = Application.PYTHON.start(spool);
 
     assertThat(spool.toFile().getUsableSpace()).isGreaterThan(14 << 20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A Python probe gives its reserve back only in a call",
+      withExceptions = AssertionError.class)
+  void idleProbesLeaveTheRoomThatTheirSpoolsDoNotNeed() throws Exception {
+    leaveFree(30);
+    List<Process> workers = new ArrayList<>();
+    try {
+      while (workers.size() < 20) {
+        workers.add(Application.PYTHON.start(spool));
+      }
+
+      assertThat(spool.toFile().getUsableSpace()).isGreaterThan(20 << 20);
+    } finally {
+      workers.forEach(Process::destroyForcibly);
+    }
   }
 
   private void leaveFree(int mebibytes) throws IOException {
