@@ -67,6 +67,18 @@ class FullXfsTest {
     assertGoesOn();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A probe keeps no room on a disk that has none to spare",
+      withExceptions = AssertionError.class)
+  void orOnOneThatHasNoRoomForAReserve() throws Exception {
+    leaveFree(2);
+    application = Application.PYTHON.start(spool);
+    shell(COPY + "; " + FILL);
+
+    assertGoesOn();
+  }
+
   /** An idle one would never give it back, and later processes need it for their spools. */
   @Test
   void aProbeTakesNoReserveFromTheLastOfTheDisk() throws Exception {

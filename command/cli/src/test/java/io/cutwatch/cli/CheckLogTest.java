@@ -28,6 +28,7 @@ class CheckLogTest {
           """
           raise: tok, lower: dropped => f@a AND f@b => 3
           while: tok => f@a AND f@b => 3
+          raise: took, lower: droped => done@a AND NOT f@a => 3
           raise: took, lower: freed => done@a AND NOT f@a => 3
           raise: took, lower: dropped => done@a AND NOT f@a => 1
           raise: FATAL|$. => f@$p => 0

@@ -51,6 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -218,11 +219,20 @@ class BeneathTheAdapterTest {
     theStampsOfAReplayLeaveRoomForTheProgramsHeaders(7650);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A client is not told of the server's limit",
+      withExceptions = AssertionError.class)
+  void alsoNearALimitOfTheServersOwn() throws Exception {
+    serversLimit = 4096;
+    theStampsOfAReplayLeaveRoomForTheProgramsHeaders(7650 - 4096);
+  }
+
   /** A client cannot tell whether its stamp fits, since it is not told of the server's limit. */
   @ParameterizedTest
-  @ValueSource(ints = {7550, 7700})
-  void aCallWithLargeHeadersKeepsItsStamp(int tokenBytes) throws Exception {
-    serversLimit = 16384;
+  @CsvSource({"7300, 8192", "7550, 16384", "7700, 16384"})
+  void aCallWithLargeHeadersKeepsItsStamp(int tokenBytes, int limit) throws Exception {
+    serversLimit = limit;
     assertOutcome(
         handover -> {
           Server server = serve(handover.taker(), closing(handover::take));

@@ -4,6 +4,7 @@ import io.cutwatch.http.servlet.StampFilter;
 import io.cutwatch.os.Directories;
 import io.cutwatch.probe.Probe;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
 import jakarta.servlet.ServletContainerInitializer;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 enum Container {
   JETTY {
     @Override
-    Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
+    Site start(@Nullable Probe probe, Servlet servlet, Filter... others) throws Exception {
       // By name, since each version of Jetty has its own package.
       String servlets =
           switch (Server.getVersion().substring(0, 4)) {
@@ -44,7 +45,7 @@ enum Container {
       Object context = type.getConstructor().newInstance();
       ServletContainerInitializer initializer =
           (types, at) -> {
-            register(at, probe, servlet);
+            register(at, probe, servlet, others);
             var files = at.addServlet("files", "org.eclipse." + servlets + ".DefaultServlet");
             files.setInitParameter(
                 servlets.contains("ee11") ? "baseResource" : "resourceBase", FILES.toString());
@@ -65,7 +66,7 @@ enum Container {
     private final Logger log = Logger.getLogger("org.apache");
 
     @Override
-    Site start(@Nullable Probe probe, Servlet servlet) throws Exception {
+    Site start(@Nullable Probe probe, Servlet servlet, Filter... others) throws Exception {
       log.setLevel(Level.OFF);
       Path directory = Files.createTempDirectory("cutwatch-tomcat-");
       // Tomcat would keep the first directory as its home, and make it again at each start.
@@ -80,7 +81,7 @@ enum Container {
       context.setUnloadDelay(0);
       context.addServletContainerInitializer(
           (types, at) -> {
-            register(at, probe, servlet);
+            register(at, probe, servlet, others);
             at.addServlet("files", "org.apache.catalina.servlets.DefaultServlet")
                 .addMapping("/" + FILE);
           },
@@ -109,7 +110,7 @@ enum Container {
         throws IOException, ServletException;
   }
 
-  abstract Site start(@Nullable Probe probe, Servlet servlet) throws Exception;
+  abstract Site start(@Nullable Probe probe, Servlet servlet, Filter... others) throws Exception;
 
   /** A test in another JVM may be serving it meanwhile. */
   static void writeFile() throws IOException {
@@ -118,7 +119,8 @@ enum Container {
   }
 
   /** As the manual says. */
-  static void register(ServletContext context, @Nullable Probe probe, Servlet servlet) {
+  static void register(
+      ServletContext context, @Nullable Probe probe, Servlet servlet, Filter... others) {
     context.addListener(
         new ServletRequestListener() {
           @Override
@@ -132,6 +134,9 @@ enum Container {
       var filter = context.addFilter("cutwatch", new StampFilter(probe));
       filter.setAsyncSupported(true);
       filter.addMappingForUrlPatterns(EnumSet.allOf(DispatcherType.class), false, "/*");
+    }
+    for (int i = 0; i < others.length; i++) {
+      context.addFilter("other" + i, others[i]).addMappingForUrlPatterns(null, true, "/*");
     }
     var registration =
         context.addServlet(

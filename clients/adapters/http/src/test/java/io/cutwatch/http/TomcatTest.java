@@ -11,6 +11,7 @@ import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.Filter;
 import jakarta.servlet.Servlet;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -163,6 +164,19 @@ class TomcatTest extends ServletVerdicts {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Another filter may change a flag, so the response must be wrapped",
+      withExceptions = AssertionError.class)
+  void soHasOneBehindAFilterOfThePrograms() throws Exception {
+    Container.writeFile();
+    try (TestRun run = TestRun.start(List.of())) {
+      Filter passing = (request, response, chain) -> chain.doFilter(request, response);
+      assertThat(encodingOfTheFile(run.probe("site"), passing))
+          .isEqualTo(encodingOfTheFile(null, passing));
+    }
+  }
+
+  @Test
   void suchAFileIsStamped() throws Exception {
     Container.writeFile();
     try (TestRun run = TestRun.start(List.of(new WatchSpec("both", "up@site AND up@user", null)));
@@ -193,8 +207,9 @@ class TomcatTest extends ServletVerdicts {
     }
   }
 
-  private static List<String> encodingOfTheFile(@Nullable Probe probe) throws Exception {
-    try (Site site = Container.TOMCAT.start(probe, (request, response) -> {})) {
+  private static List<String> encodingOfTheFile(@Nullable Probe probe, Filter... others)
+      throws Exception {
+    try (Site site = Container.TOMCAT.start(probe, (request, response) -> {}, others)) {
       HttpRequest request =
           HttpRequest.newBuilder(site.uri().resolve("/" + Container.FILE))
               .header("Accept-Encoding", "gzip")
