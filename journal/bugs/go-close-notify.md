@@ -8,4 +8,6 @@ Found by the tester of users' tasks, a model, on real programs.
 
 **Fix.** One channel for each response, which relays the server's after a doubt. Each call first looks at the server's.
 
+**Cost.** A response whose handler calls `CloseNotify` has two channels and a goroutine, until the client goes or the handler returns. Every other response has a larger struct and one `sync.Once`. It was not measured.
+
 **Tests.** `gone_test.go`.

@@ -8,4 +8,6 @@ A lead of the tester of users' tasks, a model. Only a test has shown it.
 
 **Fix.** It redoes only the handler's own later changes.
 
+**Cost.** Each response whose headers were held back has them copied once more, and compared name by name. It was not measured.
+
 **Test.** `TestAHeaderThatAnOuterMiddlewareAddsIsKept`.

@@ -12,4 +12,4 @@ Found by the tester of the connectors, a model.
 
 **Cost.** In a program that has opened several probes, each change updates one shared word, and can wait for up to a microsecond. It was not measured.
 
-**Tests.** `CutwatchExtensionTest.turnsThatOneThreadTakesNeverOverlapInRealTime`, `ProbeClockTest`, and Go's `TestProbesThatTakeTurnsNeverShareAMicrosecond`.
+**Tests.** `CutwatchExtensionTest.turnsThatOneThreadTakesNeverOverlapInRealTime`, `ProbeClockTest`, and Go's `TestProbesThatTakeTurnsNeverShareAMicrosecond` and `TestAnOpenedProbeReadsTheSharedClock`. Each was seen to fail with its part of the fix taken out.

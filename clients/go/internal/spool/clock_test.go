@@ -24,3 +24,15 @@ func TestAFrozenClockHoldsUpNoCall(t *testing.T) {
 		t.Fatal("a probe made up a time")
 	}
 }
+
+func TestAnOpenedProbeReadsTheSharedClock(t *testing.T) {
+	before := systemClock.readers.Load()
+	probe, err := Open(t.TempDir(), "run", "a", 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer probe.Close()
+	if systemClock.readers.Load() == before {
+		t.Fatal("it has a clock of its own")
+	}
+}
