@@ -17,3 +17,4 @@ refused at once, as one in trimmed history is.
 and names the bytes, since they may come back.
 
 **Test.** `QuestionsAfterALossTest`.
+Its `soIsItBeforeTheHistoryIsAbandoned` is expected to fail.

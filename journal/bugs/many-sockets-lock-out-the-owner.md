@@ -17,3 +17,4 @@ Linux answers with any listener on its port. That answer counts as nobody.
 other than x86-64 and AArch64, and in the JUnit extension unless the project has JNA.
 
 **Test.** `LocalCallersTest.otherSocketsAreNotRead`.
+`norAreTheyWithoutJna` is expected to fail.

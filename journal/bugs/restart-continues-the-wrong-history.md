@@ -20,3 +20,4 @@ headers are those of a copy that really lived until that time.
 **Cost.** After such a step, each restart of a name that has several older histories begins with a doubt.
 
 **Tests.** `RestartTest.itHearsAReplacementThoughTheClockWasSetBackBeforeThat` and `itEndsANamesakeThoughTheClockWasSetForwardAndBack`.
+`soItDoesOnceTheClockHasCaughtUp` is expected to fail.

@@ -12,3 +12,4 @@ The next tester found that the first fix missed a directory which 0.3.0 had clai
 **Cost.** The ledger keeps no start time of a deleted run. So if a restore frees that name and a new run takes it, that run has a needless gap for the host.
 
 **Test.** `NamesakeRunsTest.spoolsThatWentWithADeletedRunBeforeTheyWereTakenUpAreAGap`.
+`aNewRunOfThatNameHasLostNothing` shows the cost, and is expected to fail.

@@ -14,6 +14,11 @@ The shipper of `check --cluster` does not register, so at first every host of a 
 report. Every release names that shipper's host `trace-` and more, and nothing else tells a released one from an absent
 host. So only such a name must now report without having registered.
 
+**Still open.** A user may give a host such a name too, as in `trace-db`. While it has never had a shipper, it holds up such a
+leave. `HandoverRulesTest.aUsersHostThatIsNamedLikeOneNeedNot` is expected to fail.
+
+**Cost.** A field in the ledger's command.
+
 **Tests.** `OperatorSurprisesTest.aNamedHostThatHasRetiredHoldsUpNoLeave` and
 `HandoverRulesTest.aNamedHostMustReportOnlyWhileItMayHaveAShipper`, with
 `theHostOfAPlayedTraceMustReportThoughItNeverRegisters`.

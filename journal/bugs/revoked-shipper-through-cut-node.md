@@ -14,3 +14,4 @@ refusal, so their shippers turn to other stores and keep trying.
 at the moment of a revocation still takes the credential for about two seconds.
 
 **Tests.** `AccessTest.aStoreThatCannotHearOfRevocationsHangsUpOnIssuedCredentials`.
+In `GateTest`, `norDoesOneThatWasCutOffASecondAgo` is expected to fail.

@@ -26,3 +26,4 @@ intervals are gaps. `verify` does not read the record, so it is as lenient as be
 **Tests.** `UnsentStampsTest`, `TrimmedDoubtsTest.aSignalThatWasAnnouncedBeforeTheBaseStillCounts`, and three that were
 expected to fail: `StampedLocksTest.soIsOneThatLeftNothingInAnOutageThatNobodyElseSaw` and
 `aStampThatAnUnknownClientOwesIsNoFalseAlarmWhileItsProgramIdles`, and `KafkaStampsTest.soIsOneUnderAnotherLimitThanTheDefault`.
+`StampedLocksTest.aStoreThatFailsOverToOlderDataIsNoFalseAlarm` is expected to fail.

@@ -13,3 +13,4 @@ Found by the tester of the fixes to the probes, a model. No release has it.
 **Cost.** A RESTART does not say which release wrote it, so a run of old probes alone gets the gap too, if it has such a key and a restart. A key that only looks like printed bytes, such as `[17]`, counts too. The gap is of the whole run, whichever flag has the key. Keys that 0.4.0 itself has trimmed are not seen.
 
 **Tests.** `OldKeysTest` and `TrimmedOldKeysTest`. The match is still missed, so `anOldSpellingMeetsTodays` is expected to fail. Python's `test_any_other_had_a_spelling_by_which_the_checker_knows_it` holds the old spelling to that form.
+`norAmongOldProbesThatRestart` shows the needless gap, and is expected to fail too.

@@ -2,6 +2,7 @@ package io.cutwatch.probe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.probe.internal.WallClock;
 import io.cutwatch.probe.spool.Spool;
 import io.cutwatch.probe.spool.SpoolEntry;
 import io.cutwatch.probe.spool.SpoolReader;
@@ -202,6 +203,29 @@ class RestartTest {
 
       assertThat(real.shipAll().trueFlags).isEmpty();
       assertThat(real.others().get(0).count("damage")).isOne();
+    }
+  }
+
+  /** The same, but by the restart the clock has passed the copy's last time. */
+  @Test
+  @ExpectedToFail(
+      value = "The headers are those of a copy that really outlived its namesake",
+      withExceptions = AssertionError.class)
+  void soItDoesOnceTheClockHasCaughtUp() throws Exception {
+    Process process = startPredecessor("");
+    try (Shipment real = new Shipment(root, "a")) {
+      Shipment.probe(root, "a", StampKind.DEFAULT).open().close();
+      List<SpoolEntry> copies = new ArrayList<>(Shipment.histories(root));
+      copies.remove(real.entry);
+      process.destroyForcibly().waitFor();
+      real.reader.seal();
+      try (SpoolReader copy = copies.get(0).open()) {
+        copy.sighted(WallClock.SYSTEM.getAsLong() + 1_000);
+      }
+
+      children.add(Application.JAVA.start(root));
+
+      assertThat(real.shipAll().trueFlags).isEmpty();
     }
   }
 

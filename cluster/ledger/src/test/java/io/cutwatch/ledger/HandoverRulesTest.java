@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes, a host, and a run with one history. */
 class HandoverRulesTest {
@@ -283,6 +284,21 @@ class HandoverRulesTest {
     beginLeave("c");
 
     assertThat(state.handover().knowsLengthsOn("c")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only its name tells a played trace's host from one that has no shipper",
+      withExceptions = AssertionError.class)
+  void aUsersHostThatIsNamedLikeOneNeedNot() {
+    commit(new Command.DeleteRun(RUN));
+    commit(new Command.RetireHost("host", SPOOL, List.of(), false));
+    commit(
+        new Command.StartRun(
+            "second", null, List.of("trace-db"), List.of(), 1, true, null, 1L, ""));
+    beginLeave("c");
+
+    assertThat(state.handover().knowsLengthsOn("c")).isTrue();
   }
 
   @Test

@@ -183,6 +183,38 @@ class NamesakeRunsTest extends HostFixture {
     assertLostOnlyThrough(finalWatch(RUN), "were deleted");
   }
 
+  @Nested
+  class OnceARestoreHasFreedTheNameOfSuchARun {
+    private WatchReport watch;
+
+    @BeforeEach
+    void useItAgain() throws IOException, InterruptedException {
+      ship("h", "spool").close();
+      backUp();
+      start(RUN);
+      live(RUN, "spool", "b", true);
+      SpoolRun deleted = directory();
+      cluster.client.deleteRun(RUN);
+      ship("h", "spool");
+      eventually("its spools are gone", () -> !Files.exists(deleted.directory()) && hasNoMarks());
+      cluster.stop(0);
+      restore();
+
+      start(RUN);
+      liveHarmlessly(RUN, "spool");
+      finish(RUN);
+      watch = finalWatch(RUN);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "the ledger keeps no start time of a deleted run",
+        withExceptions = AssertionError.class)
+    void aNewRunOfThatNameHasLostNothing() {
+      assertThat(watch.gaps()).isEmpty();
+    }
+  }
+
   @Test
   void theyAreNothingToARunWhoseNameHashesAlike() throws Exception {
     ship("h", "spool").close();

@@ -7,22 +7,29 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutwatch.wire.SocketTable.End;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.StandardProtocolFamily;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.slf4j.Logger;
 
 class LocalCallersTest {
   private static final Path IO_COUNTS = Path.of("/proc/self/io");
@@ -55,7 +62,28 @@ class LocalCallersTest {
   }
 
   @Test
-  void otherSocketsAreNotRead() throws IOException {
+  void otherSocketsAreNotRead() throws Throwable {
+    assertReadsNoOtherSockets(200, LocalCallers::requireTrusted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without JNA the kernel cannot be asked for one socket",
+      withExceptions = AssertionError.class)
+  void norAreTheyWithoutJna() throws Throwable {
+    URL[] path =
+        Stream.of(LocalCallers.class, Logger.class)
+            .map(type -> type.getProtectionDomain().getCodeSource().getLocation())
+            .toArray(URL[]::new);
+    try (var loader = new URLClassLoader(path, ClassLoader.getPlatformClassLoader())) {
+      Method requireTrusted =
+          loader.loadClass(LocalCallers.class.getName()).getMethod("requireTrusted", Socket.class);
+      assertReadsNoOtherSockets(10, accepted -> requireTrusted.invoke(null, accepted));
+    }
+  }
+
+  private void assertReadsNoOtherSockets(int callers, ThrowingConsumer<Socket> requireTrusted)
+      throws Throwable {
     assumeTrue(Files.exists(IO_COUNTS));
     List<Socket> idle = new ArrayList<>();
     try {
@@ -65,9 +93,9 @@ class LocalCallersTest {
       }
       // The least, since loading classes and the JVM's other threads read too.
       long least = Long.MAX_VALUE;
-      for (int accepted = 1; accepted < idle.size(); accepted += 2) {
+      for (int accepted = 1; accepted < 2 * callers; accepted += 2) {
         long before = bytesRead();
-        LocalCallers.requireTrusted(idle.get(accepted));
+        requireTrusted.accept(idle.get(accepted));
         least = Math.min(least, bytesRead() - before);
       }
 

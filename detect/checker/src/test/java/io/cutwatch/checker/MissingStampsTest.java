@@ -7,10 +7,13 @@ import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
+import io.cutwatch.model.GapList;
 import io.cutwatch.model.HistoryIds;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.probe.StampKind;
 import io.cutwatch.probe.scripted.ScriptedProbe;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A missing stamp is a gap only where a match depends on it. */
 class MissingStampsTest {
@@ -271,6 +275,56 @@ class MissingStampsTest {
     }
     run.sight(now, all[2 * firstToArrive], all[2 * firstToArrive + 1]);
     return run.conclude(all).gaps();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A detection names the gap for the rest only if that is there by then",
+      withExceptions = AssertionError.class)
+  void aDetectionNamesTheSameGapsWhicheverHistoryComesFirst() {
+    assertThat(gapsOfAClash(/* clashComesFirst= */ true))
+        .isEqualTo(gapsOfAClash(/* clashComesFirst= */ false));
+  }
+
+  private List<Gap> gapsOfAClash(boolean clashComesFirst) {
+    now = SECOND;
+    var run = new ScriptedRun(16 << 20, "lock[$k]@$x AND lock[$k]@$y");
+    ScriptedProbe[] doubters = handOverManyKeysWithNoStamp(run);
+    ScriptedProbe[] clashers = {run.openLive("c"), run.openLive("d")};
+    hold(clashers[0], "clash");
+    hold(clashers[1], "clash");
+    run.sight(now, clashComesFirst ? clashers : doubters);
+    run.conclude(doubters[0], doubters[1], clashers[0], clashers[1]);
+    return run.detections.get(0).afterGaps();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each piece names its own first matches",
+      withExceptions = AssertionError.class)
+  void aWatchNamesTheSameMatchesIfItIsDividedByKey() {
+    assertThat(gapsInPieces(2)).containsExactlyInAnyOrderElementsOf(gapsInPieces(1));
+  }
+
+  private List<Gap> gapsInPieces(int pieces) {
+    List<List<Gap>> ofEach = new ArrayList<>();
+    for (int piece = 0; piece < pieces; piece++) {
+      now = SECOND;
+      var run = new ScriptedRun(16 << 20);
+      run.checker.addWatch(new WatchSpec("w", "lock[$k]@$x AND lock[$k]@$y", null), piece, pieces);
+      ofEach.add(run.conclude(handOverManyKeysWithNoStamp(run)).gaps());
+    }
+    return GapList.union(ofEach);
+  }
+
+  private ScriptedProbe[] handOverManyKeysWithNoStamp(ScriptedRun run) {
+    ScriptedProbe[] both = {run.openLive("a"), run.openLive("b")};
+    for (int key = 0; key < 40; key++) {
+      hold(both[0], key);
+      at(both[1]).acceptLost();
+      hold(both[1], key);
+    }
+    return both;
   }
 
   @Test

@@ -57,6 +57,15 @@ class OldKeysTest {
     assertThat(gapsAfter(key, a, b)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A restart does not say which release wrote it",
+      withExceptions = AssertionError.class)
+  void norAmongOldProbesThatRestart() {
+    b.restart();
+    assertThat(gapsAfter("[17]", a, b)).isEmpty();
+  }
+
   @ParameterizedTest
   @MethodSource("oldSpellings")
   void norInALaterProbe(String key) {

@@ -40,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rule of a handover, over a store that fails as each test says. The test is the lock. */
 @Timeout(120)
@@ -59,6 +60,10 @@ class StampedLocksTest {
 
   private synchronized List<String> entries() {
     return stored.values().stream().flatMap(Set::stream).toList();
+  }
+
+  private synchronized void goBackTo(List<String> entries) {
+    stored.replaceAll((lock, newer) -> new HashSet<>(entries));
   }
 
   private synchronized void wipe() {
@@ -430,6 +435,22 @@ class StampedLocksTest {
       isAway.set(false);
       takeTurn(b);
       assertThat(Overlaps.verdict(run, "lock")).isEqualTo(Verdict.INCOMPLETE);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The store has acknowledged every call, so neither holder has anything to record",
+      withExceptions = AssertionError.class)
+  void aStoreThatFailsOverToOlderDataIsNoFalseAlarm() {
+    try (TestRun run = start()) {
+      StampedLocks b = locks(run.probe("b"));
+      takeTurn(b);
+      List<String> replicated = entries();
+      takeTurn(locks(Boardless.of(run.probe("a"))));
+      goBackTo(replicated);
+      takeTurn(b);
+      assertThat(Overlaps.verdict(run, "lock")).isNotEqualTo(Verdict.DETECTED);
     }
   }
 

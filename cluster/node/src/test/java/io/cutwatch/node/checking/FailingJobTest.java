@@ -1,6 +1,7 @@
 package io.cutwatch.node.checking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.Ledger;
@@ -25,11 +26,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps failing ends incomplete, and holds up nothing else. The failures are planted. */
 @Timeout(120)
@@ -148,6 +152,32 @@ class FailingJobTest {
     time.pass(Duration.ofSeconds(1));
 
     assertThat(jobs.get(0).health().problem()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job is weighed only once the heap is exhausted, and that takes heap too",
+      withExceptions = AssertionError.class)
+  void aJobIsBlamedThoughTheHeapStaysCompletelyFull() {
+    for (int life = 0; life < 2; life++) {
+      var liveMebibytes = new ArrayDeque<>(List.of(1_000L, 50L));
+      var isFull = new AtomicBoolean();
+      LongSupplier liveBytes =
+          () -> {
+            if (isFull.get()) {
+              throw new OutOfMemoryError("Java heap space");
+            }
+            return liveMebibytes.remove() << 20;
+          };
+      restart(HEAP_BYTES, new HeapInquest(HEAP_BYTES, liveBytes), "r");
+      isFull.set(true);
+      catchThrowable(
+          () -> jobs.get(0).failed(new OutOfMemoryError("Java heap space"), time.nanoTime()));
+    }
+
+    restart(HEAP_BYTES, HeapInquest.none(), "r");
+
+    assertThat(jobs.get(0).health().problem()).contains("exhausted the heap");
   }
 
   /** The bystander is weighed first. It frees much, but no more than its caches may hold. */

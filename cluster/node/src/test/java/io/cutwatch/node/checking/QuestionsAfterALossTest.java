@@ -27,46 +27,65 @@ import java.util.concurrent.ExecutionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A checker is saved with two detections. The history then loses all that follows the first. */
 class QuestionsAfterALossTest {
   private final LocalLedger ledger = LocalLedger.inMemory();
+  @TempDir Path root;
+  private byte[] intact;
   private ManualScheduler time;
   private RunChecker job;
 
   @BeforeEach
-  void loseTheTail(@TempDir Path root) {
+  void saveAChecker() {
     var watches =
         List.of(new WatchSpec("early", "early@a", null), new WatchSpec("late", "late@a", null));
     ledger.submit(new Command.StartRun("r", List.of("a"), List.of(), watches, 0)).join();
     ScriptedProbe script = ScriptedProbe.open("r", "a", 1, StampKind.DIRECT);
     script.probe().flag("early").set(true);
     script.probe().flag("early").set(false);
-    byte[] intact = script.bytes();
+    intact = script.bytes();
     script.probe().flag("late").set(true);
     script.probe().flag("late").set(false);
 
-    open(root, script.bytes());
+    open(script.bytes());
     var stopped = job.stop();
     time.pass(Duration.ofSeconds(2));
     assertThat(stopped).isCompleted();
-
-    ledger.submit(new Command.Lose("r", new RunFacts.Loss(1L, "a", "abandoned"))).join();
-    open(root, intact);
   }
 
   @Test
   void aDetectionBeforeTheLossIsExplained() {
+    abandonTheTail();
+
+    assertThat(explain("early")).isCompleted();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A question waits for all the bytes that the saved checker had read",
+      withExceptions = AssertionError.class)
+  void soIsItBeforeTheHistoryIsAbandoned() {
+    open(intact);
+
     assertThat(explain("early")).isCompleted();
   }
 
   @Test
   void oneInWhatWasLostIsRefusedAtOnce() {
+    abandonTheTail();
+
     assertThat(explain("late"))
         .failsWithin(Duration.ZERO)
         .withThrowableOfType(ExecutionException.class)
         .withCauseInstanceOf(BadInputException.class)
         .withMessageContaining("has been lost");
+  }
+
+  private void abandonTheTail() {
+    ledger.submit(new Command.Lose("r", new RunFacts.Loss(1L, "a", "abandoned"))).join();
+    open(intact);
   }
 
   private CompletableFuture<Insight> explain(String watch) {
@@ -81,7 +100,7 @@ class QuestionsAfterALossTest {
     return answer;
   }
 
-  private void open(Path root, byte[] stored) {
+  private void open(byte[] stored) {
     var scripted = new ScriptedHistories();
     scripted.append("r", 1, "a", ByteBuffer.wrap(stored), 0);
     InvocationHandler likeAStore =
