@@ -460,6 +460,7 @@ their file names.
 - [The keys of a dead holder stopped trimming for good](one-kill-stops-trimming-for-good.md)
 - [One run keeps the memory that another needs](one-runs-watches-stop-anothers.md)
 - [A term with the wrong number of key parts matched under `NOT`, or passed after a trim](other-parts-under-not-or-trimmed.md)
+- [Another run's watches stop a run's trimming, and no hold was named](other-run-stops-trimming.md)
 - [An outage watch stopped a run that had 5,000 restarts](outage-after-restarts-wedges.md)
 - [An outage from the start did not say that it overlapped](outage-from-start-lacks-overlap.md)
 - [With only idle hosts left, an outage is late by the run's age](outage-late-by-the-runs-age.md)
@@ -520,6 +521,7 @@ their file names.
 - [With no shipper, a restart followed the wrong namesake](restart-while-shipper-away-false-alarm.md)
 - [A node that restarted with no majority listed no other node](restarted-node-lists-no-peers.md)
 - [Nodes that had left confirmed a restarted shipper's history](restarted-shipper-confirms-on-leavers.md)
+- [A resting run waited five minutes behind an idle one](rested-run-waits-behind-idle-one.md)
 - [A restore overwrote the newest backup](restore-drops-the-best-backup.md)
 - [A restore elected no leader](restore-elects-no-leader.md)
 - [A restore hid what an archived history had gained](restore-hides-growth-of-archived-history.md)
@@ -541,6 +543,7 @@ their file names.
 - [`run` changed its program's surroundings](run-changes-the-program.md)
 - [`run` reported a failure that its own signal had caused](run-failed-a-program-that-it-stopped.md)
 - [`run` forgave a failing script that had signalled its group](run-forgives-a-script-that-signals-its-group.md)
+- [With a full temporary directory, `run` gave no report](run-gives-no-report-after-a-failure.md)
 - [`run` never ended on a full temporary directory](run-hangs-on-full-tmpdir.md)
 - [`run` undid a caller's ignoring of four signals](run-undoes-ignored-signals.md)
 - [`run` waited for ever on a spool that it could not read](run-waits-for-an-unreadable-spool.md)
@@ -616,6 +619,7 @@ their file names.
 - [An upgrade changed the JSON of detections that had been shown](upgrade-changes-shown-detections.md)
 - [An upgrade counts a clock's jump again](upgrade-counts-a-jump-again.md)
 - [An upgrade accepted a request that had been refused](upgrade-replays-refused-request.md)
+- [The upgrade's steps retired a host, which gave wrong verdicts](upgrade-retires-idle-host.md)
 - [An upgrade gave verdicts to the wrong watches](upgrade-shifts-watch-ids.md)
 - [The probes of 0.4.0 and later ones spell some keys differently](upgrade-splits-keys.md)
 - [After an upgrade, a run passed on one node and failed on the others](upgrade-splits-known.md)

@@ -228,6 +228,23 @@ class HostIdentityTest extends HostFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a shipper that is being restarted looks just like one that has retired for good",
+      withExceptions = AssertionError.class)
+  void aProcessThatStartsOnARetiredHostPreventsNeverHeld() throws Exception {
+    ship("h", "spool");
+    Shipper restarted = ship("restarted", "restarted");
+    start(RUN);
+    liveHarmlessly(RUN, "spool");
+    assertThat(restarted.retire(PATIENCE)).isTrue();
+    restarted.close();
+    live(RUN, "restarted", "b", true);
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).verdict()).isNotEqualTo(NEVER_HELD);
+  }
+
+  @Test
   void aHostWithNoShipperThatTheRunNamesPreventsNeverHeld() throws Exception {
     ship("h", "spool");
     start(RUN);
