@@ -7,10 +7,9 @@ spends that on blocks of its own.
 
 import os
 import tempfile
-import time
 from pathlib import Path
 
-from . import mapping
+from . import mapping, real_time
 from .copy_on_write import LEAST_FREE_BYTES, free_bytes
 from .own_errors import suppress_own
 
@@ -27,7 +26,7 @@ class BlockReserve:
         self._look_at = 0.0
 
     def tend_if_due(self) -> None:
-        if time.monotonic() >= self._look_at:
+        if real_time.monotonic_seconds() >= self._look_at:
             with suppress_own(OSError):
                 free = free_bytes(self._main_file)
                 if self._room and free < LEAST_FREE_BYTES:
@@ -36,7 +35,7 @@ class BlockReserve:
                         mapping.unshare_blocks(file.fileno())
                 elif not self._room and free >= 2 * LEAST_FREE_BYTES:
                     self._renew()
-            self._look_at = time.monotonic() + _LOOK_SECONDS
+            self._look_at = real_time.monotonic_seconds() + _LOOK_SECONDS
 
     def free(self) -> None:
         room, self._room = self._room, None

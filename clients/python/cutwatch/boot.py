@@ -1,10 +1,9 @@
 """Tells this boot of the host from earlier ones."""
 
 import os
-import time
 from pathlib import Path
 
-from . import encoding
+from . import encoding, real_time
 
 _ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 _SAME_START_MILLIS = 1000
@@ -22,7 +21,10 @@ def has_own_id() -> bool:
 
 def start_micros() -> int:
     """The wall clock less the monotonic one. A thread may be descheduled between them, so the quickest try counts."""
-    readings = [(time.monotonic_ns(), time.time_ns(), time.monotonic_ns()) for _ in range(_CLOCK_READINGS)]
+    readings = [
+        (real_time.monotonic_nanos(), real_time.wall_nanos(), real_time.monotonic_nanos())
+        for _ in range(_CLOCK_READINGS)
+    ]
     _, nanos = min((after - before, wall - before) for before, wall, after in readings)
     return nanos // 1000
 

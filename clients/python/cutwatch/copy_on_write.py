@@ -8,9 +8,9 @@ for room, so a history has a gap while the disk is nearly full.
 import fcntl
 import os
 import struct
-import time
 from pathlib import Path
 
+from . import real_time
 from .own_errors import is_own, suppress_own
 
 _GET_ATTRIBUTES, _SET_ATTRIBUTES = 0x80086601, 0x40086602
@@ -35,8 +35,8 @@ class DiskWatch:
         self._full = False
 
     def is_nearly_full(self) -> bool:
-        if self._needed and time.monotonic() >= self._look_at:
-            self._look_at = time.monotonic() + LOOK_SECONDS
+        if self._needed and real_time.monotonic_seconds() >= self._look_at:
+            self._look_at = real_time.monotonic_seconds() + LOOK_SECONDS
             with suppress_own(OSError):
                 self._full = free_bytes(self._path) < LEAST_FREE_BYTES
         return self._full

@@ -5,14 +5,13 @@ import os
 import pwd
 import re
 import secrets
-import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-from . import boot, encoding, forebears, spool_layout
+from . import boot, encoding, forebears, real_time, spool_layout
 from .atomic import this_process
 from .direct_recorder import DirectRecorder
 from .history import Identity
@@ -288,7 +287,7 @@ def _closed_on_failure(lock: WriterLock) -> Iterator[None]:
 
 
 def _wall_micros() -> int:
-    return time.time_ns() // 1000
+    return real_time.wall_nanos() // 1000
 
 
 def _new_id(index: NameIndex) -> int:

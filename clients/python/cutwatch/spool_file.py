@@ -3,13 +3,12 @@
 import _thread
 import os
 import struct
-import time
 import zlib
 from functools import partial
 from operator import setitem
 from pathlib import Path
 
-from . import mapping, spool_layout
+from . import mapping, real_time, spool_layout
 from .atomic import Step
 from .block_reserve import BlockReserve
 from .copy_on_write import DiskWatch
@@ -187,11 +186,11 @@ class SpoolFile:
             return False
         if self._slots_end(state) - self._length() > SLOTS // 2 * BLOCK:
             return True
-        if time.monotonic() < self._retry_at:
+        if real_time.monotonic_seconds() < self._retry_at:
             return False
         if not self._spill(state):
-            self._retry_at = time.monotonic() + _RETRY_SECONDS
-        return time.monotonic() >= self._retry_at
+            self._retry_at = real_time.monotonic_seconds() + _RETRY_SECONDS
+        return real_time.monotonic_seconds() >= self._retry_at
 
     def publishing(self, records: bytes, state: State) -> list[Step]:
         length = self._length()

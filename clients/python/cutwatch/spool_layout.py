@@ -3,11 +3,10 @@
 import os
 import struct
 import tempfile
-import time
 from pathlib import Path
 from typing import NamedTuple
 
-from . import boot, copy_on_write
+from . import boot, copy_on_write, real_time
 from .clocks import MAX_ENTRIES
 
 VERSION, VERSION_AT = 4, 8
@@ -70,7 +69,7 @@ def sync_directory(path: Path) -> None:
 
 def create(path: Path, history: int, process: str, direct: bool, forked: bool) -> None:
     content = bytearray(size(direct))
-    _IDENTITY.pack_into(content, 0, _MAGIC, VERSION, direct, history, time.time_ns() // 1_000_000)
+    _IDENTITY.pack_into(content, 0, _MAGIC, VERSION, direct, history, real_time.wall_nanos() // 1_000_000)
     _WORD.pack_into(content, FORKED, forked)
     _BOOT_FACTS.pack_into(content, _BOOT_FACTS_AT, 0, boot.start_millis(), boot.has_own_id())
     for at, text in (_BOOT, boot.boot_id()), (_PROCESS, process):
@@ -122,7 +121,7 @@ def _dead_by_micros(header: bytes) -> int:
     *_, counts = STATE.unpack_from(header, STATES + STATE.size * (commit & 1))
     (found_dead,) = _WORD.unpack_from(header, FOUND_DEAD)
     settled = not commit >> 1 or counts & _ENDED_BIT
-    return max(last_alive_micros(header), int(found_dead) if settled else time.time_ns() // 1000)
+    return max(last_alive_micros(header), int(found_dead) if settled else real_time.wall_nanos() // 1000)
 
 
 def _header(path: Path, least_size: int) -> bytes | None:

@@ -6,7 +6,7 @@ import struct
 import time
 from pathlib import Path
 
-from . import mapping
+from . import mapping, real_time
 from .own_errors import is_own, suppress_own
 from .ownership import Owner, Ownership
 
@@ -68,8 +68,8 @@ class WriterLock:
 
     def retake_if_due(self) -> None:
         """The application drops the plain lock if it reads its own spool."""
-        if time.monotonic() >= self._retake_at:
-            self._retake_at = time.monotonic() + _RETAKE_SECONDS
+        if real_time.monotonic_seconds() >= self._retake_at:
+            self._retake_at = real_time.monotonic_seconds() + _RETAKE_SECONDS
             if _open_locks.get(self) and self._pid == os.getpid() and self._has_descriptor():
                 with suppress_own(OSError):
                     self._try_plain()
@@ -96,8 +96,8 @@ class WriterLock:
             return False
 
     def _take(self, show_alive: bool) -> Owner:
-        deadline = time.monotonic() + _PATIENCE_SECONDS
-        while time.monotonic() < deadline:
+        deadline = real_time.monotonic_seconds() + _PATIENCE_SECONDS
+        while real_time.monotonic_seconds() < deadline:
             # Asked first, since an exit that has ended by then has also freed the locks.
             leaving = self._ownership.may_be_leaving(lambda lasting: self._is_held(_PLAIN if lasting else _ALIVE))
             if self._try(_TURN, fcntl.F_WRLCK):

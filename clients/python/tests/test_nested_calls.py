@@ -95,7 +95,7 @@ class NestedCallsTest(unittest.TestCase):
             return 0
 
         for value in True, True, False:
-            with mock.patch("time.time_ns", clock):
+            with mock.patch("cutwatch.real_time.wall_nanos", clock):
                 flag.set(value)
             self.assertFalse(self.is_timing())
         self.assertEqual(marked, [True, True])
@@ -269,7 +269,7 @@ class NestedCallsTest(unittest.TestCase):
     def test_a_lowering_is_recorded_though_an_interrupt_cuts_it_short(self) -> None:
         flag = self.probe.flag("x")
         flag.set(True)
-        with mock.patch("time.time_ns", side_effect=[KeyboardInterrupt, 0]):
+        with mock.patch("cutwatch.real_time.wall_nanos", side_effect=[KeyboardInterrupt, 0]):
             self.assertRaises(KeyboardInterrupt, flag.set, False)
         self.assertEqual(self.committed(), (2, False))
 
