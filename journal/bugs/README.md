@@ -616,6 +616,7 @@ their file names.
 - [A restart matched a predecessor that it could not see](unseen-predecessor-false-alarm.md)
 - [Bytes behind a hole counted as trimmed while a node was silent](untrimmed-bytes-count-as-trimmed.md)
 - [A breach that lasted across the upgrade never ended](upgrade-breach-never-ends.md)
+- [After an upgrade, a finished run's report gave other ends](upgrade-changes-reported-ends.md)
 - [An upgrade changed the JSON of detections that had been shown](upgrade-changes-shown-detections.md)
 - [An upgrade counts a clock's jump again](upgrade-counts-a-jump-again.md)
 - [An upgrade accepted a request that had been refused](upgrade-replays-refused-request.md)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.Probe;
 import io.cutwatch.shipper.Shipper;
@@ -42,6 +43,33 @@ class FinalOverlapsTest extends HostFixture {
     assertThat(finalWatch(RUN).detections())
         .hasSize(KEYS)
         .allMatch(each -> Boolean.TRUE.equals(each.detection().overlappedOnWallClock()));
+  }
+
+  /** Release 0.4.0 added just these, and a finished run's report must outlast an upgrade. */
+  @Test
+  void onOneHostOnlyAnIntervalThatWasLastSeenTooEarlyGetsItsEnd() throws Exception {
+    ship("h", "spool");
+    var watch = new WatchSpec("clash", "leader@a AND lock[$k]@b", null);
+    cluster.client.startRun(RUN, new RunStart(List.of("a", "b"), List.of(), List.of(watch)));
+    List<Reported> asMade;
+    try (Probe a = open(RUN, "spool", "a");
+        Probe b = open(RUN, "spool", "b")) {
+      a.flag("leader").set(true);
+      for (int key = 0; key < KEYS; key++) {
+        b.keyedFlag("lock").set(key, true);
+        awaitDetections(key + 1);
+      }
+      asMade = cluster.client.detections(RUN, null, 0, KEYS);
+    }
+    finish(RUN);
+
+    assertThat(finalWatch(RUN).detections())
+        .map(FinalOverlapsTest::lastToStart)
+        .isEqualTo(asMade.stream().map(FinalOverlapsTest::lastToStart).toList());
+  }
+
+  private static CutEntry lastToStart(Reported found) {
+    return found.detection().cut().get(1);
   }
 
   private void awaitDetections(int count) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.function.BinaryOperator.maxBy;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,17 +35,12 @@ public final class WallOverlap {
     if (lacksATime(cut)) {
       return null;
     }
-    Map<Object, CutEntry> lastToStart = new HashMap<>();
-    for (CutEntry entry : cut) {
-      if (entry.startMicros() != null) {
-        lastToStart.merge(hosts.hostOf(entry), entry, maxBy(comparingLong(WallOverlap::start)));
-      }
-    }
+    Collection<CutEntry> lastToStart = lastToStartOnEachHost(cut, hosts);
     Boolean overlap = true;
     for (CutEntry entry : cut) {
       long end = requireNonNull(entry.endMicros());
-      for (CutEntry other : lastToStart.values()) {
-        if (hosts.order(entry, end, other, start(other)) != Clocks.Order.NOT_BEFORE) {
+      for (CutEntry other : lastToStart) {
+        if (mayEndBefore(entry, other, hosts)) {
           long last = entry.exited() ? Math.max(end, mayHaveLivedUntil.applyAsLong(entry)) : end;
           if ((entry.exited() || !entry.open())
               && hosts.order(entry, last, other, start(other)) == Clocks.Order.BEFORE) {
@@ -74,12 +70,35 @@ public final class WallOverlap {
   }
 
   /** The entries that more of their history could show to have reached the latest start, or not. */
-  public static List<CutEntry> unsettled(List<CutEntry> cut, Clocks clocks) {
+  public static List<CutEntry> unsettled(List<CutEntry> cut, Clocks clocks, Hosts hosts) {
+    Collection<CutEntry> lastToStart = lastToStartOnEachHost(cut, hosts);
+    return mayBeUnsettled(cut, clocks).stream()
+        .filter(entry -> lastToStart.stream().anyMatch(other -> mayEndBefore(entry, other, hosts)))
+        .toList();
+  }
+
+  /** Those that would be {@link #unsettled} if each were on a machine of its own. */
+  public static List<CutEntry> mayBeUnsettled(List<CutEntry> cut, Clocks clocks) {
     long latestStart = cut.stream().mapToLong(WallOverlap::start).max().orElse(-Clocks.FOREVER);
     long reached = clocks.latest(latestStart, 0, Clocks.Distance.APART);
     return lacksATime(cut)
         ? List.of()
         : cut.stream().filter(entry -> requireNonNull(entry.endMicros()) < reached).toList();
+  }
+
+  private static Collection<CutEntry> lastToStartOnEachHost(List<CutEntry> cut, Hosts hosts) {
+    Map<Object, CutEntry> lastToStart = new HashMap<>();
+    for (CutEntry entry : cut) {
+      if (entry.startMicros() != null) {
+        lastToStart.merge(hosts.hostOf(entry), entry, maxBy(comparingLong(WallOverlap::start)));
+      }
+    }
+    return lastToStart.values();
+  }
+
+  private static boolean mayEndBefore(CutEntry entry, CutEntry other, Hosts hosts) {
+    long end = requireNonNull(entry.endMicros());
+    return hosts.order(entry, end, other, start(other)) != Clocks.Order.NOT_BEFORE;
   }
 
   private static boolean lacksATime(List<CutEntry> cut) {

@@ -94,7 +94,7 @@ public final class Verifier {
       Detection detection = detections.get(i);
       if (isUnsettled(detection)) {
         StagedVerification hearing = new StagedVerification(watch, condition, detection, run);
-        List<CutEntry> entries = WallOverlap.unsettled(detection.cut(), run.clocks());
+        List<CutEntry> entries = WallOverlap.mayBeUnsettled(detection.cut(), run.clocks());
         hearing.intervals().stream()
             .filter(s -> entries.contains(s.entry) || s.seesGaugesDie)
             .forEach(wanted::add);

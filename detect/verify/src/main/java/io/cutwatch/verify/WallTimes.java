@@ -312,7 +312,7 @@ final class WallTimes implements WallOverlap.Hosts {
 
   /** Gives its {@link WallOverlap#unsettled} entries their ends. Only those must have been read. */
   Detection settle(Detection detection, Clocks clocks) {
-    List<CutEntry> unsettled = WallOverlap.unsettled(detection.cut(), clocks);
+    List<CutEntry> unsettled = WallOverlap.unsettled(detection.cut(), clocks, this);
     List<CutEntry> entries = new ArrayList<>();
     Map<String, Long> mayHaveLivedUntil = new HashMap<>();
     for (StoredInterval interval : cut) {
