@@ -31,12 +31,16 @@ type transport struct {
 }
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.base.RoundTrip(t.stamped(request))
+	stamped := t.stamped(request)
+	response, err := t.base.RoundTrip(stamped)
 	if err != nil {
 		if isTheServersDoing(err) {
 			t.probe.AcceptLost()
 		}
 		return response, err
+	}
+	if response.Request == stamped {
+		response.Request = request
 	}
 	message := acceptResponse(t.probe, response.Header)
 	message.pieceArrived() // A server may send the headers long after it has fixed them.

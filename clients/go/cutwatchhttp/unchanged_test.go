@@ -175,3 +175,15 @@ func TestAHeaderThatAnOuterMiddlewareAddsIsKept(t *testing.T) {
 		t.Error(header)
 	}
 }
+
+func TestAResponseShowsTheCallersRequest(t *testing.T) {
+	inBothProtocols(t, "a GET", func(t *testing.T, http2 bool) {
+		e := start(t, http2, true, func(*exchange, http.ResponseWriter, *http.Request) {})
+		request := must(http.NewRequest(http.MethodGet, e.url, nil))
+		response := must(e.client.Do(request))
+		defer response.Body.Close()
+		if response.Request != request {
+			t.Errorf("its request is a copy with the headers %v", response.Request.Header)
+		}
+	})
+}

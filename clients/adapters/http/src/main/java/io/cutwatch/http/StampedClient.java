@@ -49,7 +49,8 @@ final class StampedClient extends HttpClient {
   public <T> HttpResponse<T> send(HttpRequest request, BodyHandler<T> handler)
       throws IOException, InterruptedException {
     try {
-      return acceptRedirects(client.send(stamped(request), accepting(request, handler)));
+      HttpResponse<T> response = client.send(stamped(request), accepting(request, handler));
+      return UnstampedResponse.of(acceptRedirects(response), request);
     } catch (IOException e) {
       acceptFailure(e);
       throw e;
@@ -70,10 +71,10 @@ final class StampedClient extends HttpClient {
         .sendAsync(
             stamped(request),
             accepting(request, handler),
-            pushes == null ? null : accepting(pushes))
+            pushes == null ? null : accepting(request, pushes))
         .whenComplete(
             (response, e) -> acceptFailure(e instanceof CompletionException ? e.getCause() : e))
-        .thenApply(this::acceptRedirects);
+        .thenApply(response -> UnstampedResponse.of(acceptRedirects(response), request));
   }
 
   private HttpRequest stamped(HttpRequest request) {
@@ -98,8 +99,8 @@ final class StampedClient extends HttpClient {
     };
   }
 
-  private <T> PushPromiseHandler<T> accepting(PushPromiseHandler<T> pushes) {
-    return (request, promise, acceptor) ->
+  private <T> PushPromiseHandler<T> accepting(HttpRequest request, PushPromiseHandler<T> pushes) {
+    return (stamped, promise, acceptor) ->
         pushes.applyPushPromise(
             request, promise, handler -> acceptor.apply(accepting(promise, handler)));
   }

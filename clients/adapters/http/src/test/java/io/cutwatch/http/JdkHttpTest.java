@@ -91,6 +91,36 @@ class JdkHttpTest {
   }
 
   @Test
+  void aResponseShowsTheRequestWithoutItsStamp() throws Exception {
+    assertOrderedByStamps(
+        handover -> {
+          try (Site target = Site.jdk(handover.giver(), answering(204, handover::release));
+              Site site =
+                  Site.jdk(
+                      handover.giver(),
+                      exchange -> {
+                        exchange.getResponseHeaders().set("Location", target.uri().toString());
+                        answer(exchange, 307, () -> {});
+                      })) {
+            HttpClient client =
+                Site.client(
+                    handover.taker(),
+                    HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL));
+            HttpRequest first = HttpRequest.newBuilder(site.uri()).header("Job", "7").build();
+            HttpRequest second = HttpRequest.newBuilder(target.uri()).header("Job", "7").build();
+
+            var redirected = client.send(first, BodyHandlers.discarding());
+            assertThat(redirected.request()).isEqualTo(second);
+            assertThat(redirected.previousResponse().orElseThrow().request()).isEqualTo(first);
+            assertThat(redirected.previousResponse()).isEqualTo(redirected.previousResponse());
+            assertThat(client.sendAsync(second, BodyHandlers.discarding()).get().request())
+                .isEqualTo(second);
+            handover.take();
+          }
+        });
+  }
+
+  @Test
   void anAnswerThatLeftBeforeTheReleaseShowsTheOverlap() throws Exception {
     assertOutcome(
         handover -> {

@@ -4,6 +4,7 @@ import io.cutwatch.probe.Probe;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * The stamps of a response that is being sent. A body has no room for any, so those after the
@@ -56,6 +57,11 @@ public final class Outgoing {
   public static void stampRequest(
       Probe probe, BiConsumer<String, String> headers, boolean isLast, boolean mayBeRepeated) {
     stamp(probe, headers, isLast ? COVERED : Long.toHexString(NO_SERIES), !isLast || mayBeRepeated);
+  }
+
+  public static boolean isOwnHeader(String name) {
+    return Stream.of(Probe.STAMP_HEADER, BODY_HEADER, Incoming.TARGET_HEADER)
+        .anyMatch(name::equalsIgnoreCase);
   }
 
   /** The mark is for a peer in another library, which may look at no other header. */

@@ -2,6 +2,7 @@ package io.cutwatch.http.servlet;
 
 import io.cutwatch.http.internal.Incoming;
 import io.cutwatch.http.internal.Outgoing;
+import io.cutwatch.http.internal.Proxies;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;

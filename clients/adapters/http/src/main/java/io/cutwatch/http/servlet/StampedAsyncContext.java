@@ -1,5 +1,6 @@
 package io.cutwatch.http.servlet;
 
+import io.cutwatch.http.internal.Proxies;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;

@@ -1,19 +1,19 @@
-package io.cutwatch.http.servlet;
+package io.cutwatch.http.internal;
 
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 
-/** Wraps the servlet API's interfaces, which have no wrapper classes. */
-final class Proxies {
+/** Wraps interfaces that have no wrapper classes. */
+public final class Proxies {
   private Proxies() {}
 
-  static <T> T of(Class<T> type, InvocationHandler handler) {
+  public static <T> T of(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
-  static Object forward(Object proxy, Method method, Object target, Object[] arguments)
+  public static Object forward(Object proxy, Method method, Object target, Object[] arguments)
       throws Throwable {
     try {
       return method.getName().equals("equals")
