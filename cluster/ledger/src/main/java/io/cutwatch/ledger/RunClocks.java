@@ -12,11 +12,9 @@ import io.cutwatch.wire.HostId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -57,6 +55,9 @@ final class RunClocks {
   /** Two hosts have been compared if they share one of these, or each does with a third. */
   private final Map<String, TreeSet<Long>> referencesByHost = new TreeMap<>();
 
+  /** Reports from before version 8 leave it, so that they replay as they first did. */
+  private final UncomparedClocks uncompared = new UncomparedClocks();
+
   @JsonCreator
   RunClocks(@JsonProperty("toleranceMicros") long toleranceMicros) {
     this.toleranceMicros = toleranceMicros;
@@ -77,8 +78,11 @@ final class RunClocks {
     long marginMicros = 0;
     if (account != null) {
       takeSettings(report.host(), account);
-      reporter =
-          Optional.of(new HostId(report.host(), account.spool())).filter(awaited).orElse(null);
+      var shipper = new HostId(report.host(), account.spool());
+      if (referencesByHost.containsKey(host)) {
+        uncompared.reported(host, shipper, referencesByHost);
+      }
+      reporter = awaited.test(shipper) ? shipper : null;
       marginMicros = account.marginMicros();
     }
     Breach breach = report.breach();
@@ -127,7 +131,8 @@ final class RunClocks {
   }
 
   boolean hasBreachOfOneGone(Predicate<HostId> awaited) {
-    return lastingByHost.values().stream().anyMatch(lasting -> lasting.isOrphaned(awaited));
+    return lastingByHost.values().stream().anyMatch(lasting -> lasting.isOrphaned(awaited))
+        || uncompared.canEnd(awaited, referencesByHost);
   }
 
   /** Hosts that have gone cannot end their breaches. Another has shown this time since. */
@@ -138,6 +143,9 @@ final class RunClocks {
         each.remove();
         end(lasting.endedAt(wallMicros + lasting.marginMicros()));
       }
+    }
+    if (uncompared.canEnd(awaited, referencesByHost)) {
+      uncompared.end(awaited, wallMicros + toleranceMicros + 1);
     }
   }
 
@@ -171,36 +179,32 @@ final class RunClocks {
   Clocks toClocks(boolean hasEveryList) {
     List<Breach> all = new ArrayList<>(ended);
     lastingByHost.values().forEach(lasting -> all.add(lasting.breach()));
-    Set<String> apart = hasEveryList ? notComparedWithTheFirst() : Set.of();
-    if (!apart.isEmpty()) {
-      String cause =
-          "the clock of host "
-              + firstNameOf(apart)
-              + " was never compared with that of host "
-              + firstNameOf(referencesByHost.keySet());
-      all.add(new Breach(-Clocks.FOREVER, Long.MAX_VALUE, cause));
+    Long uncomparedUntil = hasEveryList ? Long.valueOf(Long.MAX_VALUE) : uncompared.untilMicros();
+    if (uncomparedUntil != null) {
+      neverCompared()
+          .ifPresent(cause -> all.add(new Breach(-Clocks.FOREVER, uncomparedUntil, cause)));
     }
     return new Clocks(toleranceMicros, joined(all), jumps);
   }
 
-  private static String firstNameOf(Set<String> hosts) {
-    return Names.excerpt(Collections.min(hosts).split(KEY_MARK, 2)[0]);
+  /** Names two clocks that were not, if there are any. */
+  private Optional<String> neverCompared() {
+    if (referencesByHost.isEmpty()) {
+      return Optional.empty();
+    }
+    String first = Collections.min(referencesByHost.keySet());
+    return UncomparedClocks.apartFrom(first, referencesByHost).stream()
+        .min(Comparator.naturalOrder())
+        .map(
+            other ->
+                "the clock of host "
+                    + nameOf(other)
+                    + " was never compared with that of host "
+                    + nameOf(first));
   }
 
-  private Set<String> notComparedWithTheFirst() {
-    Set<String> apart = new TreeSet<>(referencesByHost.keySet());
-    Set<Long> reached = new HashSet<>();
-    for (boolean grew = true; grew; ) {
-      grew = false;
-      for (Map.Entry<String, TreeSet<Long>> host : referencesByHost.entrySet()) {
-        if ((reached.isEmpty() || host.getValue().stream().anyMatch(reached::contains))
-            && apart.remove(host.getKey())) {
-          reached.addAll(host.getValue());
-          grew = true;
-        }
-      }
-    }
-    return apart;
+  private static String nameOf(String host) {
+    return Names.excerpt(host.split(KEY_MARK, 2)[0]);
   }
 
   /** In order, with none that overlap. */

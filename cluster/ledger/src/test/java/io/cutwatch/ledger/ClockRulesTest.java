@@ -16,8 +16,10 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClockRulesTest {
   private static final long SECOND = 1_000_000;
@@ -101,6 +103,108 @@ class ClockRulesTest {
     String cause = "the clock of host \"b\" was never compared with that of host \"a\"";
     assertThat(facts().clocks().breaches())
         .containsExactly(new Breach(-Clocks.FOREVER, LASTS, cause));
+  }
+
+  @Test
+  void hostsAreInABreachUntilTheyHaveBeenCompared() {
+    comes("a", 1);
+    assertThat(facts().clocks().breaches()).isEmpty();
+
+    comes("b", 2);
+    assertThat(state.clocksVersion("r")).isEqualTo(facts().version());
+    compared("b", 2, 100, true, 2L);
+    assertThat(facts().clocks().breaches()).containsExactly(neverCompared(LASTS));
+
+    compared("b", 2, 200, false, 2L, 1L);
+    assertThat(facts().clocks().breaches()).isEmpty();
+  }
+
+  @Test
+  void newTimekeepersMakeNoBreachIfAHostHasMetTheOldOnesToo() {
+    comes("a", 1);
+    long version = facts().version();
+
+    compared("a", 1, 100, false, 1L, 2L);
+    comes("b", 2);
+
+    assertThat(facts().version()).isEqualTo(version);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 900", "900, 100"})
+  void aHostThatLeftUncomparedIsABreachOnlyOfWhatBothClocksShowed(long left, long calm) {
+    comes("a", 1);
+    compared("a", 1, left, false, 1L);
+    commit(new Command.RetireHost("a", 1, List.of("r"), false));
+    comes("b", 2);
+    assertThat(facts().clocks().breaches()).containsExactly(neverCompared(LASTS));
+
+    compared("b", 2, calm, true, 2L);
+    commit(new Command.RegisterHost("c", 3, List.of()));
+    compared("c", 3, 2_000, false, 2L);
+    compared("c", 3, 3_000, true, 2L);
+
+    assertThat(facts().clocks().breaches()).containsExactly(neverCompared(900 * SECOND + 5_001));
+  }
+
+  @Test
+  void theBreachGoesOnIfTheHostThatLeftComesBackUncompared() {
+    comes("a", 1);
+    commit(new Command.RetireHost("a", 1, List.of("r"), false));
+    comes("b", 2);
+    compared("b", 2, 100, true, 2L);
+    commit(new Command.RetireHost("b", 2, List.of("r"), false));
+
+    comes("a", 1);
+
+    assertThat(facts().clocks().breaches()).containsExactly(neverCompared(LASTS));
+  }
+
+  @Test
+  void theRollEndsTheBreachOfAnUncomparedHostThatLeavesLater() {
+    comes("a", 1);
+    comes("b", 2);
+    commit(new Command.RetireHost("a", 1, List.of("r"), false));
+
+    byte[] none = HistoryLength.pack(List.of());
+    commit(new Command.AnswerRoll("r", "b", 2, roll().number(), 50 * SECOND, false, none, true));
+
+    assertThat(facts().clocks().breaches()).containsExactly(neverCompared(50 * SECOND + 5_001));
+  }
+
+  @Test
+  void anUncomparedBootIsABreachOnlyUntilTheNextIsCalm() {
+    comes("a", 1);
+    rebootUncompared(100);
+
+    assertThat(facts().clocks().breaches())
+        .singleElement()
+        .matches(breach -> breach.contains(100 * SECOND) && !breach.contains(101 * SECOND));
+  }
+
+  @Test
+  void aBreachOfUncomparedClocksThatHasEndedCoversTheWholeRunAtTheFinish() {
+    comes("a", 1);
+    rebootUncompared(100);
+
+    commit(new Command.FinishRun("r", null, List.of(), 2));
+    HOSTS.forEach(host -> commit(new Command.AbandonHost("r", host, List.of())));
+
+    assertThat(facts().clocks().breaches()).singleElement().matches(it -> it.toMicros() == LASTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Nothing tells the ledger what a clock showed between its last report and a power cut",
+      withExceptions = AssertionError.class)
+  void theBreachCoversAllThatAnUncomparedBootShowed() {
+    comes("a", 1);
+    // Its clock was 10 minutes ahead of the next boot's, and it lost power when it showed 650 s.
+    long lastEventMicros = 650 * SECOND;
+    rebootUncompared(100);
+
+    assertThat(facts().clocks().breachesIn(lastEventMicros, lastEventMicros)).isNotEmpty();
   }
 
   @Test
@@ -266,6 +370,31 @@ class ClockRulesTest {
     assertThat(roll().throughMicros()).isGreaterThanOrEqualTo(50 * SECOND);
   }
 
+  /** Its spool and its timekeeper both have this id. */
+  private void comes(String host, long id) {
+    commit(new Command.RegisterHost(host, id, List.of()));
+    compared(host, id, 1, false, id);
+  }
+
+  private void compared(String host, long spool, long second, boolean calm, Long... references) {
+    var account = new ClockAccount(spool, List.of(spool), seenAt(second), 0, calm);
+    commit(new Command.ReportClock("r", host, List.of(references), null, 0, null, account));
+  }
+
+  private void rebootUncompared(long calmSecond) {
+    var account = new ClockAccount(1, List.of(8L), seenAt(calmSecond), 0, true);
+    commit(new Command.ReportClock("r", "a", List.of(2L), null, 0, null, account));
+  }
+
+  private static ClockSettings seenAt(long second) {
+    return new ClockSettings(List.of(Sighting.of(second * SECOND, 0)));
+  }
+
+  private static Breach neverCompared(long toMicros) {
+    String cause = "the clock of host \"b\" was never compared with that of host \"a\"";
+    return new Breach(-Clocks.FOREVER, toMicros, cause);
+  }
+
   private void answer(String host, long micros, boolean unchecked) {
     byte[] none = HistoryLength.pack(List.of());
     commit(new Command.AnswerRoll("r", host, 0, roll().number(), micros, unchecked, none, true));
@@ -290,9 +419,10 @@ class ClockRulesTest {
   }
 
   private void finishWith(List<List<Long>> references) {
+    List<Breach> before = facts().clocks().breaches();
     commit(new Command.FinishRun("r", null, List.of(), 2));
     for (int i = 0; i < HOSTS.size(); i++) {
-      assertThat(facts().clocks().breaches()).isEmpty();
+      assertThat(facts().clocks().breaches()).isEqualTo(before);
       commit(new Command.ReportClock("r", HOSTS.get(i), references.get(i), null, 0, null, null));
       commit(new Command.ListHistories("r", HOSTS.get(i), List.of(), true));
     }

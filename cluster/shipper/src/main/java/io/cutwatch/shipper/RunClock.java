@@ -148,7 +148,7 @@ final class RunClock {
     }
     if (calmIsDue && clock.millis() - calmSinceMillis >= CALM_MILLIS) {
       reportCalm();
-    } else if (hasNews || (!calmIsDue && referencesReported < references.size())) {
+    } else if (hasNews || (breach == null && referencesReported < references.size())) {
       report(breach, false);
     }
   }

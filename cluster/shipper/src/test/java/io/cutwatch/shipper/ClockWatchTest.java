@@ -109,6 +109,15 @@ class ClockWatchTest {
   }
 
   @Test
+  void theLedgerHearsAtOnceOfEachTimekeeperThatHasComparedAHost() {
+    Host one = new Host("one", 0).inRun();
+    pass(SECOND / 2);
+
+    // Its own clock, and two timekeepers.
+    assertThat(one.reports.get(one.reports.size() - 1).references()).hasSize(3);
+  }
+
+  @Test
   void aHostThatHasNoPartInTheRunIsNotCompared() {
     new Host("one", 0).inRun();
     new Host("idle", 300 * SECOND);
