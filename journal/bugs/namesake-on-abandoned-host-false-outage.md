@@ -1,13 +1,15 @@
 # A namesake on an abandoned host made a false outage
 
-**Open.** Left open by [the fix for time spent down](false-outage-before-a-restart.md).
+Left open by [the fix for time spent down](false-outage-before-a-restart.md).
 
 **How it showed.** db-1 stepped down and lived on, while another db-1 led on a host whose history never arrived. Once that host was abandoned, an outage was reported.
 
 **Cause.** An abandoned host counted only for time in which the name's known process was down. But a name has a flag while any of its processes has it.
 
-**Tried, and undone.** An abandoned host made a gap of every outage that had yet to be reported. A tester of that fix, a model, showed its price: once an idle host had been abandoned, `leader@a AND leader@b AND NOT handoff@coord FOR 500ms` found nothing, even in history from before the loss. Both runs leave the same records, and one without an unknown namesake is far more common.
+**Tried, and undone.** An abandoned host made a gap of every outage that had yet to be reported. A tester of that fix, a model, showed its price: once an idle host had been abandoned, `leader@a AND leader@b AND NOT handoff@coord FOR 500ms` found nothing, even in history from before the loss.
 
-**Left to try.** The ledger knows a host's processes up to its last roll call. With that time in the loss, only later matches would be in doubt.
+**Fix.** The loss of a host holds its last answer to a roll call: the time, and the histories that it named or listed. An outage that had reached its length by then is reported once those histories are read. Any other is a gap, whether its process was down or not. The ledger keeps the answers after the finish, until every host has listed or is abandoned.
 
-**Tests.** `OutagesTest.soDoesOneOnWhichANamesakeOfALivingProcessMayHaveLed` is expected to fail. `anAbandonedHostHidesNoMatchOfLivingProcesses` failed with the fix that was undone.
+**Cost.** After `abandon --host`, a `FOR` watch with a part of only `NOT` terms gives gaps for later matches, unless it has `WHILE ALIVE`. A run with and a run without the namesake leave the same records. Roll calls are held only while a watch waits for one, so a host that answered none puts the whole run in doubt. So do spools that were lost unlisted, and histories past the run's limit.
+
+**Tests.** `OutagesTest.soDoesOneOnWhichANamesakeOfALivingProcessMayHaveLed` and the five after it, and `ClockRulesTest.theLossOfAHostHasItsLastAnswer`. `anAbandonedHostHidesNoMatchOfLivingProcesses` expected a detection from the first one's scene, against [the rule for names](../../docs/watches.md#outages). `anAbandonedHostHidesNoOutageFromBeforeItsLastAnswer` replaces it. `DamageTest` abandons hosts that answered no roll call, so it no longer demands an outage beside one.

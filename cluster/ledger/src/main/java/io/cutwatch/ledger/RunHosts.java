@@ -105,9 +105,9 @@ final class RunHosts {
 
   /**
    * Gives up the awaited spools under a name whose shippers are away. If none is, it gives up all,
-   * unless this is a repeat. Returns whether there were any.
+   * unless this is a repeat. Returns them.
    */
-  boolean abandon(String run, String name, List<Long> connected) {
+  List<HostId> abandon(String run, String name, List<Long> connected) {
     if (known(name).isEmpty()) {
       throw new BadInputException("run \"" + run + "\" has no host \"" + name + '"');
     }
@@ -120,7 +120,7 @@ final class RunHosts {
     boolean repeat = known(name).containsValue(State.ABANDONED);
     List<Long> lost = away.isEmpty() && !repeat ? awaited : away;
     lost.forEach(spool -> spoolsOf(name).put(spool, State.ABANDONED));
-    return !lost.isEmpty();
+    return lost.stream().map(spool -> new HostId(name, spool)).toList();
   }
 
   List<HostId> awaited() {

@@ -80,6 +80,9 @@ final class RunRecord {
   /** Null before the first call, and after the finish. */
   private @Nullable RunRoll roll;
 
+  /** Kept while a host may yet be abandoned. */
+  private @Nullable RunRoll rollAtFinish;
+
   private transient @Nullable RollCall rollCall;
   private transient @Nullable RunFacts facts;
   private transient @Nullable Map<Long, WatchRecord> watchesById;
@@ -127,6 +130,7 @@ final class RunRecord {
   void finish(long nowMicros) {
     if (finishedMicros == null) {
       finishedMicros = nowMicros;
+      rollAtFinish = roll;
       roll = null;
       factsChanged();
     }
@@ -301,7 +305,7 @@ final class RunRecord {
     if (dispelled) {
       return false;
     }
-    return spools.awaits(host) ? loseUnlisted(cause) : loseUndelivered(host, cause);
+    return spools.awaits(host) ? loseUnlisted(cause, null) : loseUndelivered(host, cause);
   }
 
   /** The host has given its list, so only what it had yet to ship can have gone. */
@@ -437,15 +441,32 @@ final class RunRecord {
   }
 
   void abandonHost(String host, List<Long> connected) {
-    if (spools.abandon(name, host, connected)
-        && (!loseUnlisted("host \"" + host + "\" was abandoned") || finishedMicros == null)) {
+    List<HostId> gone = spools.abandon(name, host, connected);
+    String cause = "host \"" + host + "\" was abandoned";
+    if (!gone.isEmpty() && (!loseUnlisted(cause, lastAnswerOf(gone)) || finishedMicros == null)) {
       hostsChanged();
     }
   }
 
+  /** The roll forgets a history once it is listed, though it may never arrive. */
+  private @Nullable RollCall lastAnswerOf(List<HostId> gone) {
+    RunRoll answers = finishedMicros == null ? roll : rollAtFinish;
+    if (answers == null) {
+      return null;
+    }
+    RollCall last = answers.toRollCall(gone);
+    Map<Long, Long> named = new TreeMap<>(last.lengths());
+    for (HostId host : gone) {
+      for (long history : lengths.undeliveredBy(host)) {
+        named.merge(history, Objects.requireNonNull(listed.get(history)).length(), Math::max);
+      }
+    }
+    return new RollCall(last.number(), last.silentHosts(), last.throughMicros(), named);
+  }
+
   /** Gives up whatever no host will list. */
-  private boolean loseUnlisted(String cause) {
-    var loss = new Loss(null, Gap.WHOLE_RUN, cause);
+  private boolean loseUnlisted(String cause, @Nullable RollCall lastAnswer) {
+    Loss loss = Loss.ofHost(cause, lastAnswer);
     if (losses.contains(loss)) {
       return false;
     }
@@ -519,6 +540,9 @@ final class RunRecord {
     facts = null;
     rollCall = null;
     losesUnlisted = null;
+    if (rollAtFinish != null && hasEveryList()) {
+      rollAtFinish = null;
+    }
     watches.values().forEach(WatchRecord::reopenAll);
   }
 

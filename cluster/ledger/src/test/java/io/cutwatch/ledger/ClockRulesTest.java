@@ -12,6 +12,7 @@ import io.cutwatch.model.RollCall;
 import io.cutwatch.model.RunFacts;
 import io.cutwatch.wire.HistoryLength;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -368,6 +369,29 @@ class ClockRulesTest {
     HOSTS.forEach(host -> answer(host, 700 * SECOND, true));
 
     assertThat(roll().throughMicros()).isGreaterThanOrEqualTo(50 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLossOfAHostHasItsLastAnswer(boolean finished) {
+    commit(new Command.CallRoll("r", 1, null));
+    byte[] named = HistoryLength.pack(List.of(new HistoryLength(7, 0, 64)));
+    commit(new Command.AnswerRoll("r", "a", 0, 1, 5 * SECOND, false, named, true));
+    answer("b", 9 * SECOND, false);
+    if (finished) {
+      commit(new Command.FinishRun("r", null, List.of(), 2));
+    }
+    state.restore(state.saveCatalog(), () -> {});
+
+    commit(new Command.AbandonHost("r", "a", List.of()));
+    commit(new Command.AbandonHost("r", "c", List.of()));
+
+    state.restore(state.saveCatalog(), () -> {});
+    assertThat(facts().losses())
+        .extracting(RunFacts.Loss::lastAnswer)
+        .containsExactly(
+            new RollCall(1, List.of(), 5 * SECOND, Map.of(7L, 64L)),
+            new RollCall(1, List.of("c"), Long.MIN_VALUE, Map.of()));
   }
 
   /** Its spool and its timekeeper both have this id. */

@@ -77,11 +77,24 @@ public record RunFacts(
    * or, with {@link Gap#WHOLE_RUN} as the process, for a host that will never list its histories.
    *
    * @param deadByMicros by a checked clock, if its process is known to have died by then
+   * @param lastAnswer what a host that was abandoned had said of its processes, if it was asked
    */
   public record Loss(
-      @Nullable Long history, String process, String cause, @Nullable Long deadByMicros) {
+      @Nullable Long history,
+      String process,
+      String cause,
+      @Nullable Long deadByMicros,
+      @Nullable RollCall lastAnswer) {
+    public Loss(@Nullable Long history, String process, String cause, @Nullable Long deadByMicros) {
+      this(history, process, cause, deadByMicros, null);
+    }
+
     public Loss(@Nullable Long history, String process, String cause) {
       this(history, process, cause, null);
+    }
+
+    public static Loss ofHost(String cause, @Nullable RollCall lastAnswer) {
+      return new Loss(null, Gap.WHOLE_RUN, cause, null, lastAnswer);
     }
 
     public Loss deadBy(long wallMicros) {

@@ -16,11 +16,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A live primary is killed after 100 s. A standby lives on, and so does a client. */
 class OutagesTest {
@@ -220,27 +220,69 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a gap here would hide every match of a living process's NOT term under FOR",
-      withExceptions = AssertionError.class)
   void soDoesOneOnWhichANamesakeOfALivingProcessMayHaveLed() {
-    assertGapAfter(stepDownBesideAnAbandonedHost());
+    assertGapAfter(stepDownBesideAnAbandonedHost(null));
   }
 
   @Test
-  void anAbandonedHostHidesNoMatchOfLivingProcesses() {
-    stepDownBesideAnAbandonedHost();
+  void soDoesOneThatLastAnsweredDuringTheOutage() {
+    assertGapAfter(stepDownBesideAnAbandonedHost(answer(KILLED + 30 * SECOND, Map.of())));
+  }
+
+  @Test
+  void anAbandonedHostHidesNoOutageFromBeforeItsLastAnswer() {
+    stepDownBesideAnAbandonedHost(answer(KILLED + 35 * SECOND, Map.of()));
 
     assertThat(run.detections).hasSameSizeAs(CONDITIONS);
   }
 
-  private RunFacts.Loss stepDownBesideAnAbandonedHost() {
+  @Test
+  void notEvenOneOfAProcessThatWasDown() {
+    lose(RunFacts.Loss.ofHost("abandoned", answer(KILLED + 31 * SECOND, Map.of())));
+
+    assertThat(run.detections).hasSameSizeAs(CONDITIONS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"db-1, 0", "other, 4"})
+  void itWaitsForAHistoryThatAnAbandonedHostHadNamed(String name, int detections) {
+    ScriptedProbe named = run.openLive(name, "fourth", KILLED);
+    lead(named, KILLED + SECOND);
+    stepDownBesideAnAbandonedHost(
+        answer(KILLED + 35 * SECOND, Map.of(named.id(), (long) named.length())));
+    assertThat(run.detections).isEmpty();
+
+    run.sight(KILLED + 41 * SECOND, named);
+
+    assertThat(run.detections).hasSize(detections);
+  }
+
+  @Test
+  void oneThatNeverArrivesIsAGapAtTheFinish() {
+    var abandoned = stepDownBesideAnAbandonedHost(answer(KILLED + 35 * SECOND, Map.of(99L, 64L)));
+
+    Stream.of(primary, standby, client).forEach(each -> each.setWall(KILLED + 40 * SECOND));
+    run.finish(List.of(abandoned), primary, standby, client);
+    run.ship(primary, standby, client);
+    run.settle();
+
+    assertThat(run.detections).isEmpty();
+    assertThat(run.conclusions)
+        .hasSameSizeAs(CONDITIONS)
+        .allMatch(each -> each.gaps().toString().contains("an outage depends"));
+  }
+
+  private static RollCall answer(long throughMicros, Map<Long, Long> named) {
+    return new RollCall(1, List.of(), throughMicros, named);
+  }
+
+  private RunFacts.Loss stepDownBesideAnAbandonedHost(@Nullable RollCall lastAnswer) {
     primary.setWall(KILLED + SECOND);
     primary.restart();
     lead(primary, KILLED + SECOND);
     primary.probe().flag("primary").set(false);
     primary.probe().keyedFlag("owns").set("7", false);
-    var abandoned = new RunFacts.Loss(null, Gap.WHOLE_RUN, "host fourth was abandoned");
+    var abandoned = RunFacts.Loss.ofHost("host fourth was abandoned", lastAnswer);
     lose(abandoned);
     run.sight(KILLED + 40 * SECOND, primary, standby, client);
     return abandoned;

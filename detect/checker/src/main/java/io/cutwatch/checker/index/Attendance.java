@@ -3,10 +3,12 @@ package io.cutwatch.checker.index;
 import io.cutwatch.checker.scratch.Loader;
 import io.cutwatch.checker.scratch.Saver;
 import io.cutwatch.model.RollCall;
+import io.cutwatch.model.RunFacts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * How far on the wall clock the index has every life of a live run, by its hosts' {@link RollCall}.
@@ -19,6 +21,8 @@ public final class Attendance {
   private RollCall roll = RollCall.NEEDLESS;
   private boolean hasReadAllNamed;
   private long lookedVersion = -1;
+  private boolean hasReadAllOfLost;
+  private long lookedAtLostVersion = -1;
   private long wantedMicros = NEVER;
 
   /** Some watch has taken it that no other life began by this time. */
@@ -69,14 +73,39 @@ public final class Attendance {
   private boolean hasReadAllNamed() {
     if (!hasReadAllNamed && lookedVersion != run.version()) {
       lookedVersion = run.version();
-      hasReadAllNamed =
-          run.all().stream().filter(this::isReadAsNamed).count() == roll.lengths().size();
+      hasReadAllNamed = areAllRead(run.all().stream(), roll);
     }
     return hasReadAllNamed;
   }
 
-  private boolean isReadAsNamed(Timeline process) {
-    Long length = roll.lengths().get(process.history());
+  private static boolean areAllRead(Stream<Timeline> histories, RollCall call) {
+    return histories.filter(each -> isReadAsNamed(each, call)).count() == call.lengths().size();
+  }
+
+  /** Up to this time, on their own clocks, the hosts that are lost have named all their lives. */
+  public long lostHostsAnsweredThrough() {
+    return run.hasTooManyHistories()
+        ? NEVER
+        : run.lostHosts().stream()
+            .map(RunFacts.Loss::lastAnswer)
+            .mapToLong(answer -> answer == null ? NEVER : answer.throughMicros())
+            .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** A history that never opened does not count as read, since it may have any name. */
+  public synchronized boolean hasReadAllThatLostHostsNamed() {
+    if (lookedAtLostVersion != run.version()) {
+      lookedAtLostVersion = run.version();
+      hasReadAllOfLost =
+          run.lostHosts().stream()
+              .map(RunFacts.Loss::lastAnswer)
+              .allMatch(answer -> answer == null || areAllRead(run.opened().stream(), answer));
+    }
+    return hasReadAllOfLost;
+  }
+
+  private static boolean isReadAsNamed(Timeline process, RollCall call) {
+    Long length = call.lengths().get(process.history());
     return length != null
         && (process.readProgress().storedBytesRead() >= length || process.lossCause() != null);
   }

@@ -90,7 +90,7 @@ public final class RunIndex {
 
   private @Nullable Set<String> roster;
   private GlobIndex rosterIndex = new GlobIndex(List.of());
-  private boolean lostAHost;
+  private List<RunFacts.Loss> lostHosts = List.of();
   private Map<Long, Long> stored = Map.of();
   private int endedCount;
   private long rereadBytes;
@@ -429,9 +429,10 @@ public final class RunIndex {
     }
     facts = newFacts;
     clocks = facts.clocks();
-    lostAHost =
+    lostHosts =
         facts.losses().stream()
-            .anyMatch(loss -> loss.history() == null && loss.process().equals(Gap.WHOLE_RUN));
+            .filter(loss -> loss.history() == null && loss.process().equals(Gap.WHOLE_RUN))
+            .toList();
     for (RunFacts.Listed listed : facts.listed()) {
       if (admits(listed.history())) {
         timeline(listed.history()).readProgress().list(listed.length(), listed.aliveMicros());
@@ -482,7 +483,11 @@ public final class RunIndex {
   }
 
   public boolean hasLostAHost() {
-    return lostAHost || hasTooManyHistories();
+    return !lostHosts.isEmpty() || hasTooManyHistories();
+  }
+
+  List<RunFacts.Loss> lostHosts() {
+    return lostHosts;
   }
 
   /** Whether some history is missing that no host has said to be lost. */

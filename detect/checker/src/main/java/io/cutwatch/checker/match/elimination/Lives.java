@@ -1,5 +1,6 @@
 package io.cutwatch.checker.match.elimination;
 
+import io.cutwatch.checker.index.Attendance;
 import io.cutwatch.checker.index.Breaks;
 import io.cutwatch.checker.index.Life;
 import io.cutwatch.checker.index.RunIndex;
@@ -152,7 +153,7 @@ final class Lives {
 
   @Nullable Timeline unheardAmong(List<Timeline> histories, long wallMicros) {
     Timeline least = leastHeardOf(histories);
-    long needed = run.clocks().latest(wallMicros, DISCOVERY_MICROS, Distance.APART);
+    long needed = answerNeededFor(wallMicros);
     if (least == null || heardThrough(least) < needed) {
       return least;
     }
@@ -160,14 +161,32 @@ final class Lives {
     return awaitsHosts ? least : null;
   }
 
+  /** Whether lost history may hide a life of this name between two times. */
+  boolean mayBeLostBetween(String name, long fromMicros, long toMicros) {
+    return run.facts().losses().stream()
+        .anyMatch(loss -> deadBy(loss) > fromMicros && mayHideALife(loss, name, toMicros));
+  }
+
   /**
-   * Whether lost history may hide a life of this name between two times. A lost host names none of
-   * its processes, so it counts for any name that had to come back somewhere.
+   * Whether no lost host can hide a namesake by this time. It may have started one since its last
+   * roll call, and a history that it named then may be one until it is read.
    */
-  boolean mayBeLostBetween(String name, long fromMicros, long toMicros, boolean wasDown) {
-    return (wasDown && run.hasLostAHost())
-        || run.facts().losses().stream()
-            .anyMatch(loss -> deadBy(loss) > fromMicros && mayHideALife(loss, name, toMicros));
+  Lasted areKnownOnLostHosts(Timeline process, long wallMicros) {
+    Attendance attendance = run.attendance();
+    if (!run.hasLostAHost()) {
+      return Lasted.YES;
+    }
+    boolean answered = answerNeededFor(wallMicros) <= attendance.lostHostsAnsweredThrough();
+    if (answered && attendance.hasReadAllThatLostHostsNamed()) {
+      return Lasted.YES;
+    }
+    return answered && !run.hasReadEveryList()
+        ? Lasted.awaiting(process)
+        : Lasted.unknown(WallGaps.ofLostLife(process));
+  }
+
+  private long answerNeededFor(long wallMicros) {
+    return run.clocks().latest(wallMicros, DISCOVERY_MICROS, Distance.APART);
   }
 
   /** Whether the rest of its history is lost, but it was dead by this time on any clock. */

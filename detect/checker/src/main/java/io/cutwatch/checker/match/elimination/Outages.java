@@ -176,10 +176,12 @@ public final class Outages {
     long since = start.opening() ? Long.MIN_VALUE : start.earliest().micros();
     Lasted known = namesakes.areKnownUntil(head, since, needed, ownEndOf(head));
     long until = Math.min(ownEndOf(head), needed.latestOn(process));
-    boolean followsADeath = beginsALife(head) && (head.start() > 0 || !start.opening());
-    boolean wasDown = followsADeath || head.aliveWall() < until;
-    if (!process.isScripted() && lives.mayBeLostBetween(process.process(), since, until, wasDown)) {
-      known = known.and(Lasted.unknown(WallGaps.ofLostLife(process)));
+    if (!process.isScripted()) {
+      known =
+          known.and(
+              lives.mayBeLostBetween(process.process(), since, until)
+                  ? Lasted.unknown(WallGaps.ofLostLife(process))
+                  : lives.areKnownOnLostHosts(process, until));
     }
     Timeline late = unheardBy(process, until);
     return late == null ? known : known.and(Lasted.awaiting(late));

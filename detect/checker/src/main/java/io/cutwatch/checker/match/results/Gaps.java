@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -107,13 +108,15 @@ public final class Gaps {
     }
     RunFacts facts = run.facts();
     facts.listed().forEach(listed -> listedNames.put(listed.history(), listed.process()));
+    Set<Gap> unnamed = new LinkedHashSet<>();
     for (RunFacts.Loss loss : facts.losses()) {
       if (loss.history() == null) {
-        gaps.add(new Gap(loss.process(), loss.cause(), true, null, null, null));
+        unnamed.add(new Gap(loss.process(), loss.cause(), true, null, null, null));
       } else {
         listedNames.put(loss.history(), loss.process());
       }
     }
+    gaps.addAll(unnamed);
   }
 
   /** One history stands for all, since they have one cure. */
