@@ -12,7 +12,7 @@ Found by the tester of the operator's tools, a model. These are twins of [the fo
 
 **No fix.** A disk that is set back in place, whose `--peers` names only nodes that it saw leave, is as that of a cluster that shrank for good. That cluster must start by itself.
 
-**Open.** Once such disks have gone on, their new era beats the real ledger's term. The intact voters take it for a restore, and move their files aside. They cannot tell an era that a user forced from one that a node chose. No fix was tried. `intactVotersDoNotGiveWayToADiskThatWentOnUnforced` is expected to fail.
+**Open.** Once such disks have gone on, their new era beats the real ledger's term. The intact voters take it for a restore, and move their files aside. They cannot tell an era that a user forced from one that a node chose. `status` [now says so](clean-status-after-intact-voters-gave-way.md), and that page has the fix that was weighed. `intactVotersDoNotGiveWayToADiskThatWentOnUnforced` is expected to fail.
 
 **Cost.** After a reboot, a cluster with two voters' disks starts 3 s later, and needs a force if two other members or peers stay silent. So does a moved cluster of one node whose `--peers` is out of date.
 

@@ -30,6 +30,7 @@ final class Catalog {
   final TreeSet<String> leaving = new TreeSet<>();
   final TreeSet<String> slow = new TreeSet<>();
   final TreeSet<String> departed = new TreeSet<>();
+  final TreeSet<String> strays = new TreeSet<>();
 
   private final Map<String, Presence> notPresent = new TreeMap<>();
   final TreeSet<String> revoked = new TreeSet<>();
@@ -109,7 +110,15 @@ final class Catalog {
     members.merge(member.name(), member, (known, given) -> given.zone().isEmpty() ? known : given);
     leaving.remove(member.name());
     departed.remove(member.name());
+    strays.remove(member.name());
     membersChanged();
+  }
+
+  void noteStray(String name) {
+    Refusals.checkName("node", name);
+    if (!members.containsKey(name)) {
+      strays.add(name);
+    }
   }
 
   void callOffLeave(String name) {

@@ -75,6 +75,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Command.WriteOff.class),
   @JsonSubTypes.Type(Command.Verified.class),
   @JsonSubTypes.Type(Command.CallOffLeave.class),
+  @JsonSubTypes.Type(Command.NoteStray.class),
+  @JsonSubTypes.Type(Command.ForgetStray.class),
   @JsonSubTypes.Type(Command.FinishLeave.class),
   @JsonSubTypes.Type(Command.EndLeave.class),
   @JsonSubTypes.Type(Command.MarkSlow.class),
@@ -572,6 +574,12 @@ public sealed interface Command {
 
   /** Keeps a member that is leaving. It changes nothing if the leave has ended meanwhile. */
   record CallOffLeave(String name) implements Command {}
+
+  /** A node has commits that this ledger lacks. It changes nothing if the node is a member. */
+  record NoteStray(String name) implements Command {}
+
+  /** A user gives up the commits of one of the {@link LedgerView#strays}. */
+  record ForgetStray(String name) implements Command {}
 
   /**
    * Removes a member. Refused unless it is still leaving, and {@link Handover#permitsRemoval}.

@@ -184,6 +184,10 @@ public final class LedgerState implements LedgerView {
     } else if (command instanceof Command.CallOffLeave leave) {
       catalog.callOffLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
+    } else if (command instanceof Command.NoteStray stray) {
+      catalog.noteStray(stray.name());
+    } else if (command instanceof Command.ForgetStray stray) {
+      catalog.strays.remove(stray.name());
     } else if (command instanceof Command.EndLeave leave) {
       catalog.endLeave(leave.name());
       news.add(LedgerListener::clusterChanged);
@@ -488,6 +492,11 @@ public final class LedgerState implements LedgerView {
   @Override
   public synchronized boolean hasLeft(String node) {
     return shown().departed.contains(node);
+  }
+
+  @Override
+  public synchronized List<String> strays() {
+    return List.copyOf(shown().strays);
   }
 
   @Override

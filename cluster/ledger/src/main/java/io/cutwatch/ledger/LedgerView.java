@@ -99,6 +99,12 @@ public interface LedgerView {
   /** Whether a member of this name was taken out, and none has joined under it since. */
   boolean hasLeft(String node);
 
+  /**
+   * The nodes that are not members, and have found that this ledger lacks commits of theirs. A
+   * member says that for itself.
+   */
+  List<String> strays();
+
   /** The members that sync far more slowly than most voters, or are far from them. */
   Set<String> slow();
 

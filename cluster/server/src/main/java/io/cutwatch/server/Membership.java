@@ -96,7 +96,7 @@ final class Membership {
       stayIfOrderedToJoin();
     } else if (!owner.isUnclaimed() && ledger.view().hasLeft(config.self().toString())) {
       // A service manager restarts a node that has left, with the arguments that it had.
-      throw new BadInputException(
+      throw refusal(
           "%s is not a member of the cluster: it has left. To join it again, move %s away"
               .formatted(config.self(), config.directory()));
     } else if (config.start() == NodeConfig.Start.INITIALISE && founding) {
@@ -104,12 +104,25 @@ final class Membership {
     } else if (config.start() == NodeConfig.Start.JOIN || founding) {
       add(List.of(config.self()));
     } else {
-      throw new BadInputException(
+      throw refusal(
           config.self() + " is not a member of the cluster; start it with the order to join");
     }
     announceZone();
     owner.claim(ledger.view().clusterId());
     ledger.haltIfSetBack();
+  }
+
+  /** The node exits on a refusal, so the cluster must first hear of any commits that it lacks. */
+  private RuntimeException refusal(String cause) {
+    if (ledger.mayHaveLostCommits()) {
+      return new UnavailableException("its log has yet to be compared with the cluster's");
+    }
+    catchUp();
+    return new BadInputException(
+        ledger.view().strays().contains(config.self().toString())
+            ? "%s is not a member of the ledger that it found, which lacks commits that it had. Old disks may have gone on without it. Keep %s, and see `cutwatch status`"
+                .formatted(config.self(), config.directory())
+            : cause);
   }
 
   /** Once there are members, only its vote shows that another founder has not been taken out. */

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutwatch.api.ClusterClient;
 import io.cutwatch.api.LedgerClient;
 import io.cutwatch.api.RunStart;
+import io.cutwatch.ledger.Command;
 import io.cutwatch.os.Directories;
 import io.cutwatch.server.NodeConfig.Start;
+import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,6 +67,22 @@ class RestoredVotersTest {
       cluster.start(observer, Start.RESTART);
       assertThat(cluster.ledger(observer).barrier()).succeedsWithin(PATIENCE);
       assertThat(cluster.ledger(observer).view().runs()).extracting("name").containsExactly("kept");
+    }
+  }
+
+  @Test
+  void statusNamesAStrangerWithLostCommitsUntilItLeaves() {
+    try (var cluster = new TestCluster(root, 1, null)) {
+      cluster.client.startRun("kept", RunStart.watching(List.of()));
+      var stranger = Address.parse("127.0.0.1:1");
+      cluster.ledger(0).submit(new Command.NoteStray(stranger.toString())).join();
+      assertThat(cluster.client.status().nodes().get(0).problems())
+          .anyMatch(problem -> problem.contains("lacks commits that " + stranger + " had"));
+
+      cluster.client.removeMember(stranger);
+
+      assertThat(cluster.client.status().nodes().get(0).problems())
+          .noneMatch(problem -> problem.contains("lacks commits"));
     }
   }
 

@@ -121,6 +121,7 @@ final class StatusSurvey {
     }
     if (node.quorum().leader()) {
       problems.addAll(caughtBugs());
+      ledger.strays().stream().map(StatusSurvey::describeStray).forEach(problems::add);
     }
     problems.addAll(leaving(address));
     Peer.Inventory inventory = inventories.get(address);
@@ -143,6 +144,11 @@ final class StatusSurvey {
         inventory == null ? node.store().missingCopies() : inventory.missingCopies(),
         checkers.stream().map(this::job).sorted(JOB_ORDER).toList(),
         problems);
+  }
+
+  private static String describeStray(String node) {
+    return "its ledger lacks commits that %1$s had, which is not a member. Old disks may have gone on without it. To give them up, run `cutwatch cluster leave %1$s`"
+        .formatted(node);
   }
 
   private List<String> caughtBugs() {

@@ -15,10 +15,12 @@ import io.cutwatch.server.raft.admission.Divergence;
 import io.cutwatch.server.raft.admission.KnownPeers;
 import io.cutwatch.server.raft.admission.Observer;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.server.raft.admission.StrayNote;
 import io.cutwatch.server.raft.log.Barriers;
 import io.cutwatch.server.raft.log.Forwarder;
 import io.cutwatch.server.raft.log.Lag;
 import io.cutwatch.server.raft.log.LogEntry;
+import io.cutwatch.server.raft.log.PeerState;
 import io.cutwatch.server.raft.log.Replica;
 import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
@@ -89,7 +91,7 @@ public final class RaftLedger implements Ledger {
     var reverseForwarder = new ReverseForwarder(rpc, submitter);
     barriers = new Barriers(submitter);
     replica = new Replica(config.directory().resolve("scratch"), submitter);
-    divergence = new Divergence(replica, this::halt);
+    divergence = new Divergence(replica, this::halt, new StrayNote(self, rpc));
     replica.state().addListener(listeners);
     conclusions = new ConclusionBatches(replica.state(), this::submit);
     detections = new DetectionBatches(batch -> commit(UUID.randomUUID(), batch), submitter.timer());
@@ -227,6 +229,11 @@ public final class RaftLedger implements Ledger {
   /** Whether it has {@linkplain #haltIfSetBack halted}. It then commits and applies nothing. */
   public boolean wasSetBack() {
     return divergence.hasHalted();
+  }
+
+  /** Whether it has yet to find out if its disk has commits that the cluster lacks. */
+  public boolean mayHaveLostCommits() {
+    return supervisor.state().map(PeerState::hasUnjudgedLog).orElse(true);
   }
 
   /** The members as far as this node can tell with no majority, by name. */

@@ -51,6 +51,11 @@ final class Removal {
       askLeader(new Request.Dismiss(node, false)); // An earlier release's leave was cut short.
       return;
     }
+    if (ledger.view().strays().contains(node.toString())) {
+      var forget = new Command.ForgetStray(node.toString());
+      Threads.await(ledger.submit(idOfEnd(request, attempt), forget), PATIENCE);
+      return;
+    }
     askLeader(new Request.Dismiss(node, true));
     Threads.await(ledger.submit(request, new Command.BeginLeave(node.toString())), PATIENCE);
     do {

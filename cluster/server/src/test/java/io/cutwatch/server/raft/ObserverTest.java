@@ -9,6 +9,7 @@ import io.cutwatch.server.raft.admission.Divergence;
 import io.cutwatch.server.raft.admission.KnownPeers;
 import io.cutwatch.server.raft.admission.Observer;
 import io.cutwatch.server.raft.admission.RaftLedgerConfig;
+import io.cutwatch.server.raft.admission.StrayNote;
 import io.cutwatch.server.raft.log.Replica;
 import io.cutwatch.server.raft.log.Request;
 import io.cutwatch.server.raft.log.Rpc;
@@ -63,7 +64,7 @@ class ObserverTest {
         var unused = new Rpc(null, address -> address)) {
       new Observer(
               replica,
-              new Divergence(replica, () -> {}),
+              new Divergence(replica, () -> {}, new StrayNote(SELF, unused)),
               new KnownPeers(new RaftLedgerConfig(SELF, directory, false, VOTERS, null), unused),
               voters,
               directory.resolve("download"),

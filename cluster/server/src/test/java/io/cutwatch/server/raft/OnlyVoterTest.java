@@ -9,6 +9,7 @@ import io.cutwatch.wire.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -189,16 +190,49 @@ class OnlyVoterTest extends ClusterFixture {
       value = "they cannot tell an era that a node chose from one that a user forced",
       withExceptions = AssertionError.class)
   void intactVotersDoNotGiveWayToADiskThatWentOnUnforced() throws IOException {
-    foundAloneAndGrow(3);
-    cluster.stop(0, 1, 2);
-    cluster.restore(0);
-    cluster.reboot(0);
-    cluster.done(cluster.start(0, false).barrier());
+    letTheFoundersOldDiskGoOn();
 
     cluster.start(1, false);
     cluster.start(2, false);
 
     cluster.assertComplete(1);
+  }
+
+  @Test
+  void aLedgerNamesAStrangerWhoseCommitsItLacksUntilAUserGivesThemUp() throws IOException {
+    letTheFoundersOldDiskGoOn();
+
+    cluster.assertStartKeepsLostEntries(1);
+
+    cluster.stop(0, 1);
+    cluster.done(cluster.start(0, false).barrier());
+    assertThat(cluster.node(0).view().strays()).containsExactly(cluster.address(1).toString());
+    cluster.node(0).removeNode(UUID.randomUUID(), cluster.address(1), () -> {});
+    assertThat(cluster.node(0).view().strays()).isEmpty();
+  }
+
+  @Test
+  void aMemberStillSpeaksOfItsLostCommitsAfterARestart() throws IOException {
+    letTheFoundersOldDiskGoOn();
+    cluster.assertStartKeepsLostEntries(1);
+    cluster.enrol(0, cluster.address(1));
+    assertThat(cluster.node(0).view().strays()).isEmpty();
+
+    cluster.stop(1);
+    cluster.start(1, false);
+
+    cluster.until(() -> cluster.node(1).status().waitingFor().contains("the cluster has lost"));
+    Directories.deleteTree(cluster.setAside(1));
+    assertThat(cluster.node(1).status().waitingFor()).doesNotContain("the cluster has lost");
+  }
+
+  private void letTheFoundersOldDiskGoOn() throws IOException {
+    foundAloneAndGrow(3);
+    cluster.assertStored(1);
+    cluster.stop(0, 1, 2);
+    cluster.restore(0);
+    cluster.reboot(0);
+    cluster.done(cluster.start(0, false).barrier());
   }
 
   @Test

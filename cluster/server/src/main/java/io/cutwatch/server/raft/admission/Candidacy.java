@@ -103,6 +103,7 @@ public final class Candidacy {
     Optional<Ticket> ticket = Optional.empty();
     while (ticket.isEmpty()) {
       notice.beginReading();
+      readmission.recallLostCommits();
       replica.clearIfDamaged();
       if (disk.exists()) {
         ticket = readmission.comeBack(failing);

@@ -130,7 +130,7 @@ public final class Observer implements Runnable {
         }
         if (fetched.diverged()) {
           LOG.warn("The cluster has lost entries that this node has applied, as after a restore");
-          divergence.found();
+          divergence.foundBy(voter);
           break;
         }
         boolean first = source == null;

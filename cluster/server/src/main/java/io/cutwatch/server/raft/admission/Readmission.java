@@ -49,7 +49,7 @@ final class Readmission {
   private final KnownPeers knownPeers;
   private final Rpc rpc;
   private final Notice notice;
-  private volatile @Nullable Path contradicted;
+  private volatile List<Path> contradicted = List.of();
   private String lostBecause = "";
   private boolean belongsElsewhere;
   private VoterDisk.@Nullable Content old;
@@ -71,10 +71,20 @@ final class Readmission {
 
   /** Empty unless files that were set aside need a user's attention. */
   String waitingFor() {
-    Path kept = contradicted;
-    return kept != null && Files.exists(kept)
-        ? "a user to remove " + kept + ", which holds entries that the cluster has lost"
-        : "";
+    return contradicted.stream()
+        .filter(Files::exists)
+        .findFirst()
+        .map(kept -> "a user to remove " + kept + ", which holds entries that the cluster has lost")
+        .orElse("");
+  }
+
+  /** Finds the files that earlier processes have set aside too. */
+  void recallLostCommits() {
+    try {
+      contradicted = disk.lostCommits();
+    } catch (IOException e) {
+      LOG.debug("The directory cannot be listed", e);
+    }
   }
 
   /** The disk that was last read is that of another address. */
@@ -93,13 +103,11 @@ final class Readmission {
    */
   boolean keepOldLogIfNeeded(Address leader) throws IOException {
     Optional<Boolean> held = old == null ? Optional.of(true) : holdsOwnCommits(leader, old);
-    if (held.isPresent()) {
-      if (!held.get()) {
-        setAside();
-      }
+    boolean settled = held.isPresent() && (held.get() || setAside(leader));
+    if (settled) {
       old = null;
     }
-    return held.isPresent();
+    return settled;
   }
 
   /** The disk that was last read has been admitted or replaced. */
@@ -214,15 +222,14 @@ final class Readmission {
       if (leader.isPresent()) {
         disk.consent().spend();
         Optional<Boolean> agrees = holdsOwnCommits(leader.get().address(), content);
-        if (agrees.isEmpty()) {
-          notice.pause("the leader");
-          continue;
-        }
-        if (agrees.get()) {
+        if (agrees.orElse(false)) {
           return comeBackUnder(leader.get(), content, failing);
         }
-        setAside();
-        return Optional.empty();
+        if (agrees.isPresent() && setAside(leader.get().address())) {
+          return Optional.empty();
+        }
+        notice.pause("the leader");
+        continue;
       }
       Proof proof = proof(content, seen, plan.isPresent());
       Optional<String> obstacle = wait.obstacle(admission, proof, plan, ownCommits(content));
@@ -310,12 +317,18 @@ final class Readmission {
     return OwnCommits.of(content, knownPeers.seen().getOrDefault(id, Sighting.NONE));
   }
 
-  private void setAside() throws IOException {
-    contradicted = disk.setAside();
+  /** Returns false, and moves nothing, if the leader cannot be told first. */
+  private boolean setAside(Address leader) throws IOException {
+    if (!new StrayNote(config.self(), rpc).leaveWith(leader)) {
+      return false;
+    }
+    Path kept = disk.setAsideLostCommits();
+    recallLostCommits();
     LOG.error(
         "The cluster has lost entries that this node may have committed, as when an old disk was"
             + " forced. Its files are kept in {}. It will rejoin as a new member",
-        contradicted);
+        kept);
+    return true;
   }
 
   /**

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VoterDisk implements AutoCloseable {
   private static final long ROOM_BYTES = 64 << 20;
+  private static final String LOST_COMMITS = "-lost-commits";
 
   private final Path root;
   private final Path identityFile;
@@ -194,7 +195,23 @@ public final class VoterDisk implements AutoCloseable {
 
   /** Moves the files to a new directory beside this one, for good, and returns that. */
   public Path setAside() throws IOException {
-    Path aside = Files.move(root, root.resolveSibling("set-aside-" + System.currentTimeMillis()));
+    return moveAside("");
+  }
+
+  /** As {@link #setAside}, under a name that says that the cluster lacks some of the entries. */
+  public Path setAsideLostCommits() throws IOException {
+    return moveAside(LOST_COMMITS);
+  }
+
+  public List<Path> lostCommits() throws IOException {
+    return Directories.list(root.resolveSibling("")).stream()
+        .filter(path -> path.toString().endsWith(LOST_COMMITS))
+        .toList();
+  }
+
+  private Path moveAside(String suffix) throws IOException {
+    String name = "set-aside-" + System.currentTimeMillis() + suffix;
+    Path aside = Files.move(root, root.resolveSibling(name));
     Directories.sync(aside.resolve(".."));
     return aside;
   }

@@ -47,6 +47,11 @@ public record PeerState(
     return seen.values().stream().mapToLong(Sighting::era).reduce(Eras.of(term), Math::max);
   }
 
+  /** It has a log with which it does not vote, and which it has not given up. */
+  public boolean hasUnjudgedLog() {
+    return standing != Standing.VOTING && !last.equals(Position.NONE);
+  }
+
   public boolean hasUsableDisk() {
     return standing == Standing.RETURNING || standing == Standing.VOTING;
   }
