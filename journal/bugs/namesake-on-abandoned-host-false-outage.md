@@ -4,6 +4,8 @@ Left open by [the fix for time spent down](false-outage-before-a-restart.md).
 
 **How it showed.** db-1 stepped down and lived on, while another db-1 led on a host whose history never arrived. Once that host was abandoned, an outage was reported.
 
+The tester of the core, a model, showed a twin on real programs. `db` led on the silent host and then failed over, and the time before its successor opened was reported. `NamesakeOutagesTest.theTimeBeforeAFailoverFromAnAbandonedHostIsNoOutage` has that scene.
+
 **Cause.** An abandoned host counted only for time in which the name's known process was down. But a name has a flag while any of its processes has it.
 
 **Tried, and undone.** An abandoned host made a gap of every outage that had yet to be reported. A tester of that fix, a model, showed its price: once an idle host had been abandoned, `leader@a AND leader@b AND NOT handoff@coord FOR 500ms` found nothing, even in history from before the loss.

@@ -2,11 +2,14 @@ package io.cutwatch.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutwatch.checker.match.pattern.Assignment;
+import io.cutwatch.model.Arming;
 import io.cutwatch.model.Clocks;
 import io.cutwatch.model.CutEntry;
 import io.cutwatch.model.Detection;
 import io.cutwatch.model.Gap;
 import io.cutwatch.model.RunFacts;
+import io.cutwatch.model.WatchSpec;
 import io.cutwatch.probe.scripted.ScriptedProbe;
 import java.util.List;
 import java.util.stream.Stream;
@@ -191,6 +194,36 @@ class NamesakeOutagesTest {
     assertThat(run.detections).isEmpty();
   }
 
+  @ParameterizedTest
+  @FieldSource("CONDITIONS")
+  void theOutageAfterARebootBelongsToTheArmingOfTheNewBoot(String condition) {
+    rearmBeforeTheSuccessorOpens(condition, 30 * SECOND);
+
+    assertThat(run.detections).extracting(Detection::watch).containsExactly("earlier");
+  }
+
+  @ParameterizedTest
+  @FieldSource("CONDITIONS")
+  void andNotToOneThatHadEnded(String condition) {
+    rearmBeforeTheSuccessorOpens(condition, 15 * SECOND);
+
+    assertThat(run.detections).isEmpty();
+  }
+
+  private void rearmBeforeTheSuccessorOpens(String condition, long rearmedMicros) {
+    begin("never@driver");
+    var earlier = new Arming(9, new WatchSpec("earlier", condition, null), rearmedMicros);
+    run.checker.addWatch(new Assignment(earlier, 0, 1));
+    run.sight(5 * SECOND, first);
+    loseFirst(20 * SECOND);
+    for (long second = 25; second < 45; second++) {
+      run.sight(second * SECOND, other, driver);
+    }
+    ScriptedProbe successor = namesake(45);
+    lead(successor, 46 * SECOND, true);
+    run.sight(50 * SECOND, successor, other, driver);
+  }
+
   @Test
   void aCountTakesTheSuccessorsOfARebootOnce() {
     begin("AT LEAST 3 NOT primary@db-* FOR 5s");
@@ -231,6 +264,24 @@ class NamesakeOutagesTest {
     run.sight(50 * SECOND, successor, other, driver);
 
     assertThat(run.detections).isEmpty();
+  }
+
+  @Test
+  void theTimeBeforeAFailoverFromAnAbandonedHostIsNoOutage() {
+    run = new ScriptedRun("ALL NOT primary@db-* AND testing[7]@driver FOR 5s");
+    driver = run.openLive("driver");
+    ScriptedProbe successor = namesake(10);
+    driver.probe().keyedFlag("testing").set(7, true);
+    lead(successor, 11 * SECOND, true);
+    var abandoned = List.of(RunFacts.Loss.ofHost("abandoned", null));
+    run.checker.factsChanged(
+        new RunFacts(2, List.of("db-1", "driver"), false, List.of(), List.of(), abandoned));
+
+    run.sight(50 * SECOND, successor, driver);
+
+    assertThat(run.detections).isEmpty();
+    assertThat(run.checker.progress().get(0).gaps())
+        .anyMatch(gap -> gap.reason().contains("an outage depends"));
   }
 
   private List<Long> startsOfOutages() {

@@ -202,6 +202,20 @@ public final class Outages {
         : start.earliest().micros();
   }
 
+  /** As {@link WallLimits#leastArmedWall}, but a first interval may go back to a reboot. */
+  long leastArmedWall(Timeline process, long time) {
+    long own = limits.leastArmedWall(process, time);
+    return time == 0 && limits.findsOutages()
+        ? lives.killings(process.process()).reduce(own, Math::min)
+        : own;
+  }
+
+  /** When a head that {@link #holdsWhileDown} starts, for an arming. */
+  long armedWallOf(Intervals head) {
+    long own = limits.leastArmedWall(head.timeline(), head.start());
+    return head.start() == 0 ? Math.min(own, namesakes.killingBefore(head).orElse(own)) : own;
+  }
+
   /** As {@link WallLimits#deadline}, by the namesakes of any head that is a whole part. */
   public long deadlineOf(Intervals head) {
     return holdsWhileDown(head)

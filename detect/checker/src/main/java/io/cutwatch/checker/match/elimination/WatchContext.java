@@ -165,7 +165,7 @@ public final class WatchContext {
 
   /** Whether whatever starts on the process at this time, or later, is too late for the arming. */
   public boolean endedBefore(Timeline process, long time) {
-    return hasEnded() && origin().endedBefore(limits.leastArmedWall(process, time));
+    return hasEnded() && origin().endedBefore(outages.leastArmedWall(process, time));
   }
 
   /** Whether any match that these parts have left is too late for the arming. */
@@ -189,10 +189,10 @@ public final class WatchContext {
    */
   long armedWallOf(Intervals part) {
     if (!part.findHead()) {
-      return limits.leastArmedWall(part.timeline(), part.through());
+      return outages.leastArmedWall(part.timeline(), part.through());
     }
     return outages.holdsWhileDown(part) && !part.startsAtDeath()
-        ? limits.leastArmedWall(part.timeline(), part.start())
+        ? outages.armedWallOf(part)
         : part.startWall();
   }
 
