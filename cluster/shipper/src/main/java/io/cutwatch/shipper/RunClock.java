@@ -74,6 +74,9 @@ final class RunClock {
   private boolean wasCompared;
   private boolean metAnother;
 
+  /** It was set after it met another, and has agreed with none since. */
+  private boolean awaitsAgreement;
+
   /** It has found something that pages must wait for, and has yet to report it. */
   private boolean hasNews = true;
 
@@ -96,6 +99,7 @@ final class RunClock {
     uncomparedSinceMillis = clock.millis();
     long jump = watch.provenance().bootMicros() - bootMicros;
     if (ClockSettings.isBreach(jump, toleranceMicros)) {
+      awaitsAgreement = metAnother;
       // A clock that has been compared with no other may have been wrong until now.
       breached(
           metAnother ? before.wallMicros() : -Clocks.FOREVER,
@@ -145,6 +149,11 @@ final class RunClock {
                   ClockSettings.inMillis(difference.leastMicros())));
     } else if (breach == null && difference.mostMicros() <= toleranceMicros) {
       soundAtMicros.put(link, watch.lastLook().wallMicros());
+    }
+    awaitsAgreement &= difference.mostMicros() == 0 || difference.leastMicros() > toleranceMicros;
+    if (awaitsAgreement) {
+      calmSinceMillis =
+          clock.millis(); // An answer that met nobody shows nothing of the new setting.
     }
     if (calmIsDue && clock.millis() - calmSinceMillis >= CALM_MILLIS) {
       reportCalm();

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real watches and timekeepers, with simulated clocks and links. The tolerance is 10 ms. */
 class ClockWatchTest {
@@ -155,6 +156,51 @@ class ClockWatchTest {
       assertThat(ended.fromMicros() - EPOCH).isBetween(50 * SECOND, 80 * SECOND);
       assertThat(ended.toMicros() - EPOCH).isBetween(200 * SECOND, 230 * SECOND);
     }
+  }
+
+  @Test
+  void theBreachOfAClockThatWasSetLastsUntilItAgreesWithAnother() {
+    Host set = new Host("set", 0).inRun();
+    Host away = new Host("away", 0).inRun();
+    pass(10 * SECOND);
+    hosts.remove(away);
+    pass(10 * SECOND);
+    set.aheadMicros = 2 * SECOND;
+    pass(20 * SECOND);
+    set.aheadMicros = 0;
+    pass(20 * SECOND);
+    assertThat(set.breaches()).isNotEmpty().allMatch(breach -> breach.contains(Clocks.FOREVER));
+
+    new Host("away", 0).inRun();
+    pass(10 * SECOND);
+
+    assertThat(set.breaches()).last().matches(breach -> !breach.contains(EPOCH + 90 * SECOND));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Agreement with any one host ends the breach of a clock that was set",
+      withExceptions = AssertionError.class)
+  void twoClocksThatAreSetAlikeStayInABreachWhileAThirdIsAway() {
+    List<Host> set = List.of(new Host("one", 0).inRun(), new Host("two", 0).inRun());
+    Host away = new Host("away", 0).inRun();
+    pass(10 * SECOND);
+    hosts.remove(away);
+    pass(10 * SECOND);
+    set.forEach(host -> host.aheadMicros = 2 * SECOND);
+    pass(20 * SECOND);
+
+    assertThat(breaches()).allMatch(breach -> breach.contains(Clocks.FOREVER));
+  }
+
+  @Test
+  void theBreachOfARunsOnlyHostEnds() {
+    Host set = new Host("set", 0).inRun();
+    pass(10 * SECOND);
+    set.aheadMicros = 2 * SECOND;
+    pass(10 * SECOND);
+
+    assertThat(set.breaches()).last().matches(breach -> !breach.contains(EPOCH + 30 * SECOND));
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A clock that was set left its breach without meeting another
+
+Found by the tester of the record, a model.
+
+**How it showed.** One host's clock was set forward by 2 s while the other's shipper was down, or reached other timekeepers. An overlap of 0.5 s came 15 s later, and `WITHIN 0ms` ended `never-held`.
+
+**Cause.** A breach ended after 3 s of answers with no finding, and an answer that met no other host counted as one. The references from before the setting then passed the check at the finish.
+
+**Fix.** A clock that is set after it has met another stays in its breach until an answer shows another host and no difference. A run's only host is as before.
+
+**Cost.** If the clock of the last host that is left is set, the breach lasts until another host comes. Times on that host still compare as before. A shipper's view names no other host, so it cannot tell those that have retired from those that are away.
+
+**Still open.** Agreement with any one host will do, so two clocks that are set alike end the breach while a third is away. `ClockWatchTest.twoClocksThatAreSetAlikeStayInABreachWhileAThirdIsAway` is expected to fail. By reading, a restarted shipper also forgets that its clock awaits agreement.
+
+**Test.** `ClockWatchTest.theBreachOfAClockThatWasSetLastsUntilItAgreesWithAnother`.
