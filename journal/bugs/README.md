@@ -237,6 +237,7 @@ their file names.
 - [A checker waited for good for history that other nodes had](checker-stuck-after-partition-with-retention.md)
 - [A checker that started at a base had a gap where the running one had a match](checkers-disagree-on-a-trimmed-doubt.md)
 - [A change of owner discarded a user's word](chown-discards-is-current.md)
+- [`status` was clean after intact voters had given way to an old disk](clean-status-after-intact-voters-gave-way.md)
 - [A node's clean stop ended a waiting client](clean-stop-kills-waiting-client.md)
 - [A run never got its verdict after its spool directory was cleaned](cleaned-spool-blocks-verdict.md)
 - [A shipper with a read-only /tmp never sealed a dead process](clients-dead-process-never-sealed-read-only-tmp.md)
@@ -286,6 +287,7 @@ their file names.
 - [A failed `stat` in the spool was taken for a deletion](failed-stat-is-taken-for-deleted-spools.md)
 - [A confirmed page whose sync failed counts as a copy after a restart](failed-sync-counts-after-a-restart.md)
 - [A job that fails is tried again for ever](failing-job-is-tried-for-ever.md)
+- [A false alarm between hosts whose clocks had not been compared](false-alarm-before-clocks-are-compared.md)
 - [Lost history counted as proof of an outage](false-outage-after-host-reboot.md)
 - [Time on an abandoned host was reported as an outage](false-outage-before-a-restart.md)
 - [A new share, or a checker that is behind, waits for another node once for each history](far-history-is-read-one-trip-at-a-time.md)
@@ -334,6 +336,7 @@ their file names.
 - [A hole in a backlog was read as records](hole-in-a-backlog-read-as-records.md)
 - [A host's loss of power undid a final verdict](host-power-loss-undoes-final-verdict.md)
 - [A host with no registered shipper can hide a history](host-with-no-shipper.md)
+- [In a run, a response's request was not the program's](http-response-request-differs.md)
 - [A hundred idle runs left the next run unchecked](idle-runs-starve-other-teams.md)
 - [Thousands of idle watches keep a checker busy for ever](idle-watches-keep-a-checker-busy.md)
 - [An interrupted Python call stopped the sightings of its process](interrupted-call-stops-sightings.md)
@@ -430,6 +433,7 @@ their file names.
 - [A run's named hosts have no limit](named-hosts-have-no-limit.md)
 - [A namesake on an abandoned host made a false outage](namesake-on-abandoned-host-false-outage.md)
 - [Two instances over namesakes had the same bindings and cut](namesakes-with-the-same-bindings.md)
+- [A clock that was set left its breach without meeting another](never-held-after-clock-set-apart.md)
 - [A re-arming hid the gaps of the arming before it](never-held-after-rearm-hides-strangers-match.md)
 - [A host's new boot vouched for its old boot's clock](new-boot-vouches-for-old-clock.md)
 - [Ninety small runs did not fit in 1 GiB](ninety-runs-do-not-fit.md)
@@ -476,6 +480,7 @@ their file names.
 - [A restart that was paused at the finish was listed as ended](paused-restart-listed-as-ended.md)
 - [Workers that share a name and restart together could lose their past](pool-restart-loses-its-past.md)
 - [The check of proofs refused a right outage of a late watch](proof-check-refuses-late-outage.md)
+- [A Python test that moved its own time ahead got a false `never-held`](python-mocked-time-never-held.md)
 - [A query was decoded in the body's charset](query-name-read-in-body-charset.md)
 - [A process that was dead for a second was given up, and its match was trimmed](quick-restart-is-a-stranger.md)
 - [A failed Raft server never finished stopping](raft-server-never-stops.md)
@@ -483,6 +488,7 @@ their file names.
 - [A watch that was added again took over the removed watch's gaps](readded-watch-inherits-gap.md)
 - [A re-arming just after a kill gave a gap that reported a bug](rearm-after-kill-reports-a-bug.md)
 - [Re-arming in a run with no roster stopped the watch, or the finish](rearm-without-roster-stops-watch.md)
+- [A re-arming dropped the outage after a reboot](rearming-drops-outage-after-reboot.md)
 - [A re-arming took a watch's gaps out of a live run's report](rearming-hides-gaps-of-a-live-run.md)
 - [Re-arming ran a node out of heap](rearming-kills-node.md)
 - [Re-arming more often than the retention stopped all trimming](rearming-stops-all-trimming.md)
