@@ -9,9 +9,9 @@ but seeds 713 and 1911 had passed after four minutes.
 released more. It found each missing byte by bisection, with an exception for each step. The work grew with the square of a
 history's length.
 
-**Fix.** It reads back only the bytes that were just released, which are all that it ever judged there. Whole histories are
-still read at each removal, at six random moments and at the end. The seeds and the limit are the same. Each of the two
-seeds now takes about 30 s.
+**Fix.** It searches only the bytes that were just released, which are all whose copies it counts there. A second model saw that the
+old search had also checked the content of all other bytes. So each stretch that a disk claims is now read whole, and compared.
+The seeds and the limit are the same.
 
 **Test.** That test, with `-Dsimulation.first=713 -Dsimulation.seeds=1`.
 

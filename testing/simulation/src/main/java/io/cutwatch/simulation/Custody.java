@@ -24,9 +24,9 @@ import java.util.stream.LongStream;
  * disks that stay, or the ledger names its loss. Each byte that a spool gives up later is on a
  * quorum of them too, less those that have been harmed.
  *
- * <p>It asks no store what it has: it cuts the power of a copy of each disk, and reads that. A disk
- * that is harmed during the leave counts for what it had, since no leave can prevent that. Nor can
- * a leave ask for a byte that the leaver lacks, and that only a silent host knows of.
+ * <p>It counts no copy on a store's word: it cuts the power of a copy of each disk, and reads that.
+ * A disk that is harmed during the leave counts for what it had, since no leave can prevent that.
+ * Nor can a leave ask for a byte that the leaver lacks, and that only a silent host knows of.
  */
 final class Custody {
   private record Copy(SimulatedNode node, FakeSpool spool) {}
@@ -223,6 +223,7 @@ final class Custody {
         read(store, spool, (int) span.from(), (int) span.to(), bytes);
         held.put(new Copy(node, spool), bytes);
       }
+      world.promises.checkWhatItClaims(store);
     }
     return held;
   }

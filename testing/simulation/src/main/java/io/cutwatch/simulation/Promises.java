@@ -9,6 +9,7 @@ import io.cutwatch.oracle.Match;
 import io.cutwatch.properties.Judge;
 import io.cutwatch.store.Store;
 import io.cutwatch.store.StoreStatus;
+import io.cutwatch.store.bytes.Copy;
 import io.cutwatch.wire.ClusterView;
 import io.cutwatch.wire.Placement;
 import java.io.UncheckedIOException;
@@ -333,6 +334,21 @@ final class Promises {
 
   private boolean anyServes(List<Store> stores, FakeSpool spool, long from, long to) {
     return stores.stream().anyMatch(store -> serves(store, spool, from, to));
+  }
+
+  /** Each stretch is read whole, which is far quicker than searching for the holes. */
+  void checkWhatItClaims(Store store) {
+    List<Copy> copies = store.copies(World.RUN);
+    for (FakeSpool spool : world.spools.values()) {
+      long start = start(spool);
+      for (Copy copy : copies) {
+        if (copy.history() == spool.history.id()) {
+          serves(store, spool, start, copy.length());
+          copy.behindHoles()
+              .forEach(each -> serves(store, spool, Math.max(start, each.from()), each.to()));
+        }
+      }
+    }
   }
 
   /** A store may lack bytes, but must never serve wrong ones. */
