@@ -141,7 +141,7 @@ final class FairPool {
       return Math.max(mayKeep, mayTake);
     }
 
-    private long claimed() {
+    long claimed() {
       return Math.max(owed, held);
     }
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Divides a fixed amount of memory among the open checkers of a node. Each has a floor, and a part
@@ -83,6 +84,11 @@ public final class MemoryAccount {
   /** {@code changed} is called, on any thread, when the grant's size has. It must not block. */
   Grant newGrant(Runnable changed) {
     return new Grant(changed);
+  }
+
+  /** Whether a resting checker wants room, even if no idle one can make it. */
+  synchronized boolean isRoomCoveted() {
+    return !coveting.isEmpty();
   }
 
   private long admittedFloorBytes() {
@@ -167,6 +173,9 @@ public final class MemoryAccount {
     private final FairPool.Part terms = termPool.new Part();
     private final FairPool.Part matchers = matcherPool.new Part();
     private boolean insists;
+    private volatile boolean idle;
+    private long covetedTerms;
+    private long covetedBytes;
     private volatile boolean shouldGiveWay;
     private long wantedTerms;
     private boolean needsAll;
@@ -336,15 +345,34 @@ public final class MemoryAccount {
     /** Once it has given all back, this says whether more of its watches would fit than do now. */
     BooleanSupplier roomForMore() {
       synchronized (MemoryAccount.this) {
-        long termCount = terms.wanted();
-        long matcherBytes = wantedMatcherBytes();
-        return () -> {
-          synchronized (MemoryAccount.this) {
-            return Math.max(0, termPool.unclaimed()) >= termCount
-                && Math.max(0, matcherPool.unclaimed()) >= matcherBytes;
-          }
-        };
+        covetedTerms = terms.wanted();
+        covetedBytes = wantedMatcherBytes();
+        return () -> hasRoomWithout(grant -> false);
       }
+    }
+
+    /** Whether there would be {@link #roomForMore} once those checkers had closed. */
+    private boolean hasRoomWithout(Predicate<Grant> closing) {
+      synchronized (MemoryAccount.this) {
+        long termCount = termPool.unclaimed();
+        long matcherBytes = matcherPool.unclaimed();
+        long leftBytes = totalBytes - admittedFloorBytes();
+        long freedFloorBytes = 0;
+        for (Grant grant : admitted) {
+          if (closing.test(grant)) {
+            termCount += grant.terms.claimed();
+            matcherBytes += grant.matchers.claimed();
+            freedFloorBytes += grant.floorBytes();
+          }
+        }
+        matcherBytes += matcherRoom(leftBytes + freedFloorBytes) - matcherRoom(leftBytes);
+        return Math.max(0, termCount) >= covetedTerms && Math.max(0, matcherBytes) >= covetedBytes;
+      }
+    }
+
+    /** Says whether its checker would rest if its memory were {@link #isCoveted coveted}. */
+    void setIdle(boolean wouldRest) {
+      idle = wouldRest;
     }
 
     /** Whether there would be {@link #roomForMore} once every checker had closed. */
@@ -381,13 +409,21 @@ public final class MemoryAccount {
       }
     }
 
-    /** Whether another checker waits for memory. */
+    /** Whether another checker waits for memory that this one could leave to it. */
     boolean isCoveted() {
       synchronized (MemoryAccount.this) {
         return !waiting.isEmpty()
-            || coveting.stream().anyMatch(g -> g != this)
+            || coveting.stream().anyMatch(g -> g != this && isInTheWayOf(g))
             || admitted.stream().anyMatch(g -> g != this && g.hasWaitingWatch());
       }
+    }
+
+    /** A rest makes timed matches late, so the largest go first, and none goes in vain. */
+    private boolean isInTheWayOf(Grant resting) {
+      long size = chargedBytes();
+      return resting.hasRoomWithout(g -> g.idle)
+          && !(admitted.contains(this)
+              && resting.hasRoomWithout(g -> g.idle && g.chargedBytes() > size));
     }
 
     private long floorBytes() {

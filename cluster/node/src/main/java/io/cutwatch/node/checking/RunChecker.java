@@ -358,6 +358,7 @@ final class RunChecker implements Agent {
       hadToWait = false;
       problem = problemOfWatches();
     }
+    memory.setIdle(isIdle(open, nowNanos));
     if (more) {
       return 0;
     }
@@ -446,11 +447,16 @@ final class RunChecker implements Agent {
   }
 
   private boolean mayRest(CheckSession open, long nowNanos) {
-    return ((feed.quietNanos(nowNanos) > REST_NANOS && admission.problem() == null)
-            || (feed.idleNanos(nowNanos) > BEHIND_NANOS && memory.isCoveted()))
-        && context.saved().saves()
-        && open.isIdle()
-        && !questions.hasAny();
+    boolean quiet = feed.quietNanos(nowNanos) > REST_NANOS && admission.problem() == null;
+    return (quiet && isFreeToRest(open)) || (isIdle(open, nowNanos) && memory.isCoveted());
+  }
+
+  private boolean isIdle(CheckSession open, long nowNanos) {
+    return feed.idleNanos(nowNanos) > BEHIND_NANOS && open.isLevel() && isFreeToRest(open);
+  }
+
+  private boolean isFreeToRest(CheckSession open) {
+    return context.saved().saves() && open.isIdle() && !questions.hasAny();
   }
 
   private long beginToLeave(CheckSession open, long nowNanos) {
@@ -483,6 +489,7 @@ final class RunChecker implements Agent {
     Outbox outbox = session == null ? null : session.outbox();
     session = null;
     state = next;
+    memory.setIdle(false);
     rested = next == State.RESTING;
     dueNanos = nextNanos;
     try {

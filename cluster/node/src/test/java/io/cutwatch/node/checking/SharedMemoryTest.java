@@ -185,12 +185,7 @@ class SharedMemoryTest extends RunCheckerFixture {
   void aRunThatGoesIdleLaterGivesWayToOneThatRestsWithWaitingWatches() {
     RunChecker old = openWithKeyedWatches("old", 400);
     RunChecker rested = openWithKeyedWatches("rested", 400);
-    for (int id = 1; id <= 2; id++) {
-      String name = id == 1 ? "a" : "b";
-      ScriptedProbe holder = ScriptedProbe.open("rested", name, id, StampKind.DIRECT);
-      holder.probe().keyedFlag("f399").set(7, true);
-      histories.append("rested", id, name, ByteBuffer.wrap(holder.bytes()), 0);
-    }
+    holdAKeyOfTheLastWatch("rested");
     ScriptedProbe script = ScriptedProbe.open("old", "a", 1, StampKind.DIRECT);
     keepBusy(10, "old", script, old);
     assertThat(old.health().problem()).isNull();
@@ -202,6 +197,40 @@ class SharedMemoryTest extends RunCheckerFixture {
     assertThat(ledger.view().run("rested").detections()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSmallRunDoesNotRestForOneThatALargeRunKeepsOut(boolean largeGoesIdle) {
+    memory = new MemoryAccount(64 << 20);
+    RunChecker large = openWithKeyedWatches("large", 900);
+    RunChecker rested = openWithKeyedWatches("rested", 900);
+    ScriptedProbe script = ScriptedProbe.open("large", "a", 1, StampKind.DIRECT);
+    keepBusy(10, "large", script, large);
+    assertThat(rested.health().problem()).contains("of its watches wait for memory");
+    assertThat(memory.isRoomCoveted()).isTrue();
+    var watches = List.of(new WatchSpec("w", "up@a FOR 3500ms", null));
+    ledger.real.submit(new Command.StartRun("small", List.of("a"), List.of(), watches, 0)).join();
+    ScriptedProbe stuck = ScriptedProbe.openLive("small", "a", "h", 1, StampKind.DIRECT, 1);
+    stuck.probe().flag("up").set(true);
+    histories.append("small", 1, "a", ByteBuffer.wrap(stuck.bytes()), 0);
+    RunChecker small = open("small", true);
+
+    for (int second = 1; second <= 4; second++) {
+      histories.append("small", 1, "a", ByteBuffer.allocate(0), second * 1_000_000L);
+      small.historyGrew(1, stuck.bytes().length, second * 1_000_000L);
+      if (largeGoesIdle && second > 1) {
+        keepAlive(1, large);
+      } else {
+        script.probe().flag("step" + second).set(true);
+        keepBusy(1, "large", script, large);
+      }
+    }
+    while (!ledger.held.isEmpty()) {
+      ledger.commitNext();
+    }
+
+    assertThat(ledger.view().run("small").detections()).isOne();
+  }
+
   @Test
   void aRestingRunAsksForNoRoomOnceItHasHadAllThatTheHeapCanGive() {
     RunChecker big = openWithKeyedWatches("big", 2_000);
@@ -211,7 +240,7 @@ class SharedMemoryTest extends RunCheckerFixture {
     keepBusy(10, "live", ScriptedProbe.open("live", "a", 1, StampKind.DIRECT), live);
 
     assertThat(big.health().problem()).contains("of its watches wait for memory");
-    assertThat(memory.newGrant(() -> {}).isCoveted()).isFalse();
+    assertThat(memory.isRoomCoveted()).isFalse();
   }
 
   @Test
@@ -222,12 +251,12 @@ class SharedMemoryTest extends RunCheckerFixture {
     RunChecker live = openWithKeyedWatches("live", 400);
     ScriptedProbe script = ScriptedProbe.open("live", "a", 1, StampKind.DIRECT);
     keepBusy(10, "live", script, live);
-    assertThat(memory.newGrant(() -> {}).isCoveted()).isFalse();
+    assertThat(memory.isRoomCoveted()).isFalse();
 
     sighted.historyGrew(1, 0, time.wallMicros());
     keepBusy(1, "live", script, live);
 
-    assertThat(memory.newGrant(() -> {}).isCoveted()).isTrue();
+    assertThat(memory.isRoomCoveted()).isTrue();
   }
 
   @Test
@@ -235,11 +264,11 @@ class SharedMemoryTest extends RunCheckerFixture {
     RunChecker live = openWithKeyedWatches("live", 400);
     RunChecker rested = openWithKeyedWatches("rested", 400);
     keepBusy(10, "live", ScriptedProbe.open("live", "a", 1, StampKind.DIRECT), live);
-    assertThat(memory.newGrant(() -> {}).isCoveted()).isTrue();
+    assertThat(memory.isRoomCoveted()).isTrue();
 
     time.settleUntil(rested.stop()::isDone);
 
-    assertThat(memory.newGrant(() -> {}).isCoveted()).isFalse();
+    assertThat(memory.isRoomCoveted()).isFalse();
   }
 
   @Test
@@ -255,6 +284,37 @@ class SharedMemoryTest extends RunCheckerFixture {
 
     time.settleUntil(survey::isDone);
     assertThat(survey.join().watchIds().size()).isEqualTo(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each survey for a trim ends a rest, and the run takes its part back",
+      withExceptions = AssertionError.class)
+  void aSurveyDoesNotTakeBackTheRoomThatAnIdleRunHasMade() {
+    RunChecker retained = openWithKeyedWatches("retained", 400);
+    JobSnapshots surveyed = saved;
+    openWithKeyedWatches("rested", 400);
+    holdAKeyOfTheLastWatch("rested");
+    keepBusy(10, "retained", ScriptedProbe.open("retained", "a", 1, StampKind.DIRECT), retained);
+
+    for (int round = 0; round < 100; round++) {
+      assertThat(surveyed.survey(retained.job, 0, Long.MAX_VALUE, 0)).isNotCancelled();
+      time.pass(Duration.ofMillis(25));
+      while (!ledger.held.isEmpty()) {
+        ledger.commitNext();
+      }
+    }
+
+    assertThat(ledger.view().run("rested").detections()).isOne();
+  }
+
+  private void holdAKeyOfTheLastWatch(String run) {
+    for (int id = 1; id <= 2; id++) {
+      String name = id == 1 ? "a" : "b";
+      ScriptedProbe holder = ScriptedProbe.open(run, name, id, StampKind.DIRECT);
+      holder.probe().keyedFlag("f399").set(7, true);
+      histories.append(run, id, name, ByteBuffer.wrap(holder.bytes()), 0);
+    }
   }
 
   private void keepBusy(int seconds, String run, ScriptedProbe script, RunChecker told) {
