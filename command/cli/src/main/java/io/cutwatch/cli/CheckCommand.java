@@ -198,6 +198,6 @@ final class CheckCommand implements Callable<Integer> {
   private int finish(Debugger debugger, String run) throws IOException {
     debugger.finishRun(run, RunFinish.of(null));
     WaitEnd end = VerdictWait.await(debugger, run, VerdictWait.FOR_EVER, report.stopAtFirst);
-    return end.exitStatus(new ReportWriter(report, debugger, run, null).print());
+    return new ReportWriter(report, debugger, run, null).after(end).print();
   }
 }

@@ -102,11 +102,10 @@ final class ReportCommand implements Callable<Integer> {
   int print(Debugger debugger) throws IOException {
     WaitEnd end = awaitVerdicts(debugger);
     Incident only = incident == null ? null : Incidents.having(debugger, run, incident);
-    int status =
-        new ReportWriter(report, debugger, run, only == null ? watch : only.watch())
-            .within(only)
-            .print();
-    return end.exitStatus(status);
+    return new ReportWriter(report, debugger, run, only == null ? watch : only.watch())
+        .within(only)
+        .after(end)
+        .print();
   }
 
   private WaitEnd awaitVerdicts(Debugger debugger) {
@@ -139,12 +138,12 @@ final class ReportCommand implements Callable<Integer> {
         }
       }
     }
-    Report last = debugger.report(run, 0);
+    Report last = end.addTo(debugger.report(run, 0));
     if (!report.json) {
       System.out.print(TextReport.verdicts(last));
       last.errors().forEach(error -> System.out.print(TextReport.of(error)));
     }
-    new ReportWriter(report, debugger, run, null).writeFiles();
+    new ReportWriter(report, debugger, run, null).after(end).writeFiles();
     return end.exitStatus(ExitStatus.of(last));
   }
 

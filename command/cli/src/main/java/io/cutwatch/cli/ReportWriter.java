@@ -14,6 +14,7 @@ import io.cutwatch.api.Report;
 import io.cutwatch.api.Reported;
 import io.cutwatch.api.WatchReport;
 import io.cutwatch.cli.console.Terminal;
+import io.cutwatch.cli.console.WaitEnd;
 import io.cutwatch.cli.options.ReportOptions;
 import io.cutwatch.launch.ExitStatus;
 import io.cutwatch.model.BadInputException;
@@ -56,6 +57,7 @@ final class ReportWriter {
   private final FinalOverlaps overlaps;
   private final @Nullable String onlyWatch;
   private @Nullable Incident onlyIncident;
+  private WaitEnd waitEnd = WaitEnd.UNSETTLED;
   private final Map<String, WatchReview.Findings> findingsByWatch = new HashMap<>();
 
   /**
@@ -72,6 +74,12 @@ final class ReportWriter {
   /** Shows only the detections of an incident, which is of the only watch. */
   ReportWriter within(@Nullable Incident incident) {
     onlyIncident = incident;
+    return this;
+  }
+
+  /** Shows the failure that ended the wait for verdicts, if one did. */
+  ReportWriter after(WaitEnd end) {
+    waitEnd = end;
     return this;
   }
 
@@ -94,11 +102,11 @@ final class ReportWriter {
       report.errors().forEach(error -> System.out.print(TextReport.of(error)));
     }
     writeFiles(report);
-    return ExitStatus.of(report);
+    return waitEnd.exitStatus(ExitStatus.of(report));
   }
 
   private Report bareReport() {
-    Report whole = debugger.report(run, 0);
+    Report whole = waitEnd.addTo(debugger.report(run, 0));
     return onlyWatch == null ? whole : whole.with(List.of(find(whole, onlyWatch)));
   }
 

@@ -146,7 +146,7 @@ final class RunCommand implements Callable<Integer> {
       errors.add(0, new RunError(RunError.PROGRAM, failure));
     }
     recorder.accept(new RunEnding(errors, signalledAt != null || programStatus.isEmpty()));
-    int status = new ReportWriter(report, node, run, null).print();
+    int status = new ReportWriter(report, node, run, null).after(end).print();
     if (exportFile != null) {
       if (end.failed() || awaitVerdictsForExport(node, run).failed()) {
         Terminal.tell(exportFile + " is not written, since it might lack a part of the run");

@@ -6,6 +6,7 @@ import io.cutwatch.model.RunError;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param hosts those whose shippers have vouched for their spools. No verdict covers a process on
  *     another machine. Null if the run was limited to some hosts as it started, or was started by
  *     0.3.0
- * @param errors from the run's {@link RunEnding}, as is {@code cutShort}
+ * @param errors from the run's {@link RunEnding}, as is {@code cutShort}. A command adds the
+ *     failure that ended its wait
  */
 public record Report(
     String run,
@@ -54,6 +56,12 @@ public record Report(
   public Report with(List<WatchReport> shown) {
     return new Report(
         run, finished, settled, lastSequence, shown, offRoster, hosts, errors, cutShort);
+  }
+
+  public Report withError(RunError error) {
+    List<RunError> all = Stream.concat(errors.stream(), Stream.of(error)).toList();
+    return new Report(
+        run, finished, settled, lastSequence, watches, offRoster, hosts, all, cutShort);
   }
 
   public boolean programFailed() {

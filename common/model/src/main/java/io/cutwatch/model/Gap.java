@@ -94,6 +94,11 @@ public record Gap(
             : " during a breach: " + breach.cause());
   }
 
+  /** Whether a node has given the watch up. A later checker may still find its detections. */
+  public boolean leavesWatchUnchecked() {
+    return reason.startsWith(UNCHECKED);
+  }
+
   public boolean blamesClocks() {
     return reason.startsWith(CLOCKS);
   }

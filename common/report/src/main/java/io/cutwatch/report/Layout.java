@@ -61,7 +61,9 @@ final class Layout {
     if (!failed.isEmpty()) {
       return " Failed: " + someOf(failed);
     }
-    return report.result() == Result.PASSED ? " All passed." : " None has failed.";
+    return report.result() == Result.PASSED && report.errors().isEmpty()
+        ? " All passed."
+        : " None has failed.";
   }
 
   /** Empty for a watch that simply must never hold. */

@@ -3,7 +3,9 @@ package io.cutwatch.node.exports;
 import io.cutwatch.checker.base.Base;
 import io.cutwatch.ledger.LedgerView;
 import io.cutwatch.ledger.Run;
+import io.cutwatch.ledger.RunWatch;
 import io.cutwatch.model.BadInputException;
+import io.cutwatch.model.Gap;
 import io.cutwatch.node.histories.Bases;
 import io.cutwatch.node.peers.HistoryCensus;
 import io.cutwatch.node.peers.Peer;
@@ -47,6 +49,9 @@ public final class ExportWriter {
       throw new BadInputException("run " + Names.excerpt(run) + " must be finished first");
     }
     requireStill(before);
+    if (!mayBeUnconcluded) {
+      before.watches().forEach(ExportWriter::requireChecked);
+    }
     byte[] catalog = ledger.catalogOf(run);
     HistoryCensus histories = HistoryCensus.take(ledger, peers, run);
     histories.requireWhole();
@@ -75,6 +80,15 @@ public final class ExportWriter {
         || now.detections() != before.detections()
         || !Objects.equals(now.retention(), before.retention())) {
       throw new UnavailableException("the run is still being checked");
+    }
+  }
+
+  /** A watch that was given up is concluded too, but its detections are still to be found. */
+  private static void requireChecked(RunWatch watch) {
+    for (Gap gap : Objects.requireNonNull(watch.conclusion()).gaps()) {
+      if (gap.leavesWatchUnchecked()) {
+        throw new UnavailableException("watch " + watch.name() + " " + gap.reason());
+      }
     }
   }
 

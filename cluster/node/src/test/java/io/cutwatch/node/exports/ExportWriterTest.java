@@ -7,6 +7,9 @@ import io.cutwatch.api.RunFinish;
 import io.cutwatch.api.RunStart;
 import io.cutwatch.ledger.Command;
 import io.cutwatch.ledger.LocalLedger;
+import io.cutwatch.ledger.Run;
+import io.cutwatch.model.Conclusion;
+import io.cutwatch.model.Gap;
 import io.cutwatch.model.WatchSpec;
 import io.cutwatch.node.DataDirectory;
 import io.cutwatch.node.EmbeddedNode;
@@ -52,21 +55,46 @@ class ExportWriterTest {
 
   @Test
   void aFinishedRunIsNotExportedBeforeItsWatchesAreConcluded() {
+    try (var ledger = withAFinishedRun()) {
+      assertThatThrownBy(() -> export(ledger)).hasMessage("the run is still being checked");
+    }
+  }
+
+  @Test
+  void aWatchThatWasGivenUpStopsTheExportUntilACheckerGetsThrough() {
+    try (var ledger = withAFinishedRun()) {
+      conclude(ledger, Gap.late(Gap.WHOLE_RUN, Gap.UNCHECKED + "no room"));
+      assertThatThrownBy(() -> export(ledger))
+          .hasMessageStartingWith("watch w could not be checked: no room");
+
+      conclude(ledger, Gap.late("a", "another gap"));
+      assertThatNoException().isThrownBy(() -> export(ledger));
+    }
+  }
+
+  private static LocalLedger withAFinishedRun() {
+    var ledger = LocalLedger.inMemory();
+    var watches = List.of(new WatchSpec("w", "up@a", null));
+    ledger.submit(new Command.StartRun("r", List.of("a"), List.of(), watches, 1)).join();
+    ledger.submit(new Command.FinishRun("r", null, List.of(), 2)).join();
+    return ledger;
+  }
+
+  private static void conclude(LocalLedger ledger, Gap gap) {
+    Run run = ledger.view().run("r");
+    var conclusion = new Conclusion("w", run.facts().version(), List.of(gap), List.of());
+    ledger.submit(new Command.Conclude("r", run.watches().get(0).id(), conclusion)).join();
+  }
+
+  private static void export(LocalLedger ledger) throws IOException {
     var empty =
         (Peer)
             Proxy.newProxyInstance(
                 Peer.class.getClassLoader(),
                 new Class<?>[] {Peer.class},
                 (self, method, given) -> List.of());
-    try (var ledger = LocalLedger.inMemory();
-        var peers = new Peers(new Address(Address.LOOPBACK, 1), empty, List::of, null)) {
-      var watches = List.of(new WatchSpec("w", "up@a", null));
-      ledger.submit(new Command.StartRun("r", List.of("a"), List.of(), watches, 1)).join();
-      ledger.submit(new Command.FinishRun("r", null, List.of(), 2)).join();
-      var export = new ExportWriter(ledger.view(), peers, "r");
-
-      assertThatThrownBy(() -> export.writeTo(OutputStream.nullOutputStream()))
-          .hasMessage("the run is still being checked");
+    try (var peers = new Peers(new Address(Address.LOOPBACK, 1), empty, List::of, null)) {
+      new ExportWriter(ledger.view(), peers, "r").writeTo(OutputStream.nullOutputStream());
     }
   }
 }

@@ -28,6 +28,7 @@ public final class Finality {
   private final String run;
   private @Nullable Long settledNanos;
   private @Nullable Gap told;
+  private List<WatchReport> finalWatches = List.of();
 
   public Finality(Debugger debugger, String run) {
     this.debugger = debugger;
@@ -46,6 +47,7 @@ public final class Finality {
     Report report = debugger.report(run, 0);
     Optional<Gap> awaited = awaited(report, inGrace);
     if (report.settled() && awaited.isEmpty()) {
+      finalWatches = report.watches();
       return true;
     }
     if (!inGrace && awaited.isPresent() && !awaited.get().equals(told)) {
@@ -55,6 +57,21 @@ public final class Finality {
     }
     LockSupport.parkNanos(slice.toNanos());
     return false;
+  }
+
+  /**
+   * Throws if a watch had been given up when the wait last ended. A fresh report would not do: it
+   * may have lost that gap, and gained detections that the caller has not seen.
+   */
+  public void requireAllChecked() {
+    for (WatchReport watch : finalWatches) {
+      for (Gap gap : watch.gaps()) {
+        if (gap.leavesWatchUnchecked()) {
+          throw new DebuggerException(
+              "watch " + watch.name() + " " + gap.reason() + ". " + gap.advice());
+        }
+      }
+    }
   }
 
   private Optional<Gap> awaited(Report report, boolean inGrace) {

@@ -1,8 +1,10 @@
 package io.cutwatch.cli.console;
 
 import io.cutwatch.api.DebuggerException;
+import io.cutwatch.api.Report;
 import io.cutwatch.api.UnreachableException;
 import io.cutwatch.launch.ExitStatus;
+import io.cutwatch.model.RunError;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,13 @@ public record WaitEnd(boolean settled, @Nullable DebuggerException failure) {
     if (failure != null) {
       throw failure;
     }
+  }
+
+  /** Every watch may have passed all the same, so the failure is an error of the report. */
+  public Report addTo(Report report) {
+    return failure == null
+        ? report
+        : report.withError(new RunError(RunError.DEBUGGER, String.valueOf(failure.getMessage())));
   }
 
   /** Of a report's statuses, only a detection's still stands after a failure. */

@@ -87,6 +87,7 @@ public final class Notifier {
    * Returns once it is stopped, or the only run's verdicts are final and all is delivered.
    *
    * @return false if it was stopped before that run's end, or while a delivery was failing
+   * @throws DebuggerException after delivering what there is, if a watch of that run was given up
    */
   public boolean run() throws InterruptedException {
     if (onlyRun != null) {
@@ -97,6 +98,14 @@ public final class Notifier {
     cursors.save();
     Terminal.tell("waiting for detections");
     Finality finality = onlyRun == null ? null : new Finality(debugger, onlyRun);
+    boolean done = deliverUntilTheEnd(finality);
+    if (done && finality != null) {
+      finality.requireAllChecked();
+    }
+    return done;
+  }
+
+  private boolean deliverUntilTheEnd(@Nullable Finality finality) throws InterruptedException {
     RetryPause pause = new RetryPause();
     long pauseMillis = 0;
     while (!stopped.await(pauseMillis, TimeUnit.MILLISECONDS)) {
