@@ -337,6 +337,7 @@ their file names.
 - [A host's loss of power undid a final verdict](host-power-loss-undoes-final-verdict.md)
 - [A host with no registered shipper can hide a history](host-with-no-shipper.md)
 - [In a run, a response's request was not the program's](http-response-request-differs.md)
+- [An idle run with a short retention keeps other idle runs' watches waiting](idle-retention-keeps-memory.md)
 - [A hundred idle runs left the next run unchecked](idle-runs-starve-other-teams.md)
 - [Thousands of idle watches keep a checker busy for ever](idle-watches-keep-a-checker-busy.md)
 - [An interrupted Python call stopped the sightings of its process](interrupted-call-stops-sightings.md)
@@ -528,6 +529,7 @@ their file names.
 - [A node that restarted with no majority listed no other node](restarted-node-lists-no-peers.md)
 - [Nodes that had left confirmed a restarted shipper's history](restarted-shipper-confirms-on-leavers.md)
 - [A resting run waited five minutes behind an idle one](rested-run-waits-behind-idle-one.md)
+- [A resting run made small runs rest, and their outages came late](resting-run-delays-small-runs.md)
 - [A restore overwrote the newest backup](restore-drops-the-best-backup.md)
 - [A restore elected no leader](restore-elects-no-leader.md)
 - [A restore hid what an archived history had gained](restore-hides-growth-of-archived-history.md)

@@ -224,9 +224,7 @@ class DamageTest {
           && UnheardLives.needsOthersAlive(scenario, watch, match)) {
         return false;
       }
-      // A namesake may have run on a host of which nothing arrived.
-      if (UnheardLives.mayChange(match)
-          && recording.histories().stream().anyMatch(history -> history.bytes().length == 0)) {
+      if (UnheardLives.mayBeOnALostHost(match, recording)) {
         return false;
       }
       // Vector stamps need no other process's history.

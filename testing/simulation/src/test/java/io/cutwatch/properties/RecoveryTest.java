@@ -122,6 +122,9 @@ class RecoveryTest {
             (watch, matches) -> {
               assertThat(matches)
                   .as("matches of %s in%n%s", watch, run)
+                  .filteredOn(
+                      match ->
+                          !(recording.isLive() && UnheardLives.mayBeOnALostHost(match, recording)))
                   .allMatch(match -> found.contains(List.of(watch, match.instance())));
               if (run.hasDamageAndLoss()) {
                 dueAfterBothFaults.add(matches.stream().filter(m -> m.cut().size() > 1).count());

@@ -174,7 +174,7 @@ final class Runs {
         .orElseThrow();
   }
 
-  private static boolean isOnLostHost(History history) {
+  static boolean isOnLostHost(History history) {
     return history.bytes().length == 0;
   }
 
