@@ -8,7 +8,7 @@ Found by the tester of the record, a model.
 
 **Fix.** The ledger looks at each report, which comes before the host's pages. The breach is withdrawn once the hosts are compared. It ends once all that remain have been, since a breach of the whole run would stop all later detections between hosts after one power cut. Reports from before version 8 take no part. A shipper reports its second timekeeper at once, and not 3 s later.
 
-**Cost.** One more commit for each host and run. Two hosts whose first answers come from different timekeepers are in a breach until the next report. A base that is made during such a breach may keep its gap. An uncompared host that is silent keeps the breach open until it returns or is abandoned.
+**Cost.** One more commit for each host and run. Two hosts whose first answers come from different timekeepers are in a breach until the next report. A base that is made during such a breach may keep its gap. An uncompared host that is silent keeps the breach open until it returns or is abandoned. The breach applies to every pair, so detections are lost: [a real overlap between two compared hosts becomes a gap](uncompared-host-hides-overlap.md) while a third is uncompared.
 
 **Still open.** A host that loses power or is abandoned has not reported its last time, so the breach may end too early for a clock that was far ahead. `ClockRulesTest.theBreachCoversAllThatAnUncomparedBootShowed` is expected to fail.
 

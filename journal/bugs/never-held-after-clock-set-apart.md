@@ -8,7 +8,7 @@ Found by the tester of the record, a model.
 
 **Fix.** A clock that is set after it has met another stays in its breach until an answer shows another host and no difference. A run's only host is as before.
 
-**Cost.** If the clock of the last host that is left is set, the breach lasts until another host comes. Times on that host still compare as before. A shipper's view names no other host, so it cannot tell those that have retired from those that are away.
+**Cost.** If the clock of the last host that is left is set, the breach lasted until another host came, which [stopped trimming](clock-step-stops-trimming.md) and has been mended. It still lasts, and holds back trimming, while another host's shipper is away.
 
 **Still open.** Agreement with any one host will do, so two clocks that are set alike end the breach while a third is away. `ClockWatchTest.twoClocksThatAreSetAlikeStayInABreachWhileAThirdIsAway` is expected to fail. By reading, a restarted shipper also forgets that its clock awaits agreement.
 

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,8 +30,24 @@ final class RunClocks {
    * A breach that a shipper has yet to end.
    *
    * @param reporter null if the run did not wait for it, or before version 8
+   * @param steady it lasts only because its clock has agreed with no other since it was set
+   * @param aloneAtMicros where it ends for as long as the run waits for no other clock
    */
-  private record Lasting(long id, Breach breach, @Nullable HostId reporter, long marginMicros) {
+  private record Lasting(
+      long id,
+      Breach breach,
+      @Nullable HostId reporter,
+      long marginMicros,
+      boolean steady,
+      @Nullable Long aloneAtMicros) {
+    Lasting aloneAt(@Nullable Long toMicros) {
+      return new Lasting(id, breach, reporter, marginMicros, steady, toMicros);
+    }
+
+    Breach soFar() {
+      return aloneAtMicros == null ? breach : endedAt(aloneAtMicros);
+    }
+
     boolean isOrphaned(Predicate<HostId> awaited) {
       return reporter != null && !awaited.test(reporter);
     }
@@ -85,6 +102,8 @@ final class RunClocks {
       reporter = awaited.test(shipper) ? shipper : null;
       marginMicros = account.marginMicros();
     }
+    // A clock that comes, or comes back, has yet to agree with one that was set.
+    lastingByHost.replaceAll((clock, its) -> isAlone(clock, awaited) ? its : its.aloneAt(null));
     Breach breach = report.breach();
     if (breach == null) {
       return;
@@ -93,12 +112,18 @@ final class RunClocks {
     if (breach.toMicros() == Long.MAX_VALUE) {
       // Before version 8, a breach was kept under the host's name alone.
       lasting = lasting != null ? lasting : lastingByHost.remove(report.host());
+      boolean steady = account != null && account.calm();
+      Long aloneAtMicros = null;
       if (lasting != null) {
+        aloneAtMicros =
+            steady && lasting.id() == report.breachId() ? lasting.aloneAtMicros() : null;
         // It takes the place of one that an earlier shipper of the host never ended.
         breach = lasting.breach().join(breach);
         marginMicros = Math.max(marginMicros, lasting.marginMicros());
       }
-      lastingByHost.put(host, new Lasting(report.breachId(), breach, reporter, marginMicros));
+      lastingByHost.put(
+          host,
+          new Lasting(report.breachId(), breach, reporter, marginMicros, steady, aloneAtMicros));
     } else if (lasting != null && lasting.id() == report.breachId()) {
       lastingByHost.remove(host);
       end(lasting.endedAt(breach.toMicros()));
@@ -132,16 +157,41 @@ final class RunClocks {
 
   boolean hasBreachOfOneGone(Predicate<HostId> awaited) {
     return lastingByHost.values().stream().anyMatch(lasting -> lasting.isOrphaned(awaited))
+        || lastingByHost.keySet().stream().anyMatch(clock -> waitsInVain(clock, awaited))
         || uncompared.canEnd(awaited, referencesByHost);
+  }
+
+  /** Its breach waits for agreement with another clock, and all of those have gone. */
+  private boolean waitsInVain(String clock, Predicate<HostId> awaited) {
+    Lasting lasting = lastingByHost.get(clock);
+    return lasting != null
+        && lasting.steady()
+        && lasting.aloneAtMicros() == null
+        && isAlone(clock, awaited);
+  }
+
+  private boolean isAlone(String clock, Predicate<HostId> awaited) {
+    return uncompared.present(awaited).stream().allMatch(clock::equals)
+        && referencesByHost.keySet().stream().noneMatch(this::hasOnlyOldReports);
+  }
+
+  /** Reports from before version 8 name no shipper, so such a host may still be awaited. */
+  private boolean hasOnlyOldReports(String host) {
+    return !host.contains(KEY_MARK)
+        && referencesByHost.keySet().stream().noneMatch(key -> key.startsWith(host + KEY_MARK));
   }
 
   /** Hosts that have gone cannot end their breaches. Another has shown this time since. */
   void endBreachesOfThoseGone(Predicate<HostId> awaited, long wallMicros) {
+    lastingByHost.replaceAll(
+        (clock, its) ->
+            waitsInVain(clock, awaited) ? its.aloneAt(wallMicros + its.marginMicros()) : its);
     for (var each = lastingByHost.values().iterator(); each.hasNext(); ) {
       Lasting lasting = each.next();
       if (lasting.isOrphaned(awaited)) {
         each.remove();
-        end(lasting.endedAt(wallMicros + lasting.marginMicros()));
+        long toMicros = wallMicros + lasting.marginMicros();
+        end(lasting.endedAt(Objects.requireNonNullElse(lasting.aloneAtMicros(), toMicros)));
       }
     }
     if (uncompared.canEnd(awaited, referencesByHost)) {
@@ -178,7 +228,7 @@ final class RunClocks {
   /** {@code hasEveryList}: no host will say more. */
   Clocks toClocks(boolean hasEveryList) {
     List<Breach> all = new ArrayList<>(ended);
-    lastingByHost.values().forEach(lasting -> all.add(lasting.breach()));
+    lastingByHost.values().forEach(lasting -> all.add(lasting.soFar()));
     Long uncomparedUntil = hasEveryList ? Long.valueOf(Long.MAX_VALUE) : uncompared.untilMicros();
     if (uncomparedUntil != null) {
       neverCompared()

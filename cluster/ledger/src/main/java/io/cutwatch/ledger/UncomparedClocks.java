@@ -56,7 +56,8 @@ final class UncomparedClocks {
     remaining = present(awaited).get(0);
   }
 
-  private List<String> present(Predicate<HostId> awaited) {
+  /** The clocks whose shippers the run waits for. */
+  List<String> present(Predicate<HostId> awaited) {
     return reporters.keySet().stream().filter(clock -> awaited.test(reporters.get(clock))).toList();
   }
 

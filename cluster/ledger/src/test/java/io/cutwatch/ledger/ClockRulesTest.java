@@ -209,6 +209,84 @@ class ClockRulesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A breach names no clocks, so it applies to every pair of hosts",
+      withExceptions = AssertionError.class)
+  void anUncomparedHostIsNoBreachBetweenTwoThatWereCompared() {
+    comes("a", 1);
+    comes("b", 2);
+    commit(new Command.RegisterHost("c", 3, List.of()));
+    compared("c", 3, 1, false, 2L);
+
+    // The checker asks this of a match between b and c, with no way to name them.
+    assertThat(facts().clocks().breachesIn(10 * SECOND, 11 * SECOND)).isEmpty();
+  }
+
+  @Test
+  void theBreachOfAClockThatWasSetEndsIfTheOtherHostHasRetired() {
+    twoAreCompared();
+    commit(new Command.RetireHost("b", 2, List.of("r"), false));
+    wasSet(100, false);
+    assertThat(facts().clocks().breaches()).containsExactly(setUntil(LASTS));
+
+    wasSet(103, true);
+    wasSet(900, true);
+
+    assertThat(facts().clocks().breaches()).containsExactly(setUntil(103 * SECOND + 30));
+  }
+
+  @Test
+  void theBreachOfAClockThatWasSetEndsBesideItsEarlierBoot() {
+    commit(new Command.RegisterHost("a", 1, List.of()));
+    var earlier = new ClockAccount(1, List.of(8L), seenAt(1), 0, true);
+    commit(new Command.ReportClock("r", "a", List.of(1L), null, 0, null, earlier));
+
+    wasSet(103, true);
+
+    assertThat(facts().clocks().breaches()).containsExactly(setUntil(103 * SECOND + 30));
+  }
+
+  @Test
+  void theBreachOfAClockThatWasSetLastsUntilAHostThatIsAwayIsAbandoned() {
+    twoAreCompared();
+    wasSet(103, true);
+    commit(new Command.AbandonHost("r", "c", List.of()));
+    assertThat(facts().clocks().breaches()).containsExactly(setUntil(LASTS));
+
+    commit(new Command.AbandonHost("r", "b", List.of()));
+    byte[] none = HistoryLength.pack(List.of());
+    commit(new Command.AnswerRoll("r", "a", 1, roll().number(), 500 * SECOND, false, none, true));
+
+    assertThat(facts().clocks().breaches()).containsExactly(setUntil(500 * SECOND + 30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBreachOfALoneClockGoesOnIfItIsSetAgainOrAHostComesBack(boolean comesBack) {
+    twoAreCompared();
+    commit(new Command.RetireHost("b", 2, List.of("r"), false));
+    wasSet(103, true);
+
+    if (comesBack) {
+      comes("b", 2);
+    } else {
+      wasSet(200, false);
+    }
+
+    assertThat(facts().clocks().breaches()).containsExactly(setUntil(LASTS));
+  }
+
+  @Test
+  void theBreachOfAClockThatWasSetLastsBesideAHostFromBeforeVersion8() {
+    comes("a", 1);
+    commit(new Command.ReportClock("r", "b", List.of(1L), null, 0, null, null));
+
+    wasSet(103, true);
+
+    assertThat(facts().clocks().breaches()).containsExactly(setUntil(LASTS));
+  }
+
+  @Test
   void jumpsTakeBoundedRoomAndNoneIsLostOrCountedTwice() {
     for (long at = 100; at <= 50_000; at += 100) {
       var jump = new ClockJump(new Breach(at, at + 10, "set"), 3, List.of(7L));
@@ -403,6 +481,22 @@ class ClockRulesTest {
   private void compared(String host, long spool, long second, boolean calm, Long... references) {
     var account = new ClockAccount(spool, List.of(spool), seenAt(second), 0, calm);
     commit(new Command.ReportClock("r", host, List.of(references), null, 0, null, account));
+  }
+
+  private void twoAreCompared() {
+    comes("a", 1);
+    commit(new Command.RegisterHost("b", 2, List.of()));
+    compared("b", 2, 1, false, 1L);
+  }
+
+  /** Host a's clock has agreed with no other since. */
+  private void wasSet(long second, boolean calm) {
+    var account = new ClockAccount(1, List.of(1L), seenAt(second), 30, calm);
+    commit(new Command.ReportClock("r", "a", List.of(1L), setUntil(LASTS), 1, null, account));
+  }
+
+  private static Breach setUntil(long toMicros) {
+    return new Breach(99 * SECOND, toMicros, "set");
   }
 
   private void rebootUncompared(long calmSecond) {

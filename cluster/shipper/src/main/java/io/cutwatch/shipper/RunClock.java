@@ -77,6 +77,11 @@ final class RunClock {
   /** It was set after it met another, and has agreed with none since. */
   private boolean awaitsAgreement;
 
+  /** Its breach lasts for that reason alone. Only the ledger knows if any host is left to meet. */
+  private boolean isSteady;
+
+  private long foundAtMillis;
+
   /** It has found something that pages must wait for, and has yet to report it. */
   private boolean hasNews = true;
 
@@ -152,8 +157,12 @@ final class RunClock {
     }
     awaitsAgreement &= difference.mostMicros() == 0 || difference.leastMicros() > toleranceMicros;
     if (awaitsAgreement) {
-      calmSinceMillis =
-          clock.millis(); // An answer that met nobody shows nothing of the new setting.
+      // An answer that met nobody shows nothing of the new setting.
+      calmSinceMillis = clock.millis();
+      if (!isSteady && clock.millis() - foundAtMillis >= CALM_MILLIS) {
+        isSteady = true;
+        hasNews = true;
+      }
     }
     if (calmIsDue && clock.millis() - calmSinceMillis >= CALM_MILLIS) {
       reportCalm();
@@ -165,6 +174,9 @@ final class RunClock {
   private void breached(long sinceWallMicros, long byMicros, String cause) {
     calmIsDue = true;
     calmSinceMillis = clock.millis();
+    foundAtMillis = clock.millis();
+    hasNews |= isSteady;
+    isSteady = false;
     marginMicros = Math.max(marginMicros, byMicros);
     hasNews |= marginMicros > reportedMarginMicros;
     // Each change has the checkers start again, so the start leaves room for the difference to
@@ -188,6 +200,7 @@ final class RunClock {
         breach == null ? null : new Clocks.Breach(breach.fromMicros(), toMicros, breach.cause()),
         true);
     calmIsDue = false;
+    isSteady = false;
     breach = null;
     marginMicros = 0;
   }
@@ -208,7 +221,8 @@ final class RunClock {
     reportedMarginMicros = 2 * marginMicros;
     reportedSpool = watch.spool.getAsLong();
     var keys = List.of(watch.provenance().host(), Provenance.ANY_NAMED_HOST);
-    var account = new ClockAccount(reportedSpool, keys, settings, reportedMarginMicros, calm);
+    var account =
+        new ClockAccount(reportedSpool, keys, settings, reportedMarginMicros, calm || isSteady);
     settings = settings.recent();
     watch.requests.accept(
         new HostRequest.ReportClock(

@@ -194,6 +194,25 @@ class ClockWatchTest {
   }
 
   @Test
+  void aClockThatWasSetSaysWhenItWaitsOnlyForAgreement() {
+    Host set = new Host("set", 0).inRun();
+    Host gone = new Host("gone", 0).inRun();
+    pass(10 * SECOND);
+    hosts.remove(gone);
+    pass(10 * SECOND);
+
+    for (int step = 0; step < 2; step++) {
+      set.reports.clear();
+      set.aheadMicros += 2 * SECOND;
+      pass(2 * SECOND);
+      assertThat(set.reports).isNotEmpty().noneMatch(report -> report.account().calm());
+      pass(20 * SECOND);
+      assertThat(set.reports).filteredOn(report -> report.account().calm()).hasSize(1);
+      assertThat(set.breaches()).allMatch(breach -> breach.contains(Clocks.FOREVER));
+    }
+  }
+
+  @Test
   void theBreachOfARunsOnlyHostEnds() {
     Host set = new Host("set", 0).inRun();
     pass(10 * SECOND);

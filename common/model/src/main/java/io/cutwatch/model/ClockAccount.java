@@ -8,7 +8,8 @@ import java.util.List;
  * @param spool the id under which the run waits for that shipper
  * @param keys as {@link ClockJump#hosts}, with its own first
  * @param marginMicros the most by which another clock may have differed in its lasting breach
- * @param calm the timekeepers have shown it no breach for some seconds
+ * @param calm the timekeepers have shown it no breach for some seconds. A breach that still lasts
+ *     then waits only for another clock to agree with
  */
 public record ClockAccount(
     long spool, List<Long> keys, ClockSettings settings, long marginMicros, boolean calm) {
