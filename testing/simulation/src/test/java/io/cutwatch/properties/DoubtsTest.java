@@ -159,6 +159,7 @@ class DoubtsTest {
         .filteredOn(match -> whole.containsAll(match.cut().keySet()))
         // With a host lost, a process that had exited with its flag up may have restarted unseen.
         .filteredOn(match -> !hostLost || Doubts.overlapMicros(match) > 0)
+        .filteredOn(match -> !UnheardLives.mayBeOnALostHost(match, trial.recording))
         .allMatch(match -> found.contains(match.instance()));
   }
 
