@@ -245,6 +245,7 @@ their file names.
 - [A Java probe with no UTF-8 locale recorded into another run](clients-java-run-name-garbled-without-locale.md)
 - [Repeats were recorded once many keys were true](clients-repeats-counted-with-many-true-keys.md)
 - [A successor's seal passed for a sign of life](clients-successors-seal-counts-as-sign-of-life.md)
+- [One step of a clock stopped a run's trimming for good](clock-step-stops-trimming.md)
 - [The leader of two left before its vote was gone](cluster-dead-after-leave.md)
 - [`cluster up` failed once a node had left](cluster-up-fails-after-a-leave.md)
 - [In a flood, the `commit` stage read too long](commit-stage-reads-too-long.md)
@@ -320,6 +321,7 @@ their file names.
 - [In Go, many gauge keys made a flag's holds a gap](go-gauges-crowd-out-flags.md)
 - [Go printed a key of named bytes as a list of numbers](go-named-bytes-key.md)
 - [The Go probe's warning killed its program](go-warning-kills-program.md)
+- [A command whose checkers had failed wrote a green JUnit file](green-junit-after-failed-checkers.md)
 - [A founder's old disk elected itself](grown-founder-goes-on-alone.md)
 - [Tests of handovers failed on a busy machine](handover-tests-on-a-busy-machine.md)
 - [Matches of healthy hosts are given up after another host loses records](healthy-hosts-match-missed-after-host-lost.md)
@@ -446,6 +448,7 @@ their file names.
 - [A node could not start on a full disk](node-exits-at-start-on-full-disk.md)
 - [A node that two names reached counted as two](node-under-two-names-counts-twice.md)
 - [A failed note of delivery was never tried again](note-of-delivery-is-not-retried.md)
+- [`notify --run` and `export` exited with 0 for a run that could not be checked](notify-and-export-pass-an-unchecked-run.md)
 - [Followers ended before the roster came](notify-and-follow-end-before-the-roster.md)
 - [`notify` delivered nothing once its nodes were replaced](notify-does-not-outlive-its-nodes.md)
 - [`notify --run` ended before a detection that was still arriving](notify-ends-on-backlog-after-abandon.md)
@@ -617,6 +620,7 @@ their file names.
 - [Two requests passed the limit on terms together](two-requests-pass-one-limit.md)
 - [Two silent nodes could leave with the only copies](two-silent-nodes-leave-with-the-only-copies.md)
 - [A former leader served entries that were never committed](uncommitted-tail-served-as-committed.md)
+- [An uncompared host hides an overlap between two that were compared](uncompared-host-hides-overlap.md)
 - [The report of a live run with no watch exited with 0](unfinished-run-with-no-watch-exits-0.md)
 - [A replaced store vouches while the only other copy has an unreadable block](unreadable-block-vouches.md)
 - [A shipper vouched on SIGTERM for a directory that it could not read](unreadable-spool-vouched-on-sigterm.md)
