@@ -418,6 +418,7 @@ their file names.
 - [Two runs erased each other's stamps](locks-two-runs-erase-each-other.md)
 - [Two versions of the lock wrapper miss each other's stamps](locks-upgrade-false-alarm.md)
 - [A refused shipper and a failed voter did not say why](logs-without-a-cause.md)
+- [The breach of a lone clock ended too early once its host had retired](lone-step-never-held.md)
 - [Accepted watches with long conditions ran every node out of heap](long-conditions-kill-cluster.md)
 - [A gauge with a name of over 1,016 bytes was never found](long-gauge-name-is-lost.md)
 - [A watch of 20,000 terms on a variable stopped the other watches](long-watch-holds-up-the-others.md)
@@ -484,6 +485,7 @@ their file names.
 - [A restart that was paused at the finish was listed as ended](paused-restart-listed-as-ended.md)
 - [Workers that share a name and restart together could lose their past](pool-restart-loses-its-past.md)
 - [The check of proofs refused a right outage of a late watch](proof-check-refuses-late-outage.md)
+- [A purge during a catch-up left a voter unfed for good](purge-ends-an-appender.md)
 - [A Python test that moved its own time ahead got a false `never-held`](python-mocked-time-never-held.md)
 - [A query was decoded in the body's charset](query-name-read-in-body-charset.md)
 - [A process that was dead for a second was given up, and its match was trimmed](quick-restart-is-a-stranger.md)

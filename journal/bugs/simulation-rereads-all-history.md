@@ -10,7 +10,7 @@ released more. It found each missing byte by bisection, with an exception for ea
 history's length.
 
 **Fix.** It searches only the bytes that were just released, which are all whose copies it counts there. A second model saw that the
-old search had also checked the content of all other bytes. So each stretch that a disk claims is now read whole, and compared.
+old search had also checked the content of all other bytes. So each stretch that a disk claims is now read whole, and compared. A third model noted that a stretch which cannot be read whole goes uncompared.
 The seeds and the limit are the same.
 
 **Test.** That test, with `-Dsimulation.first=713 -Dsimulation.seeds=1`.

@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -190,8 +189,7 @@ final class RunClocks {
       Lasting lasting = each.next();
       if (lasting.isOrphaned(awaited)) {
         each.remove();
-        long toMicros = wallMicros + lasting.marginMicros();
-        end(lasting.endedAt(Objects.requireNonNullElse(lasting.aloneAtMicros(), toMicros)));
+        end(lasting.endedAt(wallMicros + lasting.marginMicros()));
       }
     }
     if (uncompared.canEnd(awaited, referencesByHost)) {

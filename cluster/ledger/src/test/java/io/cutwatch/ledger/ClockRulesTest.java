@@ -276,6 +276,21 @@ class ClockRulesTest {
     assertThat(facts().clocks().breaches()).containsExactly(setUntil(LASTS));
   }
 
+  /** A host that comes later can no longer open it again. */
+  @Test
+  void theBreachOfALoneClockLastsUntilItsHostRetired() {
+    twoAreCompared();
+    commit(new Command.RetireHost("b", 2, List.of("r"), false));
+    wasSet(103, true);
+    wasSet(900, true);
+
+    commit(new Command.RetireHost("a", 1, List.of("r"), false));
+    commit(new Command.RegisterHost("c", 3, List.of()));
+    compared("c", 3, 1_000, true, 1L);
+
+    assertThat(facts().clocks().breachesIn(800 * SECOND, 801 * SECOND)).isNotEmpty();
+  }
+
   @Test
   void theBreachOfAClockThatWasSetLastsBesideAHostFromBeforeVersion8() {
     comes("a", 1);

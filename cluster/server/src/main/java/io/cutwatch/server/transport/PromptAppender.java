@@ -24,7 +24,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.AwaitForSignal;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +51,7 @@ final class PromptAppender extends LogAppenderBase {
 
   private final AwaitForSignal wakeUp = new KeptSignal();
   private final DamageWatch damage;
+  private final Batch.Reader batches;
   private volatile boolean calling;
   private long tooSlowAt = -SLOW_DISK_ENTRIES;
   private volatile long announced = RaftLog.INVALID_LOG_INDEX;
@@ -60,6 +60,7 @@ final class PromptAppender extends LogAppenderBase {
       RaftServer.Division server, LeaderState leader, FollowerInfo follower, DamageWatch damage) {
     super(server, leader, follower);
     this.damage = damage;
+    batches = new Batch.Reader(server);
   }
 
   @Override
@@ -119,23 +120,7 @@ final class PromptAppender extends LogAppenderBase {
     }
   }
 
-  /**
-   * Entries go with the term of the one before them. If just that one has been purged, Ratis would
-   * still choose entries, and the failure would end this appender.
-   */
-  @Override
-  public @Nullable SnapshotInfo shouldInstallSnapshot() {
-    SnapshotInfo latest = getServer().getStateMachine().getLatestSnapshot();
-    long next = getFollower().getNextIndex();
-    boolean previousIsPurged =
-        latest != null
-            && next > RaftLog.LEAST_VALID_LOG_INDEX
-            && next <= latest.getIndex()
-            && next == getRaftLog().getStartIndex();
-    return previousIsPurged ? latest : super.shouldInstallSnapshot();
-  }
-
-  /** A damaged segment is passed by a snapshot, as soon as there is one that reaches so far. */
+  /** A damaged or purged segment is passed by a snapshot, as soon as one reaches so far. */
   private boolean sendEntriesIfReadable() throws IOException {
     try {
       return sendEntries();
@@ -149,13 +134,7 @@ final class PromptAppender extends LogAppenderBase {
 
   private boolean sendEntries() throws IOException {
     long committed = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
-    // The request is empty whenever a heartbeat is due, so an absent follower is not sent a full
-    // batch.
-    @Nullable AppendEntriesRequestProto request =
-        newAppendEntriesRequest(CallId.getAndIncrement(), !hasAppendEntries());
-    if (request == null) {
-      return true;
-    }
+    AppendEntriesRequestProto request = nextRequest();
     resetHeartbeatTrigger();
     long known = Math.max(announced, committed);
     announced = known;
@@ -191,6 +170,17 @@ final class PromptAppender extends LogAppenderBase {
       matched(reply.getMatchIndex());
     }
     return true;
+  }
+
+  /** It is empty whenever a heartbeat is due, so an absent follower is not sent a full batch. */
+  private AppendEntriesRequestProto nextRequest() throws RaftLogIOException {
+    long call = CallId.getAndIncrement();
+    if (!hasAppendEntries() || getHeartbeatWaitTimeMs() <= 0) {
+      return newAppendEntriesRequest(call, /* heartbeat= */ true);
+    }
+    Batch batch = batches.from(getFollower().getNextIndex());
+    return getLeaderState()
+        .newAppendEntriesRequestProto(getFollower(), batch.entries(), batch.previous(), call);
   }
 
   private void matched(long index) {

@@ -143,6 +143,50 @@ class PromptAppenderTest {
     }
   }
 
+  /** A purge does the same to a batch that is being read. */
+  @Test
+  void aReadThatFailsInTheMiddleOfABatchDoesNotEndTheAppender() throws Exception {
+    var behind = new AtomicBoolean();
+    var resent = new CountDownLatch(1);
+    Appending forgetful =
+        request -> {
+          if (request.getEntriesCount() > 0 && request.getEntries(0).getIndex() == 1) {
+            if (behind.getAndSet(false)) {
+              resent.countDown();
+            }
+          } else if (behind.get()) {
+            return acknowledge(request, 0).setResult(AppendResult.INCONSISTENCY).setNextIndex(1);
+          }
+          return acknowledge(request, Long.MAX_VALUE);
+        };
+    keepTheFirstLeader();
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.ONE_KB);
+    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+    try (var unused = follow(forgetful);
+        RaftServer server = startLeader()) {
+      RaftServer.Division division = server.getDivision(group.getGroupId());
+      until(() -> division.getInfo().isLeaderReady());
+      for (long index = 1; index <= 8; index++) {
+        long wanted = index;
+        appendAFullSegment(server, index);
+        until(() -> division.getInfo().getLastAppliedIndex() == wanted);
+      }
+    }
+    Path segment = storage.resolve(group.getGroupId().getUuid() + "/current/log_3-3");
+    // Only a restart is sure to leave the old segments out of the cache.
+    try (RaftServer server = startLeader(StartupOption.RECOVER)) {
+      Path hidden = Files.move(segment, storage.resolve("hidden"));
+      behind.set(true);
+      try (var unused = follow(forgetful)) {
+        assertThat(disk.suspicions.tryAcquire(2, 30, TimeUnit.SECONDS)).as("it reads on").isTrue();
+        Files.move(hidden, segment);
+
+        assertThat(resent.await(30, TimeUnit.SECONDS)).as("the entries are sent").isTrue();
+      }
+    }
+  }
+
   /** The follower refuses a call that left before the leader's sync, so no disk is too slow. */
   @Test
   void aFollowerThatCompletesTheMajorityIsToldOfTheCommitWithTheEntry() throws Exception {
@@ -262,13 +306,17 @@ class PromptAppenderTest {
   }
 
   private RaftServer startLeader() throws IOException {
+    return startLeader(StartupOption.FORMAT);
+  }
+
+  private RaftServer startLeader(StartupOption option) throws IOException {
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
     var calls = new RaftCalls(addresses.get(0), dialer, disk, disk);
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(leader.getId())
             .setGroup(group)
-            .setOption(StartupOption.FORMAT)
+            .setOption(option)
             .setParameters(RatisTransport.choose(properties, calls))
             .setProperties(properties)
             .setStateMachine(

@@ -1,7 +1,10 @@
 package io.cutwatch.server.transport;
 
+import java.util.concurrent.Semaphore;
+
 /** For tests in which no disk fails. */
 final class SoundDisk implements Durability, DamageWatch {
+  final Semaphore suspicions = new Semaphore(0);
   volatile long checkedSnapshot = -1;
 
   @Override
@@ -17,7 +20,9 @@ final class SoundDisk implements Durability, DamageWatch {
   public void requireElectable(long term, long index) {}
 
   @Override
-  public void suspect() {}
+  public void suspect() {
+    suspicions.release();
+  }
 
   @Override
   public boolean isBeyondMending() {
