@@ -284,8 +284,10 @@ class ClockRulesTest {
     wasSet(103, true);
     wasSet(900, true);
 
-    commit(new Command.RetireHost("a", 1, List.of("r"), false));
     commit(new Command.RegisterHost("c", 3, List.of()));
+    commit(new Command.RetireHost("a", 1, List.of("r"), false));
+    byte[] none = HistoryLength.pack(List.of());
+    commit(new Command.AnswerRoll("r", "c", 3, roll().number(), 950 * SECOND, false, none, true));
     compared("c", 3, 1_000, true, 1L);
 
     assertThat(facts().clocks().breachesIn(800 * SECOND, 801 * SECOND)).isNotEmpty();
