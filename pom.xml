@@ -28,6 +28,7 @@
     <module>testing/simulation</module>
     <module>testing/audit</module>
     <module>testing/races</module>
+    <module>testing/runner</module>
     <module>measuring/load</module>
     <module>measuring/benchmarks</module>
     <module>clients/adapters/junit</module>

@@ -15,9 +15,6 @@
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <!-- SimulationTest is the longest by far, and must not be left to run last and alone. -->
     <surefire.runOrder>reversealphabetical</surefire.runOrder>
-    <!-- .ci/run sets this, and runs these tests after all others. -->
-    <simulation.skip>false</simulation.skip>
-    <skipTests>${simulation.skip}</skipTests>
   </properties>
 
   <dependencies>

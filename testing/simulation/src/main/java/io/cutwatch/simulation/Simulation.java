@@ -19,6 +19,7 @@ final class Simulation {
 
   /** As {@link #run}. Returns the world at its end. */
   static World play(long seed, Story story, PlantedBug bug) {
+    WorkLimit.start("seed " + seed + " of " + story);
     World world = new World(seed, bug, story);
     try {
       var operator = new Operator(world, !story.isGeneral() && world.random.nextBoolean());

@@ -4,6 +4,7 @@ import io.cutwatch.oracle.Scenario;
 import io.cutwatch.oracle.Scenarios;
 import io.cutwatch.oracle.Shape;
 import io.cutwatch.oracle.Shrinker;
+import io.cutwatch.simulation.WorkLimit;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -44,7 +45,7 @@ final class Seeds {
             .toArray();
     for (long seed : failed) {
       Scenario scenario = generator.apply(seed);
-      // Shrinking can take minutes, and must not hide the failure if the test times out.
+      // Shrinking can take minutes, and must not hide the failure if the run is ended.
       System.err.println("seed " + seed + " fails: " + failure(property, scenario, seed));
       Scenario smallest =
           Shrinker.shrink(
@@ -72,6 +73,7 @@ final class Seeds {
   }
 
   private static Throwable failure(Property property, Scenario scenario, long seed) {
+    WorkLimit.start("seed " + seed);
     try {
       property.check(scenario, seed);
       return null;

@@ -1,0 +1,1 @@
+"""Runs the tests of all modules from one queue, each JVM on cores of its own."""
